@@ -1,0 +1,71 @@
+package wulan.replication;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.state.IndexMetadata;
+
+/**
+ * The searchable data of one shard copy. It receives only committed operations and is never rolled
+ * back. Every method blocks, so it runs in a {@code BlockingExecutor}. {@link #applyOperations} and
+ * {@link #refresh} are called one at a time; so are {@link #commit} and {@link #forceMerge}, which
+ * can overlap the former; all other methods are thread-safe. An {@link IOException} fails the copy.
+ */
+public interface ShardStore extends Closeable {
+  /**
+   * A durable commit.
+   *
+   * @param seqNo every operation up to here is included, and none after it; -1 for an empty store
+   * @param metadata the bytes given to {@link #commit}; empty before the first commit
+   */
+  record Commit(long seqNo, byte[] metadata) {}
+
+  /** An immutable file of a commit. Files that are equal in all components have equal content. */
+  record StoreFile(String name, long length, long checksum) {}
+
+  /** A commit whose files are kept until it is closed. */
+  interface PinnedCommit extends Closeable {
+    Commit getCommit();
+
+    List<StoreFile> listFiles();
+
+    byte[] readFile(String name, long offset, int length) throws IOException;
+  }
+
+  /** Live top-level documents, deleted documents not yet merged away, and bytes on disk. */
+  record Stats(long documentCount, long deletedCount, long sizeBytes) {}
+
+  /** Returns the document or its tombstone as of all applied operations, refreshed or not. */
+  @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException;
+
+  /**
+   * Applies the next contiguous operations; several edits of one ID may be coalesced. The mapping
+   * of {@code index} is at or past each operation's {@code mappingVersion}.
+   */
+  void applyOperations(IndexMetadata index, List<Operation> operations) throws IOException;
+
+  /** Makes every applied operation visible to searches that start after this returns. */
+  void refresh() throws IOException;
+
+  /**
+   * Returns whether the store holds so much in memory that it should be committed. Never blocks.
+   */
+  boolean isCommitDue();
+
+  /** Makes durable at least every operation applied before this call, without refreshing. */
+  Commit commit(byte[] metadata) throws IOException;
+
+  Commit getLastCommit();
+
+  PinnedCommit pinLastCommit() throws IOException;
+
+  /** Merges down to at most {@code maxSegmentCount} segments and drops deleted documents. */
+  void forceMerge(int maxSegmentCount) throws IOException;
+
+  Stats getStats() throws IOException;
+
+  /** Closes without committing. Searches in progress finish on their readers. */
+  @Override
+  void close() throws IOException;
+}

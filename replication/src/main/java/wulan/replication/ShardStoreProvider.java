@@ -1,0 +1,35 @@
+package wulan.replication;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import wulan.runtime.ShardId;
+import wulan.state.IndexMetadata;
+
+/** The shard stores on one node's disk, at most one for each shard. Every method blocks. */
+public interface ShardStoreProvider {
+  /** Receives the files of another copy's commit. The shard's store is closed meanwhile. */
+  interface FileReceiver extends Closeable {
+    /** Returns how many leading bytes of {@code file} are present, from this or an earlier copy. */
+    long getReceivedLength(ShardStore.StoreFile file) throws IOException;
+
+    /**
+     * Appends to {@code file}. A completed file is verified and fsynced; a corrupt one is dropped.
+     */
+    void writeChunk(ShardStore.StoreFile file, long offset, byte[] chunk) throws IOException;
+
+    /** Atomically and durably makes the commit that consists of {@code files} the shard's store. */
+    void installCommit(List<ShardStore.StoreFile> files) throws IOException;
+  }
+
+  /** Returns the shards that have files on disk, in ascending order. */
+  List<ShardId> listShards() throws IOException;
+
+  /** Opens the last commit, visible to searches, or creates an empty store if there is none. */
+  ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException;
+
+  FileReceiver openFileReceiver(ShardId shardId) throws IOException;
+
+  /** Durably deletes the files of a closed store. */
+  void deleteStore(ShardId shardId) throws IOException;
+}

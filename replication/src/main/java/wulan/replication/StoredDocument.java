@@ -1,0 +1,17 @@
+package wulan.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest applied write of one document ID.
+ *
+ * @param deleted whether this is a tombstone
+ * @param source null for a tombstone, or if the source was not requested
+ */
+public record StoredDocument(
+    long primaryTerm,
+    long seqNo,
+    long version,
+    boolean deleted,
+    @Nullable String routing,
+    byte @Nullable [] source) {}

@@ -1,0 +1,8 @@
+package wulan.rest.http;
+
+/** The privilege that a request needs. */
+public enum Access {
+  READ,
+  WRITE,
+  ADMIN
+}

@@ -1,0 +1,51 @@
+package wulan.rest.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Map;
+import wulan.runtime.Failure;
+
+/** Writes failures in OpenSearch's JSON format. */
+public final class FailureWriter {
+  private FailureWriter() {}
+
+  /** Writes {@code {"error": {"root_cause": [...], ...}, "status": N}}. */
+  public static void writeErrorResponse(JsonGenerator generator, Failure failure)
+      throws IOException {
+    Failure rootCause = failure;
+    if (failure.type().equals("search_phase_execution_exception") && failure.cause() != null) {
+      rootCause = failure.cause();
+    }
+    generator.writeStartObject();
+    generator.writeObjectFieldStart("error");
+    generator.writeArrayFieldStart("root_cause");
+    writeFailure(
+        generator,
+        new Failure(
+            rootCause.status(), rootCause.type(), rootCause.reason(), rootCause.details(), null));
+    generator.writeEndArray();
+    writeFields(generator, failure);
+    generator.writeEndObject();
+    generator.writeNumberField("status", failure.status());
+    generator.writeEndObject();
+  }
+
+  /** Writes {@code {"type": ..., "reason": ..., "caused_by": ...}}, as in a bulk item. */
+  public static void writeFailure(JsonGenerator generator, Failure failure) throws IOException {
+    generator.writeStartObject();
+    writeFields(generator, failure);
+    generator.writeEndObject();
+  }
+
+  private static void writeFields(JsonGenerator generator, Failure failure) throws IOException {
+    generator.writeStringField("type", failure.type());
+    generator.writeStringField("reason", failure.reason());
+    for (Map.Entry<String, String> detail : failure.details().entrySet()) {
+      generator.writeStringField(detail.getKey(), detail.getValue());
+    }
+    if (failure.cause() != null) {
+      generator.writeFieldName("caused_by");
+      writeFailure(generator, failure.cause());
+    }
+  }
+}

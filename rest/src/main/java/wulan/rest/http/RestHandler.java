@@ -1,0 +1,19 @@
+package wulan.rest.http;
+
+import wulan.runtime.Callback;
+
+/** Serves one kind of REST request in two steps, so that a bad request has no side effect. */
+@FunctionalInterface
+public interface RestHandler {
+  /** The second step. Runs on the data loop; a thrown exception becomes the error response. */
+  @FunctionalInterface
+  interface Action {
+    void execute(Callback<RestResponse> callback);
+  }
+
+  /**
+   * Parses {@code request}, on any thread. Afterwards, a query parameter that was not read is a
+   * 400, and so is a body that was not read.
+   */
+  Action prepare(RestRequest request);
+}

@@ -1,0 +1,149 @@
+package wulan.rest.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Json;
+import wulan.runtime.Units;
+import wulan.runtime.WulanException;
+
+/** One HTTP request. Path variables and query parameters share one namespace, percent-decoded. */
+public final class RestRequest {
+  private final String method;
+  private final String path;
+  private final Map<String, String> parameters;
+  private final Set<String> unreadParameters;
+  private final byte[] body;
+  private final Authorizer authorizer;
+  private boolean bodyRead;
+
+  public RestRequest(
+      String method,
+      String path,
+      Map<String, String> parameters,
+      byte[] body,
+      Authorizer authorizer) {
+    this.method = method;
+    this.path = path;
+    this.parameters = parameters;
+    this.unreadParameters = new TreeSet<>(parameters.keySet());
+    this.body = body;
+    this.authorizer = authorizer;
+  }
+
+  public String getMethod() {
+    return method;
+  }
+
+  /** Returns the check for indices that are named in the body, as in bulk, mget and msearch. */
+  public Authorizer getAuthorizer() {
+    return authorizer;
+  }
+
+  public @Nullable String getString(String name) {
+    unreadParameters.remove(name);
+    return parameters.get(name);
+  }
+
+  public String getString(String name, String defaultValue) {
+    return Objects.requireNonNullElse(getString(name), defaultValue);
+  }
+
+  public String getRequiredString(String name) {
+    String value = getString(name);
+    if (value == null) {
+      throw WulanException.validation(name + " is missing");
+    }
+    return value;
+  }
+
+  /** Returns a comma-separated parameter, or an empty list if it is absent or empty. */
+  public List<String> getList(String name) {
+    String value = getString(name, "");
+    return value.isEmpty() ? List.of() : List.of(value.split(","));
+  }
+
+  /** Returns a boolean parameter; one without a value is true. */
+  public boolean getBoolean(String name, boolean defaultValue) {
+    String value = getString(name);
+    return switch (value) {
+      case null -> defaultValue;
+      case "", "true" -> true;
+      case "false" -> false;
+      default ->
+          throw WulanException.illegalArgument(
+              "Failed to parse value ["
+                  + value
+                  + "] of parameter ["
+                  + name
+                  + "] as only [true] or [false] are allowed.");
+    };
+  }
+
+  public long getLong(String name, long defaultValue) {
+    String value = getString(name);
+    try {
+      return value == null ? defaultValue : Long.parseLong(value);
+    } catch (NumberFormatException _) {
+      throw WulanException.illegalArgument(
+          "Failed to parse integer parameter [" + name + "] with value [" + value + "]");
+    }
+  }
+
+  public int getInt(String name, int defaultValue) {
+    long value = getLong(name, defaultValue);
+    if (value != (int) value) {
+      throw WulanException.illegalArgument(
+          "parameter [" + name + "] must fit in 32 bits, but was [" + value + "]");
+    }
+    return (int) value;
+  }
+
+  /** Returns a time parameter such as {@code 30s} in nanoseconds. */
+  public long getNanos(String name, long defaultNanos) {
+    String value = getString(name);
+    return value == null ? defaultNanos : Units.parseNanos(name, value);
+  }
+
+  /** Returns the decompressed body, which the caller may keep; empty if there is none. */
+  public byte[] getBody() {
+    bodyRead = true;
+    return body;
+  }
+
+  /** Returns the body as a JSON object; an absent body is an empty object. */
+  public ObjectNode getJsonBody() {
+    JsonNode json = body.length == 0 ? Json.createObject() : Json.parse(getBody());
+    if (json.isMissingNode()) {
+      return Json.createObject();
+    }
+    if (json instanceof ObjectNode object) {
+      return object;
+    }
+    throw WulanException.parsing(
+        "request body must be a JSON object, but was [" + json.getNodeType() + "]");
+  }
+
+  /** Throws a 400 if the handler has ignored a parameter or the body. */
+  void checkFullyRead() {
+    if (!unreadParameters.isEmpty()) {
+      throw WulanException.illegalArgument(
+          "request ["
+              + path
+              + "] contains unrecognized parameter"
+              + (unreadParameters.size() > 1 ? "s" : "")
+              + ": ["
+              + String.join("], [", unreadParameters)
+              + "]");
+    }
+    if (!bodyRead && body.length > 0) {
+      throw WulanException.illegalArgument(
+          "request [" + method + " " + path + "] does not support having a body");
+    }
+  }
+}

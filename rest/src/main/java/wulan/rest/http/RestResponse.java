@@ -1,0 +1,42 @@
+package wulan.rest.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import wulan.runtime.Failure;
+
+/** An HTTP response. Its body is rendered later, on any thread, so it captures immutable values. */
+public sealed interface RestResponse {
+  int status();
+
+  /** Writes one JSON value. */
+  @FunctionalInterface
+  interface JsonWriter {
+    void writeJson(JsonGenerator generator) throws IOException;
+  }
+
+  /** A JSON body, to which the server applies {@code pretty} and {@code filter_path}. */
+  record JsonBody(int status, JsonWriter writer) implements RestResponse {}
+
+  /** A body that is sent as it is. */
+  record RawBody(int status, String contentType, byte[] body) implements RestResponse {}
+
+  static RestResponse ofJson(int status, JsonWriter writer) {
+    return new JsonBody(status, writer);
+  }
+
+  static RestResponse ofJson(int status, JsonNode body) {
+    return new JsonBody(status, generator -> generator.writeTree(body));
+  }
+
+  static RestResponse ofText(int status, String body) {
+    return new RawBody(status, "text/plain; charset=UTF-8", body.getBytes(UTF_8));
+  }
+
+  static RestResponse ofFailure(Failure failure) {
+    return new JsonBody(
+        failure.status(), generator -> FailureWriter.writeErrorResponse(generator, failure));
+  }
+}

@@ -1,0 +1,29 @@
+package wulan.runtime;
+
+import java.util.function.Consumer;
+
+/** Receives the outcome of an asynchronous call. Exactly one method is called, exactly once. */
+public interface Callback<T> {
+  void onSuccess(T result);
+
+  void onFailure(WulanException failure);
+
+  static <T> Callback<T> of(Consumer<T> onSuccess, Consumer<WulanException> onFailure) {
+    return new Callback<>() {
+      @Override
+      public void onSuccess(T result) {
+        onSuccess.accept(result);
+      }
+
+      @Override
+      public void onFailure(WulanException failure) {
+        onFailure.accept(failure);
+      }
+    };
+  }
+
+  /** Returns a callback that passes a result to {@code nextStep} and a failure to this callback. */
+  default <S> Callback<S> onResult(Consumer<S> nextStep) {
+    return of(nextStep, this::onFailure);
+  }
+}

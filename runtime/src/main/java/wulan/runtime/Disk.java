@@ -1,0 +1,32 @@
+package wulan.runtime;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * One directory of files. Every method blocks: call it at startup or in a {@link BlockingExecutor}.
+ */
+public interface Disk {
+  /** Returns the file names in ascending order. */
+  List<String> listFiles() throws IOException;
+
+  /** Opens a file, creating it if absent. Its name is durable after {@link #syncDirectory}. */
+  DiskFile openFile(String name) throws IOException;
+
+  /** Atomically renames a file, replacing {@code newName}. Durable after {@link #syncDirectory}. */
+  void renameFile(String name, String newName) throws IOException;
+
+  /** Deletes a file if it exists. Durable after {@link #syncDirectory}. */
+  void deleteFile(String name) throws IOException;
+
+  void syncDirectory() throws IOException;
+
+  /** Returns a subdirectory, durably creating it if absent. */
+  Disk openDirectory(String name) throws IOException;
+
+  /** Returns the size and the free space of the file system. */
+  Usage getUsage() throws IOException;
+
+  /** File system space in bytes. */
+  record Usage(long totalBytes, long freeBytes) {}
+}

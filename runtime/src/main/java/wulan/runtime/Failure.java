@@ -1,0 +1,33 @@
+package wulan.runtime;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An error in OpenSearch's terms, as a value that can be sent between nodes.
+ *
+ * @param status the HTTP status
+ * @param type the error type, such as {@code index_not_found_exception}
+ * @param details further fields of the JSON error object, such as {@code index}
+ */
+public record Failure(
+    int status, String type, String reason, Map<String, String> details, @Nullable Failure cause) {
+  public Failure(int status, String type, String reason) {
+    this(status, type, reason, Map.of(), null);
+  }
+
+  public Failure withDetail(String name, String value) {
+    Map<String, String> extendedDetails = new LinkedHashMap<>(details);
+    extendedDetails.put(name, value);
+    return new Failure(status, type, reason, extendedDetails, cause);
+  }
+
+  public Failure withCause(Failure newCause) {
+    return new Failure(status, type, reason, details, newCause);
+  }
+
+  public WulanException toException() {
+    return new WulanException(this);
+  }
+}

@@ -1,0 +1,20 @@
+package wulan.runtime;
+
+/** One class of traffic: an event loop and its own connections to the same lane of other nodes. */
+public record Lane(Scheduler scheduler, Network network, Rpc rpc) {
+  /** The lanes of a node. */
+  public enum Kind {
+    /** Votes, Raft appends, heartbeats and leases. */
+    CONTROL,
+    /** Master requests, publication and state snapshots. */
+    STATE,
+    /** Client requests and replication. */
+    DATA,
+    /** File copies. Has its own connections, and always shares the scheduler of {@link #DATA}. */
+    RECOVERY
+  }
+
+  public Lane(Scheduler scheduler, Network network, NodeIdentity identity) {
+    this(scheduler, network, new Rpc(network, scheduler, identity.bootId()));
+  }
+}

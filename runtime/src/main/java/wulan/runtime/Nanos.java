@@ -1,0 +1,20 @@
+package wulan.runtime;
+
+import java.util.concurrent.TimeUnit;
+
+/** Durations as {@code long} nanoseconds, the unit of {@link Scheduler}. */
+public final class Nanos {
+  private Nanos() {}
+
+  public static long ofMillis(long millis) {
+    return TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  public static long ofSeconds(long seconds) {
+    return TimeUnit.SECONDS.toNanos(seconds);
+  }
+
+  public static long toMillis(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(nanos);
+  }
+}

@@ -1,0 +1,38 @@
+package wulan.runtime;
+
+/**
+ * Everything that a node's deterministic modules use of the outside world. Components are
+ * constructed on one thread before any message is delivered; a constructor may register handlers
+ * and read the disk, and starts its timers through {@link Scheduler#execute}.
+ */
+public interface NodeRuntime {
+  /** The thread pools of a node. */
+  enum Pool {
+    /** Fsync of the WAL, the Raft log and small metadata files; never queues behind other work. */
+    SYNC,
+    /** Short CPU-bound tasks on the write path: lookups, validation, indexing and refresh. */
+    WRITE,
+    /** Shard searches. */
+    SEARCH,
+    /** Long tasks: opening, flushing, copying and deleting shards, and encoding snapshots. */
+    BACKGROUND
+  }
+
+  NodeIdentity getIdentity();
+
+  /** Returns how many times this data directory has been started, including this run. */
+  long getBootCount();
+
+  Lane getLane(Lane.Kind kind);
+
+  /** Returns the data directory. Each module uses its own subdirectory. */
+  Disk getDisk();
+
+  /** Returns an executor that runs tasks in {@code pool} and callbacks on {@code callbackLoop}. */
+  BlockingExecutor getExecutor(Pool pool, Scheduler callbackLoop);
+
+  /**
+   * Stops the node as a crash would, for example after a failed fsync. Callable from any thread.
+   */
+  void halt(String reason);
+}

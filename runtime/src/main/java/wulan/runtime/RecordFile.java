@@ -1,0 +1,81 @@
+package wulan.runtime;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.RecordCodec;
+
+/**
+ * A small file that holds one value and is replaced atomically. Layout: format version (4 bytes),
+ * CRC32C of the value (4 bytes), the encoded value. Every method blocks.
+ */
+public final class RecordFile<T> {
+  private static final int HEADER_BYTES = 8;
+
+  private final Disk disk;
+  private final String name;
+  private final int formatVersion;
+  private final Codec<T> codec;
+
+  public RecordFile(Disk disk, String name, int formatVersion, Class<T> type) {
+    this.disk = disk;
+    this.name = name;
+    this.formatVersion = formatVersion;
+    this.codec = RecordCodec.of(type);
+  }
+
+  /** Returns the stored value, or null if the file does not exist. */
+  public @Nullable T read() throws IOException {
+    if (!disk.listFiles().contains(name)) {
+      return null;
+    }
+    ByteBuffer content;
+    try (DiskFile file = disk.openFile(name)) {
+      content = ByteBuffer.wrap(file.read(0, Math.toIntExact(file.getSize())));
+    }
+    if (content.remaining() < HEADER_BYTES) {
+      throw new CorruptDataException(
+          "file " + name + " is truncated to " + content.remaining() + " bytes");
+    }
+    int storedVersion = content.getInt();
+    if (storedVersion != formatVersion) {
+      throw new CorruptDataException(
+          "file "
+              + name
+              + " has format version "
+              + storedVersion
+              + ", but this release reads version "
+              + formatVersion);
+    }
+    int storedChecksum = content.getInt();
+    byte[] value = new byte[content.remaining()];
+    content.get(value);
+    if (storedChecksum != computeChecksum(value)) {
+      throw new CorruptDataException("file " + name + " fails its checksum");
+    }
+    return codec.decode(value);
+  }
+
+  /** Replaces the value. It is durable on return. One caller at a time. */
+  public void write(T value) throws IOException {
+    byte[] encoded = codec.encode(value);
+    ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + encoded.length);
+    content.putInt(formatVersion).putInt(computeChecksum(encoded)).put(encoded).flip();
+    String temporaryName = name + ".tmp";
+    try (DiskFile file = disk.openFile(temporaryName)) {
+      file.truncate(0);
+      file.write(0, content);
+      file.sync();
+    }
+    disk.renameFile(temporaryName, name);
+    disk.syncDirectory();
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,34 @@
+package wulan.runtime;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * A single-threaded event loop with its clocks and random numbers. Components that share a
+ * scheduler need no locks. Tasks must not block. A task that throws stops the node.
+ */
+public interface Scheduler {
+  /** Queues {@code task} behind earlier tasks; never runs it inline. Callable from any thread. */
+  void execute(Runnable task);
+
+  /** Runs {@code task} once, no earlier than {@code delayNanos} from now. Loop thread only. */
+  Cancellable schedule(long delayNanos, Runnable task);
+
+  /** Returns monotonic nanoseconds, always positive, with an origin that changes on restart. */
+  long getNanos();
+
+  /** Returns wall-clock epoch milliseconds, which can jump in either direction. */
+  long getWallMillis();
+
+  /** Returns this loop's random numbers. Loop thread only. */
+  RandomGenerator getRandom();
+
+  /** Runs {@code task} repeatedly, {@code intervalNanos} after each run. Loop thread only. */
+  default void scheduleRepeating(long intervalNanos, Runnable task) {
+    schedule(
+        intervalNanos,
+        () -> {
+          task.run();
+          scheduleRepeating(intervalNanos, task);
+        });
+  }
+}

@@ -1,0 +1,36 @@
+package wulan.runtime;
+
+import java.util.Collection;
+
+/** Matches names against patterns in which {@code *} stands for any run of characters. */
+public final class Wildcards {
+  private Wildcards() {}
+
+  public static boolean isPattern(String text) {
+    return text.indexOf('*') >= 0;
+  }
+
+  public static boolean matches(String pattern, String name) {
+    if (!isPattern(pattern)) {
+      return pattern.equals(name);
+    }
+    String[] literals = pattern.split("\\*", -1);
+    if (!name.startsWith(literals[0])) {
+      return false;
+    }
+    int offset = literals[0].length();
+    for (int i = 1; i < literals.length - 1; i++) {
+      int matchIndex = name.indexOf(literals[i], offset);
+      if (matchIndex < 0) {
+        return false;
+      }
+      offset = matchIndex + literals[i].length();
+    }
+    String suffix = literals[literals.length - 1];
+    return name.length() - offset >= suffix.length() && name.endsWith(suffix);
+  }
+
+  public static boolean matchesAny(Collection<String> patterns, String name) {
+    return patterns.stream().anyMatch(pattern -> matches(pattern, name));
+  }
+}

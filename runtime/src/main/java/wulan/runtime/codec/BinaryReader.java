@@ -1,0 +1,91 @@
+package wulan.runtime.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Reads what {@link BinaryWriter} wrote. Lengths and nesting are checked before allocation. */
+public final class BinaryReader {
+  private static final int MAX_DEPTH = 600;
+
+  private final byte[] bytes;
+  private final int limit;
+  private int offset;
+  private int depth;
+
+  public BinaryReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public BinaryReader(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.offset = offset;
+    this.limit = offset + length;
+  }
+
+  public boolean hasRemaining() {
+    return offset < limit;
+  }
+
+  public byte readByte() {
+    return bytes[Objects.checkIndex(offset++, limit)];
+  }
+
+  public int readFixedInt() {
+    int value = 0;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      value = (value << 8) | (readByte() & 0xFF);
+    }
+    return value;
+  }
+
+  public long readFixedLong() {
+    return ((long) readFixedInt() << 32) | Integer.toUnsignedLong(readFixedInt());
+  }
+
+  public long readLong() {
+    long zigzag = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = readByte();
+      zigzag |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+      }
+    }
+    throw new IllegalArgumentException("varint is longer than 10 bytes at offset " + offset);
+  }
+
+  public int readInt() {
+    return Math.toIntExact(readLong());
+  }
+
+  /** Reads a count of elements that take at least one byte each. */
+  public int readLength() {
+    int length = readInt();
+    Objects.checkFromIndexSize(offset, length, limit);
+    return length;
+  }
+
+  public byte[] readBytes() {
+    int length = readLength();
+    offset += length;
+    return Arrays.copyOfRange(bytes, offset - length, offset);
+  }
+
+  public String readString() {
+    int length = readLength();
+    offset += length;
+    return new String(bytes, offset - length, length, UTF_8);
+  }
+
+  void enterNestedValue() {
+    if (++depth > MAX_DEPTH) {
+      throw new IllegalArgumentException("values are nested deeper than " + MAX_DEPTH);
+    }
+  }
+
+  void exitNestedValue() {
+    depth--;
+  }
+}

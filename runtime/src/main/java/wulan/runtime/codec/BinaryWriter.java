@@ -1,0 +1,82 @@
+package wulan.runtime.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A growable byte buffer with the primitive encodings of {@link BinaryReader}. Not thread-safe. */
+public final class BinaryWriter {
+  private byte[] bytes = new byte[256];
+  private int size;
+
+  public void writeByte(int value) {
+    ensureCapacity(1);
+    bytes[size++] = (byte) value;
+  }
+
+  /** Writes 4 bytes, big-endian. */
+  public void writeFixedInt(int value) {
+    ensureCapacity(Integer.BYTES);
+    for (int shift = 24; shift >= 0; shift -= 8) {
+      bytes[size++] = (byte) (value >>> shift);
+    }
+  }
+
+  public void writeFixedLong(long value) {
+    writeFixedInt((int) (value >>> 32));
+    writeFixedInt((int) value);
+  }
+
+  /** Writes a zigzag varint of 1 to 10 bytes. */
+  public void writeLong(long value) {
+    ensureCapacity(10);
+    long remaining = (value << 1) ^ (value >> 63);
+    while ((remaining & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    bytes[size++] = (byte) remaining;
+  }
+
+  /** Writes the length, then the bytes. */
+  public void writeBytes(byte[] value) {
+    writeLong(value.length);
+    writeRawBytes(value, 0, value.length);
+  }
+
+  public void writeRawBytes(byte[] source, int offset, int length) {
+    ensureCapacity(length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+  }
+
+  public void writeString(String value) {
+    writeBytes(value.getBytes(UTF_8));
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Discards everything after the first {@code newSize} bytes. */
+  public void truncate(int newSize) {
+    size = Math.min(size, newSize);
+  }
+
+  /** Returns a view of the written bytes, valid until the next write. */
+  public ByteBuffer asByteBuffer() {
+    return ByteBuffer.wrap(bytes, 0, size);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  private void ensureCapacity(int additionalBytes) {
+    if (additionalBytes > bytes.length - size) {
+      bytes =
+          Arrays.copyOf(bytes, Math.max(Math.addExact(size, additionalBytes), bytes.length * 2));
+    }
+  }
+}

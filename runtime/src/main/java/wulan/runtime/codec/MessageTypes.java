@@ -1,0 +1,80 @@
+package wulan.runtime.codec;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import wulan.runtime.Invariants;
+import wulan.runtime.Message;
+
+/**
+ * The message classes that this process can decode. Registering a handler or sending a request
+ * registers the types involved; a message that is only nested in a component of an open message
+ * type is registered by the module that consumes it. Thread-safe.
+ */
+public final class MessageTypes {
+  private static final Map<Integer, Class<?>> TYPES_BY_ID = new ConcurrentHashMap<>();
+
+  private static final ClassValue<List<Class<?>>> REGISTRATIONS =
+      new ClassValue<>() {
+        @Override
+        protected List<Class<?>> computeValue(Class<?> type) {
+          List<Class<?>> concreteTypes = RecordCodec.listConcreteTypes(type);
+          for (Class<?> concreteType : concreteTypes) {
+            Class<?> previous = TYPES_BY_ID.put(computeTypeId(concreteType), concreteType);
+            Invariants.check(
+                previous == null || previous == concreteType,
+                "%s and %s have the same type ID; rename one",
+                previous,
+                concreteType);
+            if (previous == null) {
+              registerResponseTypes(concreteType);
+            }
+          }
+          return concreteTypes;
+        }
+      };
+
+  /** Encodes any message as its 4-byte type ID and its components. */
+  public static final Codec<Message> CODEC =
+      Codec.of(
+          (writer, message) -> {
+            writer.writeFixedInt(computeTypeId(message.getClass()));
+            RecordCodec.ofAnyClass(message.getClass()).write(writer, message);
+          },
+          reader -> {
+            int typeId = reader.readFixedInt();
+            Class<?> type = TYPES_BY_ID.get(typeId);
+            if (type == null) {
+              throw new IllegalArgumentException(
+                  "message type ID " + typeId + " is not registered");
+            }
+            return (Message) RecordCodec.ofAnyClass(type).read(reader);
+          });
+
+  private MessageTypes() {}
+
+  /** Registers {@code type}, or a sealed type's leaves, with their response types; returns them. */
+  public static List<Class<?>> register(Class<?> type) {
+    return REGISTRATIONS.get(type);
+  }
+
+  private static void registerResponseTypes(Class<?> type) {
+    for (Type supertype : type.getGenericInterfaces()) {
+      if (supertype instanceof ParameterizedType parameterized) {
+        if (parameterized.getActualTypeArguments()[0] instanceof Class<?> argument
+            && Message.class.isAssignableFrom(argument)) {
+          register(argument);
+        }
+        registerResponseTypes((Class<?>) parameterized.getRawType());
+      } else {
+        registerResponseTypes((Class<?>) supertype);
+      }
+    }
+  }
+
+  private static int computeTypeId(Class<?> type) {
+    return type.getName().hashCode();
+  }
+}

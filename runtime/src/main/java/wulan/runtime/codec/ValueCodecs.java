@@ -1,0 +1,199 @@
+package wulan.runtime.codec;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.lang.invoke.MethodType;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Json;
+
+/** Codecs of scalars, arrays and collections. */
+final class ValueCodecs {
+  /** The classes that an {@code Object} component can hold; the index is the stored tag. */
+  private static final List<Class<?>> DYNAMIC_TYPES =
+      List.of(
+          Long.class,
+          Double.class,
+          String.class,
+          Float.class,
+          Integer.class,
+          Boolean.class,
+          byte[].class);
+
+  private static final Map<Class<?>, Codec<?>> BUILT_INS = new HashMap<>();
+
+  static {
+    define(
+        Boolean.class,
+        (writer, value) -> writer.writeByte(value ? 1 : 0),
+        reader -> reader.readByte() != 0);
+    define(
+        Integer.class,
+        (writer, value) -> writer.writeLong(value.longValue()),
+        BinaryReader::readInt);
+    define(Long.class, BinaryWriter::writeLong, BinaryReader::readLong);
+    define(Float.class, ValueCodecs::writeFloat, ValueCodecs::readFloat);
+    define(Double.class, ValueCodecs::writeDouble, ValueCodecs::readDouble);
+    define(String.class, BinaryWriter::writeString, BinaryReader::readString);
+    define(byte[].class, BinaryWriter::writeBytes, BinaryReader::readBytes);
+    define(
+        int[].class,
+        (writer, values) -> {
+          writer.writeLong(values.length);
+          for (int value : values) {
+            writer.writeLong(value);
+          }
+        },
+        reader -> {
+          int[] values = new int[reader.readLength()];
+          Arrays.setAll(values, _ -> reader.readInt());
+          return values;
+        });
+    define(
+        long[].class,
+        (writer, values) -> {
+          writer.writeLong(values.length);
+          for (long value : values) {
+            writer.writeLong(value);
+          }
+        },
+        reader -> {
+          long[] values = new long[reader.readLength()];
+          Arrays.setAll(values, _ -> reader.readLong());
+          return values;
+        });
+    define(
+        float[].class,
+        (writer, values) -> {
+          writer.writeLong(values.length);
+          for (float value : values) {
+            writeFloat(writer, value);
+          }
+        },
+        reader -> {
+          float[] values = new float[reader.readLength()];
+          for (int i = 0; i < values.length; i++) {
+            values[i] = readFloat(reader);
+          }
+          return values;
+        });
+    define(
+        double[].class,
+        (writer, values) -> {
+          writer.writeLong(values.length);
+          for (double value : values) {
+            writeDouble(writer, value);
+          }
+        },
+        reader -> {
+          double[] values = new double[reader.readLength()];
+          Arrays.setAll(values, _ -> readDouble(reader));
+          return values;
+        });
+    define(
+        Object.class,
+        (writer, value) -> {
+          int tag = DYNAMIC_TYPES.indexOf(value.getClass());
+          if (tag < 0) {
+            throw new IllegalArgumentException(
+                "an Object component cannot hold a " + value.getClass().getName());
+          }
+          writer.writeByte(tag);
+          RecordCodec.ofAnyClass(value.getClass()).write(writer, value);
+        },
+        reader -> RecordCodec.ofAnyClass(DYNAMIC_TYPES.get(reader.readByte())).read(reader));
+  }
+
+  private ValueCodecs() {}
+
+  static @Nullable Codec<?> findBuiltIn(Class<?> type) {
+    if (JsonNode.class.isAssignableFrom(type)) {
+      return Codec.<JsonNode>of(
+          (writer, node) -> writer.writeBytes(Json.toBytes(node)),
+          reader -> Json.parse(reader.readBytes()));
+    }
+    return BUILT_INS.get(MethodType.methodType(type).wrap().returnType());
+  }
+
+  // The codec of a @Nullable component is the one place where a codec returns null.
+  @SuppressWarnings("NullAway")
+  static Codec<Object> createNullable(Codec<Object> codec) {
+    return Codec.of(
+        (writer, value) -> {
+          writer.writeByte(value == null ? 0 : 1);
+          if (value != null) {
+            codec.write(writer, value);
+          }
+        },
+        reader -> reader.readByte() == 0 ? null : codec.read(reader));
+  }
+
+  static Codec<Collection<Object>> createCollection(
+      Codec<Object> elementCodec, IntFunction<Collection<Object>> factory) {
+    return Codec.of(
+        (writer, elements) -> {
+          writer.writeLong(elements.size());
+          for (Object element : elements) {
+            elementCodec.write(writer, element);
+          }
+        },
+        reader -> {
+          int size = reader.readLength();
+          Collection<Object> elements = factory.apply(size);
+          for (int i = 0; i < size; i++) {
+            elements.add(elementCodec.read(reader));
+          }
+          return elements;
+        });
+  }
+
+  static Codec<Map<Object, Object>> createMap(
+      Codec<Object> keyCodec, Codec<Object> valueCodec, Supplier<Map<Object, Object>> factory) {
+    return Codec.of(
+        (writer, map) -> {
+          writer.writeLong(map.size());
+          map.forEach(
+              (key, value) -> {
+                keyCodec.write(writer, key);
+                valueCodec.write(writer, value);
+              });
+        },
+        reader -> {
+          Map<Object, Object> map = factory.get();
+          for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+            map.put(keyCodec.read(reader), valueCodec.read(reader));
+          }
+          return map;
+        });
+  }
+
+  private static <T> void define(
+      Class<T> type,
+      BiConsumer<BinaryWriter, T> writeFunction,
+      Function<BinaryReader, T> readFunction) {
+    BUILT_INS.put(type, Codec.of(writeFunction, readFunction));
+  }
+
+  private static void writeFloat(BinaryWriter writer, float value) {
+    writer.writeFixedInt(Float.floatToRawIntBits(value));
+  }
+
+  private static float readFloat(BinaryReader reader) {
+    return Float.intBitsToFloat(reader.readFixedInt());
+  }
+
+  private static void writeDouble(BinaryWriter writer, double value) {
+    writer.writeFixedLong(Double.doubleToRawLongBits(value));
+  }
+
+  private static double readDouble(BinaryReader reader) {
+    return Double.longBitsToDouble(reader.readFixedLong());
+  }
+}

@@ -1,0 +1,72 @@
+package wulan.state;
+
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Invariants;
+import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
+import wulan.runtime.codec.RecordCodec;
+
+/** One immutable version of the cluster state. Versions share their unchanged parts. */
+public record ClusterState(
+    long clusterUuid,
+    long term,
+    long version,
+    long hash,
+    @Nullable NodeId masterId,
+    PSortedMap<NodeId, NodeInfo> nodes,
+    PSortedMap<IndexUuid, IndexState> indices,
+    PSortedMap<String, IndexUuid> indexNames,
+    Settings persistentSettings,
+    Settings transientSettings) {
+  public static final ClusterState EMPTY =
+      new ClusterState(
+          0,
+          0,
+          0,
+          0,
+          null,
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          Settings.EMPTY,
+          Settings.EMPTY);
+
+  public @Nullable NodeInfo getNode(NodeId nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public @Nullable IndexState getIndex(IndexUuid uuid) {
+    return indices.get(uuid);
+  }
+
+  public @Nullable IndexState getIndex(String name) {
+    IndexUuid uuid = indexNames.get(name);
+    return uuid == null ? null : indices.get(uuid);
+  }
+
+  public @Nullable ShardRouting getShard(ShardId shardId) {
+    IndexState index = indices.get(shardId.index());
+    return index == null ? null : index.shards().get(shardId.number());
+  }
+
+  /** Returns the next version, in time proportional to the size of {@code delta}. */
+  public ClusterState apply(StateDelta delta) {
+    Invariants.check(
+        delta.version() == version + 1 && delta.previousHash() == hash,
+        "delta %s with previousHash %s does not follow version %s with hash %s",
+        delta.version(),
+        delta.previousHash(),
+        version,
+        hash);
+    StateBuilder builder = new StateBuilder(this);
+    delta.changes().forEach(builder::apply);
+    long newHash = hash;
+    for (byte value : RecordCodec.of(StateDelta.class).encode(delta)) {
+      newHash = (newHash ^ value) * 0x100000001B3L; // FNV-1a
+    }
+    return builder.build(delta.term(), delta.version(), newHash);
+  }
+}

@@ -1,0 +1,36 @@
+package wulan.state;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Callback;
+
+/** The committed cluster state as this node has applied it. Data loop only, unless noted. */
+public interface ClusterView {
+  /** Observes applied states in version order, on the data loop. Must not block. */
+  @FunctionalInterface
+  interface Listener {
+    /** {@code changes} lead from {@code previous} to {@code current}; null after a snapshot. */
+    void onStateApplied(
+        ClusterState previous, ClusterState current, @Nullable List<StateChange> changes);
+  }
+
+  /** Returns the latest applied state. Callable from any thread. */
+  ClusterState getState();
+
+  /** Adds a listener for the life of the node. */
+  void addListener(Listener listener);
+
+  /**
+   * Calls back once {@code condition} holds, inline if it already does. Fails with a 503 {@code
+   * timeout_exception} after {@code timeoutNanos}.
+   */
+  void awaitState(
+      Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback);
+
+  /**
+   * Calls back once this node holds the state lease, inline if it already does. Fails with a 503
+   * {@code cluster_block_exception} after {@code timeoutNanos}. Every client request starts here.
+   */
+  void awaitLease(long timeoutNanos, Callback<ClusterState> callback);
+}

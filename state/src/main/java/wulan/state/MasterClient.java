@@ -1,0 +1,31 @@
+package wulan.state;
+
+import wulan.runtime.Callback;
+import wulan.runtime.Message;
+import wulan.runtime.Request;
+
+/** Sends requests to whichever master is elected, retrying across elections. Data loop only. */
+public interface MasterClient {
+  /** When a request counts as complete. */
+  enum Completion {
+    /** Committed, and applied on this node. */
+    APPLIED_LOCALLY,
+    /** Also applied on every node that still holds a state lease: for clients' metadata changes. */
+    ACKNOWLEDGED
+  }
+
+  /**
+   * Submits {@code request}. On success, the callback gets an applied state at or past the version
+   * that holds the outcome. A handler's refusal is passed on after that version is applied too. A
+   * timeout is a 503, and leaves the outcome unknown. A retry can execute a request twice, so each
+   * request is idempotent or conditional.
+   */
+  void submit(
+      MasterRequest request,
+      Completion completion,
+      long timeoutNanos,
+      Callback<ClusterState> callback);
+
+  /** Sends a read-only {@code request} to the elected master, on the state lane. */
+  <R extends Message> void query(Request<R> request, long timeoutNanos, Callback<R> callback);
+}

@@ -1,0 +1,8 @@
+package wulan.state;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import wulan.runtime.IndexUuid;
+
+/** Asks the master to merge {@code patch} into the mapping of each of {@code indices}. */
+public record PutMappingRequest(List<IndexUuid> indices, JsonNode patch) implements MasterRequest {}

@@ -1,0 +1,50 @@
+package wulan.state;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Units;
+import wulan.runtime.WulanException;
+
+/** Flat settings. Each value is a JSON string or an array of JSON strings. Immutable. */
+public record Settings(SortedMap<String, JsonNode> values) {
+  public static final Settings EMPTY = new Settings(Collections.emptySortedMap());
+
+  public @Nullable String getString(String key) {
+    JsonNode value = values.get(key);
+    return value == null ? null : value.asText();
+  }
+
+  /** Returns the elements of an array, a single value as one element, or an empty list. */
+  public List<String> getList(String key) {
+    JsonNode value = values.get(key);
+    if (value == null) {
+      return List.of();
+    }
+    return value.isArray()
+        ? value.valueStream().map(JsonNode::asText).toList()
+        : List.of(value.asText());
+  }
+
+  public int getInt(String key, int defaultValue) {
+    String text = getString(key);
+    try {
+      return text == null ? defaultValue : Integer.parseInt(text);
+    } catch (NumberFormatException _) {
+      throw WulanException.illegalArgument(
+          "Failed to parse value [" + text + "] for setting [" + key + "]");
+    }
+  }
+
+  public long getNanos(String key, long defaultNanos) {
+    String text = getString(key);
+    return text == null ? defaultNanos : Units.parseNanos(key, text);
+  }
+
+  public long getBytes(String key, long defaultBytes) {
+    String text = getString(key);
+    return text == null ? defaultBytes : Units.parseBytes(key, text);
+  }
+}

@@ -1,0 +1,115 @@
+package wulan.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.PVector;
+import org.pcollections.TreePVector;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
+
+/** Applies changes to a state one at a time and records them. Not thread-safe. */
+public final class StateBuilder {
+  private final ClusterState baseState;
+  private final List<StateChange> changes = new ArrayList<>();
+  private long clusterUuid;
+  private @Nullable NodeId masterId;
+  private PSortedMap<NodeId, NodeInfo> nodes;
+  private PSortedMap<IndexUuid, IndexState> indices;
+  private PSortedMap<String, IndexUuid> indexNames;
+  private Settings persistentSettings;
+  private Settings transientSettings;
+
+  public StateBuilder(ClusterState baseState) {
+    this.baseState = baseState;
+    clusterUuid = baseState.clusterUuid();
+    masterId = baseState.masterId();
+    nodes = baseState.nodes();
+    indices = baseState.indices();
+    indexNames = baseState.indexNames();
+    persistentSettings = baseState.persistentSettings();
+    transientSettings = baseState.transientSettings();
+  }
+
+  /** Returns the state before any change. */
+  public ClusterState getBaseState() {
+    return baseState;
+  }
+
+  /** Returns the state with all changes so far, under the base state's version. Takes O(1). */
+  public ClusterState getState() {
+    return build(baseState.term(), baseState.version(), baseState.hash());
+  }
+
+  /** Returns a live view of the changes so far. */
+  public List<StateChange> getChanges() {
+    return Collections.unmodifiableList(changes);
+  }
+
+  /** Applies and records {@code change}. If it throws, nothing has changed. */
+  public void apply(StateChange change) {
+    switch (change) {
+      case StateChange.SetMaster(long uuid, NodeId nodeId) -> {
+        clusterUuid = uuid;
+        masterId = nodeId;
+      }
+      case StateChange.PutNode(NodeInfo node) -> nodes = nodes.plus(node.id(), node);
+      case StateChange.RemoveNode(NodeId nodeId) -> nodes = nodes.minus(nodeId);
+      case StateChange.PutIndex(IndexMetadata metadata) -> putIndex(metadata);
+      case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
+        IndexMetadata metadata = requireIndex(uuid).metadata();
+        putIndex(metadata.withMapping(metadata.mapping().merge(patch)));
+      }
+      case StateChange.RemoveIndex(IndexUuid uuid) -> {
+        indexNames = indexNames.minus(requireIndex(uuid).metadata().name());
+        indices = indices.minus(uuid);
+      }
+      case StateChange.PutShard(ShardId shardId, ShardRouting routing) -> {
+        IndexState index = requireIndex(shardId.index());
+        indices =
+            indices.plus(
+                shardId.index(),
+                new IndexState(index.metadata(), index.shards().with(shardId.number(), routing)));
+      }
+      case StateChange.PutSettings(Settings persistent, Settings transients) -> {
+        persistentSettings = persistent;
+        transientSettings = transients;
+      }
+    }
+    changes.add(change);
+  }
+
+  ClusterState build(long term, long version, long hash) {
+    return new ClusterState(
+        clusterUuid,
+        term,
+        version,
+        hash,
+        masterId,
+        nodes,
+        indices,
+        indexNames,
+        persistentSettings,
+        transientSettings);
+  }
+
+  private void putIndex(IndexMetadata metadata) {
+    IndexState existing = indices.get(metadata.uuid());
+    PVector<ShardRouting> shards =
+        existing != null
+            ? existing.shards()
+            : TreePVector.from(Collections.nCopies(metadata.shardCount(), ShardRouting.UNASSIGNED));
+    indices = indices.plus(metadata.uuid(), new IndexState(metadata, shards));
+    indexNames = indexNames.plus(metadata.name(), metadata.uuid());
+  }
+
+  private IndexState requireIndex(IndexUuid uuid) {
+    return requireNonNull(indices.get(uuid), () -> "index " + uuid + " does not exist");
+  }
+}
