@@ -1,0 +1,48 @@
+package wulan.api.write;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write of one document, already validated for contradictory parameters.
+ *
+ * @param routing the custom routing value to store with the document, or null
+ */
+public record WriteItem(String id, @Nullable String routing, Action action, Condition condition) {
+  /** What to write. Sources are JSON objects, which the primary parses and validates. */
+  public sealed interface Action {}
+
+  /** Creates or replaces the document. */
+  public record Index(byte[] source) implements Action {}
+
+  /** Creates the document; a 409 if it exists. */
+  public record Create(byte[] source) implements Action {}
+
+  /**
+   * Deep-merges {@code partial} into the document, atomically on the primary, so {@code
+   * retry_on_conflict} is never needed.
+   *
+   * @param upsert the source to index if the document is missing (for {@code doc_as_upsert}, the
+   *     same as {@code partial}), or null for a 404
+   * @param returnSource whether the result carries the updated source
+   */
+  public record Update(
+      byte[] partial, byte @Nullable [] upsert, boolean detectNoop, boolean returnSource)
+      implements Action {}
+
+  /** Deletes the document and leaves a tombstone. */
+  public record Delete() implements Action {}
+
+  /** A precondition on the current document; a 409 if it does not hold. */
+  public sealed interface Condition {
+    Condition NONE = new Unconditional();
+  }
+
+  /** Internal versioning: the new version is the current one plus 1. */
+  public record Unconditional() implements Condition {}
+
+  /** {@code if_seq_no} and {@code if_primary_term}. */
+  public record IfSeqNo(long seqNo, long primaryTerm) implements Condition {}
+
+  /** {@code version_type=external}, or {@code external_gte} if {@code allowEqual} is set. */
+  public record ExternalVersion(long version, boolean allowEqual) implements Condition {}
+}

@@ -1,0 +1,38 @@
+package wulan.api.write;
+
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Failure;
+
+/** The outcome of one {@link WriteItem}. */
+public sealed interface WriteResult {
+  /** The {@code result} field of a response. */
+  enum Kind {
+    CREATED,
+    UPDATED,
+    DELETED,
+    NOT_FOUND,
+    NOOP
+  }
+
+  /**
+   * An acknowledged write. For {@code NOOP}, the numbers are those of the unchanged document and
+   * the copy counts are 0.
+   *
+   * @param totalCopyCount the configured number of copies
+   * @param successfulCopyCount the copies that hold the write durably
+   * @param source the updated source if {@code returnSource} was set; null otherwise, and for a
+   *     recognized retry whose document has been overwritten since
+   */
+  record Success(
+      Kind kind,
+      long version,
+      long seqNo,
+      long primaryTerm,
+      int totalCopyCount,
+      int successfulCopyCount,
+      byte @Nullable [] source)
+      implements WriteResult {}
+
+  /** A final failure, to pass to the client. */
+  record Failed(Failure failure) implements WriteResult {}
+}

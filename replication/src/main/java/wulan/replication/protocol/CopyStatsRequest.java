@@ -1,0 +1,12 @@
+package wulan.replication.protocol;
+
+import java.util.List;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Request;
+
+/**
+ * Asks a data node about its shard copies, over the data lane.
+ *
+ * @param indices the indices to report; empty for all
+ */
+public record CopyStatsRequest(List<IndexUuid> indices) implements Request<CopyStatsResponse> {}

@@ -1,0 +1,15 @@
+package wulan.replication.protocol;
+
+import java.util.List;
+import wulan.runtime.Request;
+import wulan.runtime.ShardId;
+
+/**
+ * Reads the latest acknowledged values from the primaries on one node, behind the read barrier.
+ * Sent over the data lane, and safe to repeat.
+ */
+public record GetRequest(long stateVersion, long timeoutNanos, List<Shard> shards)
+    implements Request<GetResponse> {
+  /** The IDs to read from one shard. */
+  public record Shard(ShardId shardId, List<String> ids, boolean includeSource) {}
+}

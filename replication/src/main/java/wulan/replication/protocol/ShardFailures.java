@@ -1,0 +1,31 @@
+package wulan.replication.protocol;
+
+import wulan.runtime.Failure;
+import wulan.runtime.ShardId;
+
+/** The failures by which a primary tells a coordinator whether it can retry. */
+public final class ShardFailures {
+  /**
+   * This attempt executed nothing, because the node is not the primary for the term. Retry after
+   * the next cluster state or a short backoff.
+   */
+  public static final String NOT_PRIMARY = "unavailable_shards_exception";
+
+  /**
+   * The write may or may not take effect. Treat it like a transport failure: retry with {@code
+   * retry} set, and report this type to the client if no attempt gives a result.
+   */
+  public static final String UNKNOWN_OUTCOME = "unknown_write_outcome_exception";
+
+  private ShardFailures() {}
+
+  public static Failure createNotPrimary(ShardId shardId, String reason) {
+    return new Failure(
+        503, NOT_PRIMARY, "[" + shardId + "] primary shard is not active: " + reason);
+  }
+
+  public static Failure createUnknownOutcome(ShardId shardId, String reason) {
+    return new Failure(
+        503, UNKNOWN_OUTCOME, "[" + shardId + "] the write may or may not take effect: " + reason);
+  }
+}

@@ -1,0 +1,39 @@
+package wulan.replication.protocol;
+
+import java.util.List;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteItem;
+import wulan.runtime.Request;
+import wulan.runtime.ShardId;
+
+/**
+ * The write items of one client request for the primaries on one node. Sent over the data lane.
+ *
+ * <p>A frozen primary never answers, so cancel the call and retry once the cluster state shows
+ * another primary term. To apply a retry once, send the same {@code requestId} and, for each shard,
+ * the same items in the same order.
+ *
+ * @param requestId random and not 0, the same for every attempt
+ * @param stateVersion the coordinator's state version, which the node waits for
+ * @param timeoutNanos the time left until the client's deadline; the node answers within it, unless
+ *     it is waiting for the refresh of committed writes
+ */
+public record WriteRequest(
+    long requestId, long stateVersion, long timeoutNanos, RefreshPolicy refresh, List<Shard> shards)
+    implements Request<WriteResponse> {
+  /**
+   * The items of one shard, executed in order.
+   *
+   * @param primaryTerm the term in the coordinator's state; any other term refuses the request
+   * @param retry whether an earlier attempt ended in a transport failure, was cancelled, or had an
+   *     unknown outcome
+   * @param knownCommitPoint a sequence number assigned before the first attempt. Send -1, until
+   *     {@link WriteResponse.RetryUnverified} supplies one: a coordinator caches nothing
+   */
+  public record Shard(
+      ShardId shardId,
+      long primaryTerm,
+      boolean retry,
+      long knownCommitPoint,
+      List<WriteItem> items) {}
+}

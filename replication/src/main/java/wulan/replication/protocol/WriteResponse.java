@@ -1,0 +1,40 @@
+package wulan.replication.protocol;
+
+import java.util.List;
+import wulan.api.write.WriteResult;
+import wulan.runtime.Failure;
+import wulan.runtime.Message;
+
+/** One outcome for each shard of a {@link WriteRequest}, in the same order. */
+public record WriteResponse(List<Outcome> shards) implements Message {
+  /** What happened to the items of one shard. */
+  public sealed interface Outcome {}
+
+  /** One final result for each item, in order. */
+  public record Completed(List<WriteResult> results) implements Outcome {}
+
+  /**
+   * This attempt wrote nothing. Retry if the type is {@link ShardFailures#NOT_PRIMARY}; any other
+   * failure, such as a 429, is final. After an earlier attempt with an unknown outcome, the outcome
+   * is still unknown.
+   */
+  public record NotExecuted(Failure failure) implements Outcome {}
+
+  /** See {@link ShardFailures#UNKNOWN_OUTCOME}. */
+  public record Unknown(Failure failure) implements Outcome {}
+
+  /**
+   * A retry was not executed, because the primary remembers only the request IDs after {@code
+   * seqNo}, which is above {@code knownCommitPoint}. If {@link #precedesFirstAttempt} holds, resend
+   * at once with {@code seqNo} as the known commit point. Otherwise the outcome is unknown for
+   * good.
+   *
+   * @param ageNanos a lower bound on the time since {@code seqNo} was assigned
+   */
+  public record RetryUnverified(long seqNo, long ageNanos) implements Outcome {
+    /** {@code elapsedNanos} runs from before the first attempt until this outcome arrived. */
+    public boolean precedesFirstAttempt(long elapsedNanos) {
+      return ageNanos > elapsedNanos + elapsedNanos / 8; // Clocks drift by up to 10%.
+    }
+  }
+}
