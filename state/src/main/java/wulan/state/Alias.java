@@ -3,10 +3,16 @@ package wulan.state;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
 
-/** An alias of one index. {@code filter} is a query in JSON form. */
+/**
+ * An alias of one index.
+ *
+ * @param filter a query in JSON form that searches through the alias must also match
+ * @param searchRouting comma-separated routing values
+ */
 public record Alias(
     String name,
     @Nullable JsonNode filter,
     @Nullable String indexRouting,
     @Nullable String searchRouting,
-    @Nullable Boolean writeIndex) {}
+    @Nullable Boolean writeIndex,
+    @Nullable Boolean hidden) {}

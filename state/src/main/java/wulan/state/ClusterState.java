@@ -1,7 +1,9 @@
 package wulan.state;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
+import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
@@ -19,6 +21,8 @@ public record ClusterState(
     PSortedMap<NodeId, NodeInfo> nodes,
     PSortedMap<IndexUuid, IndexState> indices,
     PSortedMap<String, IndexUuid> indexNames,
+    PSortedMap<String, PSortedSet<IndexUuid>> aliasIndices,
+    MappingPool mappingPool,
     Settings persistentSettings,
     Settings transientSettings) {
   public static final ClusterState EMPTY =
@@ -31,6 +35,8 @@ public record ClusterState(
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
+          TreePMap.empty(),
+          MappingPool.EMPTY,
           Settings.EMPTY,
           Settings.EMPTY);
 
@@ -45,6 +51,12 @@ public record ClusterState(
   public @Nullable IndexState getIndex(String name) {
     IndexUuid uuid = indexNames.get(name);
     return uuid == null ? null : indices.get(uuid);
+  }
+
+  /** Returns the indices that have the alias {@code aliasName}. */
+  public List<IndexState> getAliasedIndices(String aliasName) {
+    PSortedSet<IndexUuid> uuids = aliasIndices.get(aliasName);
+    return uuids == null ? List.of() : uuids.stream().map(indices::get).toList();
   }
 
   public @Nullable ShardRouting getShard(ShardId shardId) {

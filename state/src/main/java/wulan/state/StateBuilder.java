@@ -8,11 +8,14 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
+import org.pcollections.PSortedSet;
 import org.pcollections.PVector;
+import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.state.mapping.Mapping;
 
 /** Applies changes to a state one at a time and records them. Not thread-safe. */
 public final class StateBuilder {
@@ -23,6 +26,8 @@ public final class StateBuilder {
   private PSortedMap<NodeId, NodeInfo> nodes;
   private PSortedMap<IndexUuid, IndexState> indices;
   private PSortedMap<String, IndexUuid> indexNames;
+  private PSortedMap<String, PSortedSet<IndexUuid>> aliasIndices;
+  private MappingPool mappingPool;
   private Settings persistentSettings;
   private Settings transientSettings;
 
@@ -33,6 +38,8 @@ public final class StateBuilder {
     nodes = baseState.nodes();
     indices = baseState.indices();
     indexNames = baseState.indexNames();
+    aliasIndices = baseState.aliasIndices();
+    mappingPool = baseState.mappingPool();
     persistentSettings = baseState.persistentSettings();
     transientSettings = baseState.transientSettings();
   }
@@ -66,10 +73,7 @@ public final class StateBuilder {
         IndexMetadata metadata = requireIndex(uuid).metadata();
         putIndex(metadata.withMapping(metadata.mapping().merge(patch)));
       }
-      case StateChange.RemoveIndex(IndexUuid uuid) -> {
-        indexNames = indexNames.minus(requireIndex(uuid).metadata().name());
-        indices = indices.minus(uuid);
-      }
+      case StateChange.RemoveIndex(IndexUuid uuid) -> removeIndex(requireIndex(uuid).metadata());
       case StateChange.PutShard(ShardId shardId, ShardRouting routing) -> {
         IndexState index = requireIndex(shardId.index());
         indices =
@@ -95,18 +99,50 @@ public final class StateBuilder {
         nodes,
         indices,
         indexNames,
+        aliasIndices,
+        mappingPool,
         persistentSettings,
         transientSettings);
   }
 
+  /** Adds or replaces an index without recording a change. */
+  void putIndex(IndexMetadata metadata, PVector<ShardRouting> shards) {
+    IndexUuid uuid = metadata.uuid();
+    Mapping mapping = mappingPool.getSharedInstance(metadata.mapping());
+    IndexState existing = indices.get(uuid);
+    if (existing != null) {
+      removeIndex(existing.metadata());
+    }
+    mappingPool = mappingPool.addReference(mapping);
+    indices = indices.plus(uuid, new IndexState(metadata.withMapping(mapping), shards));
+    indexNames = indexNames.plus(metadata.name(), uuid);
+    for (String aliasName : metadata.aliases().keySet()) {
+      aliasIndices =
+          aliasIndices.plus(
+              aliasName, aliasIndices.getOrDefault(aliasName, TreePSet.empty()).plus(uuid));
+    }
+  }
+
   private void putIndex(IndexMetadata metadata) {
     IndexState existing = indices.get(metadata.uuid());
-    PVector<ShardRouting> shards =
+    putIndex(
+        metadata,
         existing != null
             ? existing.shards()
-            : TreePVector.from(Collections.nCopies(metadata.shardCount(), ShardRouting.UNASSIGNED));
-    indices = indices.plus(metadata.uuid(), new IndexState(metadata, shards));
-    indexNames = indexNames.plus(metadata.name(), metadata.uuid());
+            : TreePVector.from(
+                Collections.nCopies(metadata.shardCount(), ShardRouting.UNASSIGNED)));
+  }
+
+  private void removeIndex(IndexMetadata metadata) {
+    indices = indices.minus(metadata.uuid());
+    indexNames = indexNames.minus(metadata.name());
+    mappingPool = mappingPool.removeReference(metadata.mapping());
+    for (String aliasName : metadata.aliases().keySet()) {
+      PSortedSet<IndexUuid> uuids =
+          requireNonNull(aliasIndices.get(aliasName)).minus(metadata.uuid());
+      aliasIndices =
+          uuids.isEmpty() ? aliasIndices.minus(aliasName) : aliasIndices.plus(aliasName, uuids);
+    }
   }
 
   private IndexState requireIndex(IndexUuid uuid) {

@@ -1,32 +1,63 @@
 package wulan.state;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import wulan.runtime.ShardId;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePVector;
+import wulan.runtime.NodeId;
+import wulan.state.mapping.Mapping;
 
-/** A whole cluster state, as the changes that build it from the empty state. */
-public record StateSnapshot(long term, long version, long hash, List<StateChange> changes) {
+/** A whole cluster state in a form that can be encoded. Each distinct mapping is stored once. */
+public record StateSnapshot(
+    long term,
+    long version,
+    long hash,
+    long clusterUuid,
+    @Nullable NodeId masterId,
+    Settings persistentSettings,
+    Settings transientSettings,
+    List<NodeInfo> nodes,
+    List<Mapping> mappings,
+    List<IndexEntry> indices) {
+  /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
+  public record IndexEntry(IndexMetadata metadata, int mappingOrdinal, List<ShardRouting> shards) {}
+
   public static StateSnapshot of(ClusterState state) {
-    List<StateChange> changes = new ArrayList<>();
-    if (state.masterId() != null) {
-      changes.add(new StateChange.SetMaster(state.clusterUuid(), state.masterId()));
-    }
-    changes.add(new StateChange.PutSettings(state.persistentSettings(), state.transientSettings()));
-    state.nodes().values().forEach(node -> changes.add(new StateChange.PutNode(node)));
+    Map<Mapping, Integer> mappingOrdinals = new LinkedHashMap<>();
+    List<IndexEntry> indices = new ArrayList<>();
     for (IndexState index : state.indices().values()) {
-      changes.add(new StateChange.PutIndex(index.metadata()));
-      for (int number = 0; number < index.shards().size(); number++) {
-        changes.add(
-            new StateChange.PutShard(
-                new ShardId(index.metadata().uuid(), number), index.shards().get(number)));
-      }
+      IndexMetadata metadata = index.metadata();
+      int ordinal =
+          mappingOrdinals.computeIfAbsent(metadata.mapping(), _ -> mappingOrdinals.size());
+      indices.add(new IndexEntry(metadata.withMapping(Mapping.EMPTY), ordinal, index.shards()));
     }
-    return new StateSnapshot(state.term(), state.version(), state.hash(), changes);
+    return new StateSnapshot(
+        state.term(),
+        state.version(),
+        state.hash(),
+        state.clusterUuid(),
+        state.masterId(),
+        state.persistentSettings(),
+        state.transientSettings(),
+        List.copyOf(state.nodes().values()),
+        List.copyOf(mappingOrdinals.keySet()),
+        indices);
   }
 
   public ClusterState toState() {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
-    changes.forEach(builder::apply);
+    if (masterId != null) {
+      builder.apply(new StateChange.SetMaster(clusterUuid, masterId));
+    }
+    builder.apply(new StateChange.PutSettings(persistentSettings, transientSettings));
+    nodes.forEach(node -> builder.apply(new StateChange.PutNode(node)));
+    for (IndexEntry index : indices) {
+      builder.putIndex(
+          index.metadata().withMapping(mappings.get(index.mappingOrdinal())),
+          TreePVector.from(index.shards()));
+    }
     return builder.build(term, version, hash);
   }
 }

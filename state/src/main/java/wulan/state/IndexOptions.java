@@ -1,0 +1,41 @@
+package wulan.state;
+
+import java.util.List;
+import wulan.runtime.WulanException;
+
+/**
+ * How an index expression treats missing names and wildcards.
+ *
+ * @param ignoreUnavailable whether a name that does not exist is skipped instead of being a 404
+ * @param allowNoIndices whether a wildcard, or the whole expression, may match nothing
+ * @param expandVisible whether wildcards match indices and aliases at all
+ * @param expandHidden whether wildcards also match hidden indices and aliases
+ */
+public record IndexOptions(
+    boolean ignoreUnavailable,
+    boolean allowNoIndices,
+    boolean expandVisible,
+    boolean expandHidden) {
+  /** The defaults of most APIs, search included. */
+  public static final IndexOptions DEFAULT = new IndexOptions(false, true, true, false);
+
+  /** Selects whatever exists, hidden or not. */
+  public static final IndexOptions LENIENT = new IndexOptions(true, true, true, true);
+
+  /** Returns these options with the values of an {@code expand_wildcards} parameter. */
+  public IndexOptions withExpandWildcards(List<String> values) {
+    boolean visible = false;
+    boolean hidden = false;
+    for (String value : values) {
+      switch (value) {
+        case "open" -> visible = true;
+        case "hidden" -> hidden = true;
+        case "all", "none" -> visible = hidden = value.equals("all");
+        case "closed" -> {} // Indices cannot be closed, so this state matches none.
+        default ->
+            throw WulanException.illegalArgument("No valid expand wildcard value [" + value + "]");
+      }
+    }
+    return new IndexOptions(ignoreUnavailable, allowNoIndices, visible, hidden);
+  }
+}

@@ -1,0 +1,252 @@
+package wulan.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Failure;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+
+/** Resolves index expressions: names, aliases, wildcards, exclusions and {@code _all}. */
+public final class IndexResolver {
+  public static final String INDEX_NOT_FOUND = "index_not_found_exception";
+
+  /**
+   * An index to search.
+   *
+   * @param filters alias filters of which a hit must match at least one; empty if unfiltered
+   * @param routingValues the routing values whose shards are searched; null for all shards
+   */
+  public record SearchTarget(
+      IndexState index, List<JsonNode> filters, @Nullable List<String> routingValues) {}
+
+  /** The index of a single-document request, with the routing value of the request or alias. */
+  public record DocumentTarget(IndexState index, @Nullable String routing) {}
+
+  private IndexResolver() {}
+
+  /** Returns the 404 for a missing index or alias. */
+  public static WulanException createIndexNotFound(String name) {
+    return new Failure(404, INDEX_NOT_FOUND, "no such index [" + name + "]")
+        .withDetail("index", name)
+        .withDetail("resource.id", name)
+        .withDetail("resource.type", "index_or_alias")
+        .withDetail("index_uuid", "_na_")
+        .toException();
+  }
+
+  /** Returns the indices of {@code expression} in name order. An empty expression means all. */
+  public static List<IndexState> resolveIndices(
+      ClusterState state, List<String> expression, IndexOptions options) {
+    return List.copyOf(collectIndices(state, expandNames(state, expression, options, true)));
+  }
+
+  /** As {@link #resolveIndices}, but wildcards skip aliases, and naming an alias is a 400. */
+  public static List<IndexState> resolveConcreteIndices(
+      ClusterState state, List<String> expression, IndexOptions options) {
+    return List.copyOf(collectIndices(state, expandNames(state, expression, options, false)));
+  }
+
+  /**
+   * Returns the indices of {@code expression} in name order, with the filters and routing of the
+   * aliases that name them. {@code routingValues} are those of the request; empty for none. An
+   * index is left out if its aliases' search routing excludes all of them.
+   */
+  public static List<SearchTarget> resolveSearchTargets(
+      ClusterState state,
+      List<String> expression,
+      IndexOptions options,
+      List<String> routingValues) {
+    List<String> requestRouting = routingValues.isEmpty() ? null : routingValues;
+    IndexState namedIndex = expression.size() == 1 ? state.getIndex(expression.getFirst()) : null;
+    if (namedIndex != null) {
+      return List.of(new SearchTarget(namedIndex, List.of(), requestRouting));
+    }
+    Set<String> names = expandNames(state, expression, options, true);
+    List<SearchTarget> targets = new ArrayList<>();
+    for (IndexState index : collectIndices(state, names)) {
+      SearchTarget target =
+          names.contains(index.metadata().name())
+              ? new SearchTarget(index, List.of(), requestRouting)
+              : combineAliases(index, names, requestRouting);
+      if (target.routingValues() == null || !target.routingValues().isEmpty()) {
+        targets.add(target);
+      }
+    }
+    return targets;
+  }
+
+  /**
+   * Returns the index that a write to {@code name} goes to, or null if there is no such index or
+   * alias. An alias without a write index, or one that contradicts {@code routing}, is a 400.
+   */
+  public static @Nullable DocumentTarget findWriteTarget(
+      ClusterState state, String name, @Nullable String routing) {
+    IndexState namedIndex = state.getIndex(name);
+    if (namedIndex != null) {
+      return new DocumentTarget(namedIndex, routing);
+    }
+    List<IndexState> indices = state.getAliasedIndices(name);
+    if (indices.isEmpty()) {
+      return null;
+    }
+    for (IndexState index : indices) {
+      Alias alias = requireNonNull(index.metadata().aliases().get(name));
+      if (Objects.requireNonNullElse(alias.writeIndex(), indices.size() == 1)) {
+        return applyIndexRouting(index, alias, routing);
+      }
+    }
+    throw WulanException.illegalArgument(
+        "no write index is defined for alias ["
+            + name
+            + "]. Set is_write_index=true on exactly one of its indices");
+  }
+
+  /** Returns the index of a get. A missing name is a 404, an alias of several indices a 400. */
+  public static DocumentTarget resolveReadTarget(
+      ClusterState state, String name, @Nullable String routing) {
+    IndexState namedIndex = state.getIndex(name);
+    if (namedIndex != null) {
+      return new DocumentTarget(namedIndex, routing);
+    }
+    List<IndexState> indices = state.getAliasedIndices(name);
+    if (indices.isEmpty()) {
+      throw createIndexNotFound(name);
+    }
+    if (indices.size() > 1) {
+      throw WulanException.illegalArgument(
+          "alias ["
+              + name
+              + "] has more than one index associated with it "
+              + indices.stream().map(index -> index.metadata().name()).sorted().toList()
+              + ", can't execute a single index op");
+    }
+    IndexState index = indices.getFirst();
+    return applyIndexRouting(index, requireNonNull(index.metadata().aliases().get(name)), routing);
+  }
+
+  private static DocumentTarget applyIndexRouting(
+      IndexState index, Alias alias, @Nullable String routing) {
+    if (alias.indexRouting() == null) {
+      return new DocumentTarget(index, routing);
+    }
+    if (routing != null && !routing.equals(alias.indexRouting())) {
+      throw WulanException.illegalArgument(
+          "Alias [%s] has index routing [%s], but the request has routing [%s]"
+              .formatted(alias.name(), alias.indexRouting(), routing));
+    }
+    return new DocumentTarget(index, alias.indexRouting());
+  }
+
+  private static SearchTarget combineAliases(
+      IndexState index, Set<String> names, @Nullable List<String> requestRouting) {
+    List<JsonNode> filters = new ArrayList<>();
+    Set<String> aliasRouting = new TreeSet<>();
+    boolean unfiltered = false;
+    boolean unrouted = false;
+    for (Alias alias : index.metadata().aliases().values()) {
+      if (!names.contains(alias.name())) {
+        continue;
+      }
+      if (alias.filter() == null) {
+        unfiltered = true;
+      } else {
+        filters.add(alias.filter());
+      }
+      if (alias.searchRouting() == null) {
+        unrouted = true;
+      } else {
+        aliasRouting.addAll(Arrays.asList(alias.searchRouting().split(",")));
+      }
+    }
+    if (requestRouting != null) {
+      aliasRouting.retainAll(requestRouting);
+    }
+    return new SearchTarget(
+        index,
+        unfiltered ? List.of() : filters,
+        unrouted ? requestRouting : List.copyOf(aliasRouting));
+  }
+
+  private static Collection<IndexState> collectIndices(ClusterState state, Set<String> names) {
+    SortedMap<String, IndexState> indices = new TreeMap<>();
+    for (String name : names) {
+      IndexState namedIndex = state.getIndex(name);
+      for (IndexState index :
+          namedIndex != null ? List.of(namedIndex) : state.getAliasedIndices(name)) {
+        indices.put(index.metadata().name(), index);
+      }
+    }
+    return indices.values();
+  }
+
+  /** Returns the existing index and alias names that {@code expression} selects. */
+  private static Set<String> expandNames(
+      ClusterState state, List<String> expression, IndexOptions options, boolean includeAliases) {
+    Set<String> names = new TreeSet<>();
+    boolean wildcardSeen = false;
+    boolean selectsAll = expression.isEmpty() || expression.equals(List.of("_all"));
+    for (String part : selectsAll ? List.of("*") : expression) {
+      if (wildcardSeen && part.startsWith("-")) {
+        names.removeIf(name -> Wildcards.matches(part.substring(1), name));
+      } else if (part.startsWith("_")) {
+        throw IndexNames.createInvalidIndexName(part, "must not start with '_'.");
+      } else if (Wildcards.isPattern(part)) {
+        wildcardSeen = true;
+        List<String> matches = matchNames(state, part, options, includeAliases && !selectsAll);
+        if (matches.isEmpty() && !options.allowNoIndices()) {
+          throw createIndexNotFound(selectsAll ? "_all" : part);
+        }
+        names.addAll(matches);
+      } else if (state.getIndex(part) != null
+          || (includeAliases && state.aliasIndices().containsKey(part))) {
+        names.add(part);
+      } else if (!options.ignoreUnavailable()) {
+        throw state.aliasIndices().containsKey(part)
+            ? WulanException.illegalArgument(
+                "The provided expression ["
+                    + part
+                    + "] matches an alias, specify the corresponding concrete indices instead.")
+            : createIndexNotFound(part);
+      }
+    }
+    if (names.isEmpty() && !options.allowNoIndices()) {
+      throw createIndexNotFound(String.join(",", expression));
+    }
+    return names;
+  }
+
+  private static List<String> matchNames(
+      ClusterState state, String pattern, IndexOptions options, boolean includeAliases) {
+    List<String> matches = new ArrayList<>();
+    if (!options.expandVisible()) {
+      return matches;
+    }
+    boolean includeHidden = options.expandHidden() || pattern.startsWith(".");
+    for (IndexState index : state.indices().values()) {
+      IndexMetadata metadata = index.metadata();
+      if (Wildcards.matches(pattern, metadata.name())
+          && (includeHidden || !IndexSettings.HIDDEN.get(metadata.settings()))) {
+        matches.add(metadata.name());
+      }
+      for (Alias alias : metadata.aliases().values()) {
+        if (includeAliases
+            && Wildcards.matches(pattern, alias.name())
+            && (includeHidden || !Boolean.TRUE.equals(alias.hidden()))) {
+          matches.add(alias.name());
+        }
+      }
+    }
+    return matches;
+  }
+}

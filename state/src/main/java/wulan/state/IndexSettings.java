@@ -1,0 +1,62 @@
+package wulan.state;
+
+import static wulan.state.Setting.ofBoolean;
+import static wulan.state.Setting.ofChoice;
+import static wulan.state.Setting.ofGroup;
+import static wulan.state.Setting.ofInt;
+import static wulan.state.Setting.ofList;
+import static wulan.state.Setting.ofNanos;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+
+/** Every index setting. A key that is not defined here is refused. */
+public final class IndexSettings {
+  public static final SettingRegistry REGISTRY = new SettingRegistry();
+
+  public static final Setting<Integer> SHARD_COUNT =
+      REGISTRY.register(ofInt("index.number_of_shards", 1, 1, 1024).asStatic());
+  public static final Setting<Integer> REPLICA_COUNT =
+      REGISTRY.register(ofInt("index.number_of_replicas", 1, 0, 1024));
+  public static final Setting<Boolean> HIDDEN = REGISTRY.register(ofBoolean("index.hidden", false));
+
+  // Placement.
+  public static final Setting<Long> NODE_LEFT_DELAY =
+      REGISTRY.register(ofNanos("index.unassigned.node_left.delayed_timeout", "60s"));
+
+  /** How many shards of the index share a node; 0 derives it from the measured load. */
+  public static final Setting<Integer> GROUP_SIZE =
+      REGISTRY.register(ofInt("index.routing.allocation.group_size", 0, 0, 1024));
+
+  // Writes and storage.
+  public static final Setting<Long> REFRESH_INTERVAL =
+      REGISTRY.register(ofNanos("index.refresh_interval", "1s"));
+  public static final Setting<Long> TOMBSTONE_RETENTION =
+      REGISTRY.register(ofNanos("index.gc_deletes", "7d"));
+
+  /** Every write is fsynced before it is acknowledged, so {@code async} is refused. */
+  public static final Setting<String> DURABILITY =
+      REGISTRY.register(ofChoice("index.translog.durability", "request", "request"));
+
+  public static final Setting<List<String>> SORT_FIELDS =
+      REGISTRY.register(ofList("index.sort.field", "").asStatic());
+  public static final Setting<List<String>> SORT_ORDERS =
+      REGISTRY.register(ofList("index.sort.order", "").asStatic());
+  public static final Setting<List<String>> SORT_MODES =
+      REGISTRY.register(ofList("index.sort.mode", "").asStatic());
+  public static final Setting<List<String>> SORT_MISSING_VALUES =
+      REGISTRY.register(ofList("index.sort.missing", "").asStatic());
+
+  // Mapping and analysis.
+  public static final Setting<JsonNode> ANALYSIS = REGISTRY.register(ofGroup("index.analysis."));
+  public static final Setting<Integer> MAX_FIELD_COUNT =
+      REGISTRY.register(ofInt("index.mapping.total_fields.limit", 1000, 0));
+
+  // Search.
+  public static final Setting<Integer> MAX_RESULT_WINDOW =
+      REGISTRY.register(ofInt("index.max_result_window", 10_000, 1));
+  public static final Setting<Integer> MAX_TERMS_COUNT =
+      REGISTRY.register(ofInt("index.max_terms_count", 65_536, 1));
+
+  private IndexSettings() {}
+}
