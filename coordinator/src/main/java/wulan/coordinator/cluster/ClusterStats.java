@@ -1,0 +1,23 @@
+package wulan.coordinator.cluster;
+
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.NodeAddress;
+
+/**
+ * One node's figures about the cluster state. Counters start at 0 with the process.
+ *
+ * @param masterAddress the master that answers this node's heartbeats, or null
+ * @param versionLag how far the applied version is behind the master's latest heartbeat reply
+ * @param applyNanos the total time spent decoding and applying {@code appliedDeltaCount} deltas
+ * @param listenerNanos the total time spent in state listeners on the data loop
+ */
+public record ClusterStats(
+    long term,
+    @Nullable NodeAddress masterAddress,
+    long appliedVersion,
+    long versionLag,
+    boolean leaseValid,
+    long appliedDeltaCount,
+    long applyNanos,
+    long listenerNanos,
+    long snapshotCount) {}
