@@ -1,0 +1,65 @@
+package wulan.engine.store;
+
+import java.io.IOException;
+import java.util.Collection;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, reference-counted view of one shard copy. Thread-safe. Every acquisition between
+ * two refreshes returns the same instance, and each one is matched by one {@link #close}.
+ *
+ * <p>A leaf's documents, postings and values depend only on its core cache key; its live documents
+ * only lose members over time. A leaf without a core cache helper must not be cached. Never
+ * interrupt a thread that uses a snapshot.
+ */
+public interface ShardSnapshot extends AutoCloseable {
+  /** Returns a query for the top-level documents with these IDs. */
+  static Query createIdsQuery(Collection<String> ids) {
+    return new TermInSetQuery(MetaFields.ID, ids.stream().map(BytesRef::new).toList());
+  }
+
+  /** Returns the reader, which holds no tombstones. The caller does not close it. */
+  IndexReader getReader();
+
+  /** Returns the last visible operation's sequence number, or -1. */
+  long getVisibleSeqNo();
+
+  /**
+   * Returns whether ascending doc IDs across all leaves have ascending sequence numbers. If not,
+   * the index has an index sort, and a leaf whose {@code getMetaData().sort()} is not null is in
+   * that order, with {@code _seq_no} as its last key.
+   */
+  boolean isInSeqNoOrder();
+
+  /**
+   * Returns the top-level documents of {@code leaf}, deleted ones included, or null if it has no
+   * nested documents. Nested documents directly precede their top-level document. Do not modify.
+   */
+  @Nullable FixedBitSet getRootDocuments(LeafReaderContext leaf) throws IOException;
+
+  /** Like the accessors below, takes a top-level document's leaf-relative ID, in any order. */
+  String getId(LeafReaderContext leaf, int doc) throws IOException;
+
+  byte[] getSource(LeafReaderContext leaf, int doc) throws IOException;
+
+  @Nullable String getRouting(LeafReaderContext leaf, int doc) throws IOException;
+
+  long getSeqNo(LeafReaderContext leaf, int doc) throws IOException;
+
+  long getPrimaryTerm(LeafReaderContext leaf, int doc) throws IOException;
+
+  long getVersion(LeafReaderContext leaf, int doc) throws IOException;
+
+  /** Adds a reference, to be released by one more {@link #close}. The caller already holds one. */
+  void retain();
+
+  /** Releases one reference. */
+  @Override
+  void close();
+}
