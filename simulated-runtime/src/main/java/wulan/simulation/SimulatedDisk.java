@@ -1,0 +1,155 @@
+package wulan.simulation;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import wulan.runtime.Disk;
+import wulan.runtime.DiskFile;
+
+/** An in-memory disk that tracks what has been synced, and injects faults. */
+public final class SimulatedDisk {
+  /** Thrown out of the disk operation during which the power fails. */
+  public static final class PowerLoss extends Error {
+    PowerLoss() {
+      super("power lost", null, false, false);
+    }
+  }
+
+  private final Directory root = new Directory();
+  private int operationsUntilPowerLoss = -1;
+  private boolean full;
+  private boolean nextSyncFails;
+  private Disk.Usage usage = new Disk.Usage(1L << 40, 1L << 39);
+
+  public Disk getRoot() {
+    return root;
+  }
+
+  /** While the disk is full, a write that would grow a file fails. */
+  public void setFull(boolean newFull) {
+    full = newFull;
+  }
+
+  public void setUsage(Disk.Usage newUsage) {
+    usage = newUsage;
+  }
+
+  /** Fails the next file sync. Its blocks stay readable, but no later sync makes them durable. */
+  public void failNextSync() {
+    nextSyncFails = true;
+  }
+
+  /** Cuts the machine's power in the middle of a task, after this many more changes or syncs. */
+  public void losePowerAfter(int operationCount) {
+    operationsUntilPowerLoss = operationCount;
+  }
+
+  /** Returns a disk with the current content, all of it durable: a backup to restore later. */
+  public SimulatedDisk copy() {
+    SimulatedDisk copy = new SimulatedDisk();
+    root.copyTo(copy.root);
+    return copy;
+  }
+
+  /** Drops, at random, what has not been synced. */
+  public void losePower(RandomGenerator random) {
+    operationsUntilPowerLoss = -1;
+    root.losePower(random);
+  }
+
+  void countOperation() {
+    if (operationsUntilPowerLoss >= 0 && operationsUntilPowerLoss-- == 0) {
+      throw new PowerLoss();
+    }
+  }
+
+  boolean isFull() {
+    return full;
+  }
+
+  boolean takeSyncFailure() {
+    boolean fails = nextSyncFails;
+    nextSyncFails = false;
+    return fails;
+  }
+
+  private final class Directory implements Disk {
+    private final Map<String, Directory> subdirectories = new TreeMap<>();
+    private Map<String, SimulatedFile> files = new TreeMap<>();
+
+    /**
+     * The listing before each change since the last sync; power loss can bring back any of them.
+     */
+    private final List<Map<String, SimulatedFile>> earlierListings = new ArrayList<>();
+
+    @Override
+    public List<String> listFiles() {
+      return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public DiskFile openFile(String name) {
+      if (!files.containsKey(name)) {
+        beginChange();
+      }
+      return files.computeIfAbsent(name, _ -> new SimulatedFile(SimulatedDisk.this, new byte[0]));
+    }
+
+    @Override
+    public void renameFile(String name, String newName) throws IOException {
+      if (!files.containsKey(name)) {
+        throw new NoSuchFileException(name);
+      }
+      beginChange();
+      files.put(newName, files.remove(name));
+    }
+
+    @Override
+    public void deleteFile(String name) {
+      beginChange();
+      files.remove(name);
+    }
+
+    @Override
+    public void syncDirectory() {
+      countOperation();
+      earlierListings.clear();
+    }
+
+    @Override
+    public Directory openDirectory(String name) {
+      return subdirectories.computeIfAbsent(name, _ -> new Directory());
+    }
+
+    @Override
+    public Usage getUsage() {
+      return full ? new Usage(usage.totalBytes(), 0) : usage;
+    }
+
+    private void beginChange() {
+      countOperation();
+      earlierListings.add(new TreeMap<>(files));
+    }
+
+    private void losePower(RandomGenerator random) {
+      earlierListings.add(files);
+      files = earlierListings.get(random.nextInt(earlierListings.size()));
+      earlierListings.clear();
+      files.values().forEach(file -> file.losePower(random));
+      subdirectories.values().forEach(directory -> directory.losePower(random));
+    }
+
+    private void copyTo(Directory target) {
+      files.forEach((name, file) -> target.addFile(name, file.copyContent()));
+      subdirectories.forEach((name, directory) -> directory.copyTo(target.openDirectory(name)));
+    }
+
+    private void addFile(String name, byte[] content) {
+      files.put(name, new SimulatedFile(SimulatedDisk.this, content));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package wulan.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Invariants;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Network;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.codec.MessageTypes;
+
+/** One lane of one process on the {@link SimulatedNetwork}. */
+final class SimulatedEndpoint implements Network {
+  /** Stands in for the bytes of a send queue's high watermark. */
+  private static final int MAX_UNREAD_MESSAGES = 256;
+
+  /** What this endpoint knows of one peer. */
+  static final class Link {
+    long lastArrivalNanos;
+    int unreadCount;
+    @Nullable SimulatedProcess peer;
+  }
+
+  final SimulatedProcess process;
+  final Lane.Kind lane;
+  final Map<NodeAddress, Link> links = new LinkedHashMap<>();
+  private final SimulatedNetwork network;
+  private final Map<Class<?>, BiConsumer<NodeIdentity, Message>> handlers = new HashMap<>();
+  private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
+
+  SimulatedEndpoint(SimulatedNetwork network, SimulatedProcess process, Lane.Kind lane) {
+    this.network = network;
+    this.process = process;
+    this.lane = lane;
+  }
+
+  @Override
+  public void send(NodeAddress destination, Message message) {
+    if (destination.equals(process.getIdentity().address())) {
+      process.execute(() -> dispatch(process.getIdentity(), message));
+    } else if (process.isAlive()) {
+      network.transmit(this, destination, message);
+    }
+  }
+
+  @Override
+  public <M extends Message> void registerHandler(
+      Class<M> type, BiConsumer<NodeIdentity, M> handler) {
+    for (Class<?> concreteType : MessageTypes.register(type)) {
+      Object previous =
+          handlers.put(
+              concreteType, (sender, message) -> handler.accept(sender, type.cast(message)));
+      Invariants.check(previous == null, "%s already has a handler", concreteType);
+    }
+  }
+
+  @Override
+  public boolean isWritable(NodeAddress destination) {
+    return getLink(destination).unreadCount < MAX_UNREAD_MESSAGES;
+  }
+
+  @Override
+  public void addDisconnectListener(Consumer<NodeAddress> listener) {
+    disconnectListeners.add(listener);
+  }
+
+  Link getLink(NodeAddress address) {
+    return links.computeIfAbsent(address, _ -> new Link());
+  }
+
+  void dispatch(NodeIdentity sender, Message message) {
+    BiConsumer<NodeIdentity, Message> handler = handlers.get(message.getClass());
+    if (handler != null) {
+      handler.accept(sender, message);
+    }
+  }
+
+  void notifyDisconnect(NodeAddress address) {
+    links.remove(address);
+    process.runTask(() -> disconnectListeners.forEach(listener -> listener.accept(address)));
+  }
+}

@@ -1,0 +1,114 @@
+package wulan.simulation;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import wulan.runtime.DiskFile;
+
+/** A file's cached content, with the durable content of each block that differs from it. */
+final class SimulatedFile implements DiskFile {
+  private static final int BLOCK_BYTES = 4096;
+
+  private final SimulatedDisk disk;
+  private final Map<Integer, byte[]> durableBlocks = new TreeMap<>();
+
+  /** Blocks that a failed sync marked clean without writing them. */
+  private final Set<Integer> abandonedBlocks = new HashSet<>();
+
+  private byte[] content;
+  private int size;
+  private int durableSize;
+
+  SimulatedFile(SimulatedDisk disk, byte[] content) {
+    this.disk = disk;
+    this.content = content;
+    this.size = content.length;
+    this.durableSize = size;
+  }
+
+  @Override
+  public long getSize() {
+    return size;
+  }
+
+  @Override
+  public byte[] read(long position, int length) throws IOException {
+    if (position + length > size) {
+      throw new EOFException("cannot read " + length + " bytes at " + position + " of " + size);
+    }
+    return Arrays.copyOfRange(content, (int) position, (int) position + length);
+  }
+
+  @Override
+  public void write(long position, ByteBuffer source) throws IOException {
+    disk.countOperation();
+    int end = Math.toIntExact(position + source.remaining());
+    if (end > size && disk.isFull()) {
+      throw new IOException("No space left on device");
+    }
+    markDirty((int) position, end);
+    source.get(content, (int) position, source.remaining());
+    size = Math.max(size, end);
+  }
+
+  @Override
+  public void truncate(long newSize) {
+    disk.countOperation();
+    if (newSize < size) {
+      markDirty((int) newSize, size);
+      Arrays.fill(content, (int) newSize, size, (byte) 0);
+      size = (int) newSize;
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    disk.countOperation();
+    if (disk.takeSyncFailure()) {
+      abandonedBlocks.addAll(durableBlocks.keySet());
+      throw new IOException("Input/output error");
+    }
+    durableBlocks.keySet().retainAll(abandonedBlocks);
+    durableSize = size;
+  }
+
+  @Override
+  public void close() {}
+
+  byte[] copyContent() {
+    return Arrays.copyOf(content, size);
+  }
+
+  void losePower(RandomGenerator random) {
+    durableBlocks.forEach(
+        (block, bytes) -> {
+          if (abandonedBlocks.contains(block) || random.nextBoolean()) {
+            System.arraycopy(bytes, 0, content, block * BLOCK_BYTES, BLOCK_BYTES);
+          }
+        });
+    durableBlocks.clear();
+    abandonedBlocks.clear();
+    size = random.nextBoolean() ? size : durableSize;
+    durableSize = size;
+    Arrays.fill(content, size, content.length, (byte) 0);
+  }
+
+  private void markDirty(int start, int end) {
+    int endBlock = Math.ceilDiv(end, BLOCK_BYTES);
+    if (endBlock * BLOCK_BYTES > content.length) {
+      content = Arrays.copyOf(content, Math.max(endBlock * BLOCK_BYTES, 2 * content.length));
+    }
+    for (int block = start / BLOCK_BYTES; block < endBlock; block++) {
+      abandonedBlocks.remove(block);
+      durableBlocks.computeIfAbsent(
+          block,
+          index -> Arrays.copyOfRange(content, index * BLOCK_BYTES, (index + 1) * BLOCK_BYTES));
+    }
+  }
+}

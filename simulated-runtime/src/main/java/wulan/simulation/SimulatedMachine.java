@@ -1,0 +1,136 @@
+package wulan.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.BootRecord;
+import wulan.runtime.Invariants;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeRuntime;
+
+/** A machine with a disk and clocks, on which at most one process runs. */
+public final class SimulatedMachine {
+  private static final long START_WALL_MILLIS = 1_750_000_000_000L;
+
+  private final Simulation simulation;
+  private final NodeAddress address;
+  private final List<Runnable> stalledTasks = new ArrayList<>();
+  private SimulatedDisk disk;
+  private @Nullable SimulatedProcess process;
+  private @Nullable String haltReason;
+  private double clockRate = 1;
+  private long wallOffsetMillis;
+  private boolean diskStalled;
+
+  SimulatedMachine(Simulation simulation, NodeAddress address) {
+    this.simulation = simulation;
+    this.address = address;
+    this.disk = new SimulatedDisk();
+  }
+
+  public NodeAddress getAddress() {
+    return address;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Swaps the disk of a stopped machine, for a new one or for an earlier {@code copy()}. */
+  public void replaceDisk(SimulatedDisk newDisk) {
+    Invariants.check(process == null, "%s is running", address);
+    disk = newDisk;
+  }
+
+  /** Sets the speed of the monotonic clock relative to true time, from the next start on. */
+  public void setClockRate(double rate) {
+    clockRate = rate;
+  }
+
+  public void shiftWallClock(long millis) {
+    wallOffsetMillis += millis;
+  }
+
+  /** While the disk is stalled, tasks of the sync and background pools do not run. */
+  public void setDiskStalled(boolean stalled) {
+    diskStalled = stalled;
+    if (!stalled) {
+      stalledTasks.forEach(task -> simulation.schedule(0, task));
+      stalledTasks.clear();
+    }
+  }
+
+  /** Starts a process, on whose runtime the caller then constructs the components under test. */
+  public NodeRuntime start() {
+    Invariants.check(process == null, "%s is already running", address);
+    try {
+      BootRecord boot = BootRecord.recordBoot(disk.getRoot(), simulation.getRandom());
+      haltReason = null;
+      process = new SimulatedProcess(simulation, this, boot, clockRate);
+      return process;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Returns why the last process stopped itself, or null if it did not. */
+  public @Nullable String getHaltReason() {
+    return haltReason;
+  }
+
+  /** Kills the process: peers see their connections reset, and unsynced writes survive. */
+  public void kill() {
+    stopProcess(true);
+  }
+
+  /** Cuts the power: connections go silent, and unsynced writes are lost at random. */
+  public void losePower() {
+    stopProcess(false);
+    disk.losePower(simulation.getRandom());
+  }
+
+  /** Freezes or wakes the process. Its clocks keep running and its messages queue up. */
+  public void setPaused(boolean paused) {
+    if (process != null) {
+      process.setPaused(paused);
+    }
+  }
+
+  void halt(String reason) {
+    haltReason = reason;
+    kill();
+  }
+
+  @Nullable SimulatedProcess getProcess() {
+    return process;
+  }
+
+  long getWallMillis() {
+    return START_WALL_MILLIS + wallOffsetMillis + Nanos.toMillis(simulation.getNanos());
+  }
+
+  void runUnlessStalled(Runnable task) {
+    if (diskStalled) {
+      stalledTasks.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  private void stopProcess(boolean resetConnections) {
+    if (process != null) {
+      SimulatedProcess stopped = process;
+      process = null;
+      if (resetConnections) {
+        simulation.getNetwork().resetConnections(stopped);
+      }
+    }
+  }
+}

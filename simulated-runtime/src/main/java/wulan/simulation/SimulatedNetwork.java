@@ -1,0 +1,170 @@
+package wulan.simulation;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.codec.MessageTypes;
+
+/** Carries messages between machines, with partitions, delay, loss, repetition and reordering. */
+public final class SimulatedNetwork {
+  /** Sees every message between machines when it is sent. */
+  @FunctionalInterface
+  public interface Filter {
+    /** Returns false to lose the message. */
+    boolean accept(NodeAddress source, NodeAddress destination, Message message);
+  }
+
+  /**
+   * Random faults of all links; each probability is per message. A reordered message is held for up
+   * to 50 times {@code maxDelayNanos}.
+   */
+  public record Conditions(
+      long maxDelayNanos,
+      double lossProbability,
+      double repeatProbability,
+      double reorderProbability) {
+    public static final Conditions RELIABLE = new Conditions(Nanos.ofMillis(1), 0, 0, 0);
+  }
+
+  private record Direction(NodeAddress source, NodeAddress destination) {}
+
+  private final Simulation simulation;
+  private final Set<Direction> blockedDirections = new HashSet<>();
+  private final List<Filter> filters = new ArrayList<>();
+  private Conditions conditions = Conditions.RELIABLE;
+  private boolean encodingMessages = true;
+
+  SimulatedNetwork(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  public void setConditions(Conditions newConditions) {
+    conditions = newConditions;
+  }
+
+  /** Chooses whether each message passes through its codec, as it does by default. */
+  public void setEncodingMessages(boolean enabled) {
+    encodingMessages = enabled;
+  }
+
+  /** Adds {@code filter} until the result is cancelled. */
+  public Cancellable addFilter(Filter filter) {
+    filters.add(filter);
+    return () -> filters.remove(filter);
+  }
+
+  /** Silently loses what {@code source} sends to {@code destination}. */
+  public void blockOneWay(NodeAddress source, NodeAddress destination) {
+    blockedDirections.add(new Direction(source, destination));
+  }
+
+  /** Silently loses everything between the two sides. */
+  public void partition(Collection<NodeAddress> firstSide, Collection<NodeAddress> secondSide) {
+    for (NodeAddress first : firstSide) {
+      for (NodeAddress second : secondSide) {
+        blockOneWay(first, second);
+        blockOneWay(second, first);
+      }
+    }
+  }
+
+  /** Ends all partitions. Filters and conditions stay. */
+  public void heal() {
+    blockedDirections.clear();
+  }
+
+  void transmit(SimulatedEndpoint source, NodeAddress destination, Message message) {
+    NodeAddress sourceAddress = source.process.getIdentity().address();
+    for (int i = 0; i < filters.size(); i++) {
+      if (!filters.get(i).accept(sourceAddress, destination, message)) {
+        return;
+      }
+    }
+    if (isBlocked(sourceAddress, destination) || drawEvent(conditions.lossProbability)) {
+      return;
+    }
+    SimulatedEndpoint.Link link = source.getLink(destination);
+    for (int copyCount = drawEvent(conditions.repeatProbability) ? 2 : 1;
+        copyCount > 0;
+        copyCount--) {
+      link.lastArrivalNanos = Math.max(link.lastArrivalNanos, simulation.getNanos() + drawDelay());
+      long heldNanos = drawEvent(conditions.reorderProbability) ? 50 * drawDelay() : 0;
+      link.unreadCount++;
+      simulation.schedule(
+          link.lastArrivalNanos + heldNanos - simulation.getNanos(),
+          () -> deliver(source, link, destination, message));
+    }
+  }
+
+  /** Tells every peer that has exchanged messages with {@code process} that it is gone. */
+  void resetConnections(SimulatedProcess process) {
+    NodeAddress address = process.getIdentity().address();
+    for (Lane.Kind lane : Lane.Kind.values()) {
+      for (SimulatedEndpoint.Link link : process.getEndpoint(lane).links.values()) {
+        if (link.peer != null) {
+          sendReset(address, link.peer.getEndpoint(lane));
+        }
+      }
+    }
+  }
+
+  private void deliver(
+      SimulatedEndpoint source,
+      SimulatedEndpoint.Link link,
+      NodeAddress destination,
+      Message message) {
+    NodeIdentity sender = source.process.getIdentity();
+    SimulatedMachine machine = simulation.findMachine(destination);
+    SimulatedProcess receiver = machine == null ? null : machine.getProcess();
+    if (receiver == null) {
+      link.unreadCount--;
+      sendReset(destination, source);
+      return;
+    }
+    SimulatedEndpoint endpoint = receiver.getEndpoint(source.lane);
+    if (link.peer != null && link.peer != receiver) {
+      sendReset(destination, source);
+    }
+    link.peer = receiver;
+    endpoint.getLink(sender.address()).peer = source.process;
+    receiver.runTask(
+        () -> {
+          link.unreadCount--;
+          endpoint.dispatch(sender, encodingMessages ? copyThroughCodec(message) : message);
+        });
+  }
+
+  private static Message copyThroughCodec(Message message) {
+    MessageTypes.register(message.getClass());
+    return MessageTypes.CODEC.decode(MessageTypes.CODEC.encode(message));
+  }
+
+  private void sendReset(NodeAddress source, SimulatedEndpoint destination) {
+    if (!isBlocked(source, destination.process.getIdentity().address())) {
+      simulation.schedule(drawDelay(), () -> destination.notifyDisconnect(source));
+    }
+  }
+
+  private boolean isBlocked(NodeAddress source, NodeAddress destination) {
+    return !blockedDirections.isEmpty()
+        && blockedDirections.contains(new Direction(source, destination));
+  }
+
+  private long drawDelay() {
+    return simulation
+        .getRandom()
+        .nextLong(conditions.maxDelayNanos / 10, conditions.maxDelayNanos + 1);
+  }
+
+  private boolean drawEvent(double probability) {
+    return probability > 0 && simulation.getRandom().nextDouble() < probability;
+  }
+}

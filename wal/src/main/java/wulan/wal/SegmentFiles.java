@@ -1,0 +1,108 @@
+package wulan.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import wulan.runtime.Disk;
+import wulan.runtime.DiskFile;
+
+/**
+ * The log's files: segments by sequence number, and one spare with allocated blocks, so that an
+ * fsync of the next segment writes no file system metadata. Every method blocks and is thread-safe.
+ */
+final class SegmentFiles {
+  private static final String SEGMENT_PREFIX = "segment-";
+  private static final String SPARE_NAME = "spare";
+  private static final String UNFINISHED_SPARE_NAME = "spare.tmp";
+  private static final int ZERO_CHUNK_BYTES = 256 * 1024;
+
+  private final Disk disk;
+  private final int segmentBytes;
+  private final NavigableMap<Long, DiskFile> segments = new ConcurrentSkipListMap<>();
+
+  SegmentFiles(Disk disk, int segmentBytes) throws IOException {
+    this.disk = disk;
+    this.segmentBytes = segmentBytes;
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(SEGMENT_PREFIX)) {
+        segments.put(Long.parseLong(name.substring(SEGMENT_PREFIX.length())), disk.openFile(name));
+      }
+    }
+    disk.syncDirectory();
+  }
+
+  NavigableMap<Long, DiskFile> getSegments() {
+    return segments;
+  }
+
+  /**
+   * Returns a segment, first creating it, with a durable name, if it is new. One caller at a time.
+   */
+  DiskFile openSegment(long segment) throws IOException {
+    DiskFile file = segments.get(segment);
+    if (file == null) {
+      if (hasSpare()) {
+        disk.renameFile(SPARE_NAME, formatName(segment));
+      }
+      file = disk.openFile(formatName(segment));
+      try {
+        disk.syncDirectory();
+      } catch (IOException exception) {
+        file.close();
+        throw exception;
+      }
+      segments.put(segment, file);
+    }
+    return file;
+  }
+
+  /**
+   * Drops the segments before {@code firstRetainedSegment} and leaves a spare. One caller at a
+   * time.
+   */
+  void recycleSegments(long firstRetainedSegment) throws IOException {
+    for (Map.Entry<Long, DiskFile> entry : segments.headMap(firstRetainedSegment).entrySet()) {
+      segments.remove(entry.getKey());
+      long size = entry.getValue().getSize();
+      entry.getValue().close();
+      if (size >= segmentBytes && size <= 2L * segmentBytes && !hasSpare()) {
+        disk.renameFile(formatName(entry.getKey()), SPARE_NAME);
+      } else {
+        disk.deleteFile(formatName(entry.getKey()));
+      }
+      // Oldest first, each one durably: a gap between surviving segments would read as corruption.
+      disk.syncDirectory();
+    }
+    if (!hasSpare()) {
+      allocateSpare();
+    }
+  }
+
+  void close() throws IOException {
+    for (DiskFile file : segments.values()) {
+      file.close();
+    }
+  }
+
+  private void allocateSpare() throws IOException {
+    try (DiskFile file = disk.openFile(UNFINISHED_SPARE_NAME)) {
+      byte[] zeros = new byte[Math.min(segmentBytes, ZERO_CHUNK_BYTES)];
+      for (long offset = 0; offset < segmentBytes; offset += zeros.length) {
+        file.write(offset, ByteBuffer.wrap(zeros));
+      }
+      file.sync();
+    }
+    disk.renameFile(UNFINISHED_SPARE_NAME, SPARE_NAME);
+  }
+
+  private boolean hasSpare() throws IOException {
+    return disk.listFiles().contains(SPARE_NAME);
+  }
+
+  private static String formatName(long segment) {
+    return String.format(Locale.ROOT, "%s%010d", SEGMENT_PREFIX, segment);
+  }
+}

@@ -1,0 +1,287 @@
+package wulan.wal;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.DiskFile;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
+
+/**
+ * A node's append-only log of opaque records, with group commit. It belongs to the data loop,
+ * except where a method says otherwise. A failed write (a full disk) is retried, which shows as a
+ * stalled sync; a failed fsync halts the node. The caller bounds {@link #getPendingBytes}.
+ */
+public final class WriteAheadLog {
+  public static final int DEFAULT_SEGMENT_BYTES = 16 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+  private static final long WRITE_RETRY_NANOS = Nanos.ofMillis(200);
+
+  /** Receives the log's content at startup, in order. */
+  public interface Visitor {
+    void onRecord(long position, byte[] record) throws IOException;
+
+    /**
+     * Reports that records which were durable, from {@code start} to {@code end}, are unreadable.
+     */
+    void onCorruption(long start, long end) throws IOException;
+  }
+
+  private record Waiter(long position, Runnable action) {}
+
+  private final NodeRuntime runtime;
+  private final Scheduler scheduler;
+  private final BlockingExecutor syncExecutor;
+  private final BlockingExecutor backgroundExecutor;
+  private final int segmentBytes;
+  private final SegmentFiles files;
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+
+  /** Where the group after the one being written starts, and where its predecessor ends. */
+  private long nextGroupPosition;
+
+  private long sealedEndPosition;
+  private long lastRecordPosition;
+  private @Nullable Group openGroup;
+  private @Nullable Group writingGroup;
+  private long firstRetainedSegment;
+  private boolean recycling;
+  private boolean recyclingRequested;
+  private long syncCount;
+  private volatile long durablePosition;
+  private volatile long syncStartNanos;
+
+  /** Opens the log in the {@code wal} directory and replays it to {@code visitor}. Blocks. */
+  public WriteAheadLog(NodeRuntime runtime, int segmentBytes, Visitor visitor) throws IOException {
+    this.runtime = runtime;
+    this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    this.syncExecutor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
+    this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
+    this.segmentBytes = segmentBytes;
+    this.files = new SegmentFiles(runtime.getDisk().openDirectory("wal"), segmentBytes);
+    NavigableMap<Long, DiskFile> segments = files.getSegments();
+    sealedEndPosition = replaySegments(segments, visitor);
+    durablePosition = sealedEndPosition;
+    // A new segment for each run, so that a torn group is never partly overwritten.
+    nextGroupPosition = Positions.of(segments.isEmpty() ? 1 : segments.lastKey() + 1, 0);
+    firstRetainedSegment = segments.isEmpty() ? 1 : segments.firstKey();
+    scheduler.execute(this::recycleSegments);
+  }
+
+  /** Adds a record, starts making it durable, and returns its position. Positions only grow. */
+  public long append(byte[] record) {
+    if (openGroup == null) {
+      openGroup = new Group(nextGroupPosition, sealedEndPosition);
+      if (writingGroup == null) {
+        scheduler.execute(this::sealOpenGroup);
+      }
+    }
+    lastRecordPosition = openGroup.addRecord(record);
+    return lastRecordPosition;
+  }
+
+  /**
+   * Runs {@code action} once every record appended so far is durable: in call order, maybe inline.
+   */
+  public void awaitDurable(Runnable action) {
+    if (waiters.isEmpty() && lastRecordPosition <= durablePosition) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(lastRecordPosition, action));
+    }
+  }
+
+  /** Reads a durable record; fails if it is corrupt or was released. Blocks; thread-safe. */
+  public byte[] readRecord(long position) throws IOException {
+    DiskFile file = files.getSegments().get(Positions.getSegment(position));
+    if (file == null) {
+      throw new NoSuchFileException("the WAL segment of position " + position + " was released");
+    }
+    return Group.readRecord(file, position);
+  }
+
+  /**
+   * Lets go of whole segments before {@code position}, except the one with the last durable record.
+   * Released records can still be replayed after a crash.
+   */
+  public void releaseBefore(long position) {
+    long segment = Positions.getSegment(Math.min(position, durablePosition));
+    if (segment > firstRetainedSegment) {
+      firstRetainedSegment = segment;
+      recycleSegments();
+    }
+  }
+
+  /**
+   * Returns the position before which all is durable: at first, the end found on disk. Thread-safe.
+   */
+  public long getDurablePosition() {
+    return durablePosition;
+  }
+
+  /** Returns the start of the oldest segment that has not been released. */
+  public long getFirstPosition() {
+    return Positions.of(firstRetainedSegment, 0);
+  }
+
+  /** Returns the number of segments that have not been released, including the current one. */
+  public int getSegmentCount() {
+    return (int) (Positions.getSegment(nextGroupPosition) - firstRetainedSegment + 1);
+  }
+
+  /** Returns the bytes that are appended but not yet durable. */
+  public long getPendingBytes() {
+    return (openGroup == null ? 0L : openGroup.getLength())
+        + (writingGroup == null ? 0 : writingGroup.getLength());
+  }
+
+  /** Returns how long the group being written has waited for its fsync, or 0. Thread-safe. */
+  public long getOldestPendingSyncNanos() {
+    long startNanos = syncStartNanos;
+    return startNanos == 0 ? 0 : scheduler.getNanos() - startNanos;
+  }
+
+  public long getSyncCount() {
+    return syncCount;
+  }
+
+  /** Closes the files after the loop has stopped. Blocks. */
+  public void close() throws IOException {
+    files.close();
+  }
+
+  /**
+   * Groups are written one fsync at a time and name their predecessor's end. So an invalid group at
+   * the end is a torn tail, and a valid group that follows a gap proves corruption.
+   */
+  private static long replaySegments(NavigableMap<Long, DiskFile> segments, Visitor visitor)
+      throws IOException {
+    Group lastGroup = null;
+    for (Map.Entry<Long, DiskFile> entry : segments.entrySet()) {
+      long segmentEnd = Positions.of(entry.getKey(), entry.getValue().getSize());
+      long position = Positions.of(entry.getKey(), 0);
+      while (position + Group.BLOCK_BYTES <= segmentEnd) {
+        Group group = Group.read(entry.getValue(), position);
+        if (group == null) {
+          position += Group.BLOCK_BYTES;
+          continue;
+        }
+        long intactEnd =
+            lastGroup != null ? lastGroup.getEndPosition() : Positions.of(segments.firstKey(), 0);
+        if (group.previousEnd > intactEnd) {
+          visitor.onCorruption(intactEnd, group.previousEnd);
+        }
+        group.visitRecords(visitor);
+        lastGroup = group;
+        position = group.getEndPosition();
+      }
+    }
+    if (lastGroup == null) {
+      return 0;
+    }
+    // After a kill or a failed fsync, the last group may be only in the page cache, even marked
+    // clean.
+    DiskFile lastFile = requireNonNull(segments.get(Positions.getSegment(lastGroup.position)));
+    lastGroup.writeTo(lastFile);
+    lastFile.sync();
+    return lastGroup.getEndPosition();
+  }
+
+  private void sealOpenGroup() {
+    Group group = openGroup;
+    if (group == null || writingGroup != null) {
+      return;
+    }
+    openGroup = null;
+    writingGroup = group;
+    sealedEndPosition = group.getEndPosition();
+    nextGroupPosition =
+        Positions.getOffset(sealedEndPosition) < segmentBytes
+            ? sealedEndPosition
+            : Positions.of(Positions.getSegment(sealedEndPosition) + 1, 0);
+    syncStartNanos = scheduler.getNanos();
+    writeGroup(group);
+  }
+
+  private void writeGroup(Group group) {
+    syncExecutor.submit(
+        () -> writeAndSync(group),
+        Callback.of(
+            synced -> {
+              if (synced) {
+                completeGroup(group);
+              }
+            },
+            failure -> {
+              LOG.warn("cannot write the WAL, retrying: {}", failure.getMessage());
+              scheduler.schedule(WRITE_RETRY_NANOS, () -> writeGroup(group));
+            }));
+  }
+
+  private boolean writeAndSync(Group group) throws IOException {
+    DiskFile file = files.openSegment(Positions.getSegment(group.position));
+    group.writeTo(file);
+    try {
+      file.sync();
+      return true;
+    } catch (IOException exception) {
+      runtime.halt("fsync of the WAL failed: " + exception);
+      return false;
+    }
+  }
+
+  private void completeGroup(Group group) {
+    writingGroup = null;
+    syncStartNanos = 0;
+    syncCount++;
+    durablePosition = group.getEndPosition();
+    if (Positions.getOffset(group.position) == 0) {
+      recycleSegments();
+    }
+    while (!waiters.isEmpty() && waiters.getFirst().position < durablePosition) {
+      waiters.removeFirst().action.run();
+    }
+    sealOpenGroup();
+  }
+
+  private void recycleSegments() {
+    recyclingRequested = recycling;
+    if (recycling) {
+      return;
+    }
+    recycling = true;
+    long retainedSegment = firstRetainedSegment;
+    backgroundExecutor.submit(
+        () -> {
+          files.recycleSegments(retainedSegment);
+          return Unit.INSTANCE;
+        },
+        Callback.of(
+            _ -> finishRecycling(),
+            failure -> {
+              LOG.warn("cannot prepare the next WAL segment: {}", failure.getMessage());
+              finishRecycling();
+            }));
+  }
+
+  private void finishRecycling() {
+    recycling = false;
+    if (recyclingRequested) {
+      recycleSegments();
+    }
+  }
+}

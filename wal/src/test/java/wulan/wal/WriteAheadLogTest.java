@@ -1,0 +1,142 @@
+package wulan.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Nanos;
+import wulan.simulation.SimulatedMachine;
+import wulan.simulation.Simulation;
+
+class WriteAheadLogTest {
+  private static final int SEGMENT_BYTES = 32 * 1024;
+  private static final long TIMEOUT_NANOS = Nanos.ofSeconds(5);
+
+  private Simulation simulation = new Simulation(1);
+  private SimulatedMachine machine = simulation.addMachine("node");
+  private final SortedMap<Long, byte[]> replayed = new TreeMap<>();
+  private int corruptionCount;
+
+  private WriteAheadLog openLog() throws IOException {
+    replayed.clear();
+    corruptionCount = 0;
+    return new WriteAheadLog(
+        machine.start(),
+        SEGMENT_BYTES,
+        new WriteAheadLog.Visitor() {
+          @Override
+          public void onRecord(long position, byte[] record) {
+            replayed.put(position, record);
+          }
+
+          @Override
+          public void onCorruption(long start, long end) {
+            corruptionCount++;
+          }
+        });
+  }
+
+  private long appendDurably(WriteAheadLog log, byte[] record) {
+    long position = log.append(record);
+    simulation.runUntil(() -> log.getDurablePosition() > position, TIMEOUT_NANOS);
+    return position;
+  }
+
+  @Test
+  void keepsDurableRecordsThroughPowerLossAtAnyOperation() throws IOException {
+    for (int seed = 0; seed < 300; seed++) {
+      simulation = new Simulation(seed);
+      machine = simulation.addMachine("node");
+      SortedMap<Long, byte[]> durable = new TreeMap<>();
+      for (int run = 0; run < 5; run++) {
+        WriteAheadLog log = openLog();
+        assertThat(corruptionCount).as("seed %d", seed).isZero();
+        for (Map.Entry<Long, byte[]> entry : durable.entrySet()) {
+          assertThat(replayed.get(entry.getKey())).as("seed %d", seed).isEqualTo(entry.getValue());
+        }
+        durable.putAll(replayed.tailMap(durable.isEmpty() ? Long.MAX_VALUE : durable.firstKey()));
+        machine.getDisk().losePowerAfter(simulation.getRandom().nextInt(80));
+        appendUntilStopped(log, durable);
+      }
+    }
+  }
+
+  private void appendUntilStopped(WriteAheadLog log, SortedMap<Long, byte[]> durable) {
+    SplittableRandom random = simulation.getRandom();
+    while (machine.isRunning()) {
+      byte[] record = new byte[random.nextInt(9_000)];
+      random.nextBytes(record);
+      long position = log.append(record);
+      log.awaitDurable(() -> durable.put(position, record));
+      if (durable.size() > 20) {
+        durable.remove(durable.firstKey());
+        log.releaseBefore(durable.firstKey());
+      }
+      simulation.runFor(random.nextLong(Nanos.ofMillis(1)));
+    }
+  }
+
+  @Test
+  void reportsCorruptionBeforeValidGroup() throws IOException {
+    WriteAheadLog log = openLog();
+    long first = appendDurably(log, new byte[] {1});
+    long damaged = appendDurably(log, new byte[] {2});
+    long last = appendDurably(log, new byte[] {3});
+    machine
+        .getDisk()
+        .getRoot()
+        .openDirectory("wal")
+        .openFile("segment-0000000001")
+        .write(Positions.getOffset(damaged) + 8, ByteBuffer.wrap(new byte[] {9}));
+    assertThatThrownBy(() -> log.readRecord(damaged)).isInstanceOf(CorruptDataException.class);
+    assertThat(log.readRecord(last)).containsExactly(3);
+    machine.kill();
+    openLog();
+    assertThat(corruptionCount).isEqualTo(1);
+    assertThat(replayed).containsOnlyKeys(first, last);
+  }
+
+  @Test
+  void haltsOnFailedSyncAndRewritesCachedGroupOnRestart() throws IOException {
+    WriteAheadLog log = openLog();
+    simulation.runFor(TIMEOUT_NANOS);
+    machine.getDisk().failNextSync();
+    long position = log.append(new byte[] {1});
+    simulation.runFor(TIMEOUT_NANOS);
+    assertThat(machine.getHaltReason()).contains("fsync");
+    assertThat(log.getDurablePosition()).isZero();
+    openLog();
+    machine.losePower();
+    openLog();
+    assertThat(replayed).containsOnlyKeys(position);
+  }
+
+  @Test
+  void resumesWhenFullDiskIsFreed() throws IOException {
+    WriteAheadLog log = openLog();
+    machine.getDisk().setFull(true);
+    long position = log.append(new byte[SEGMENT_BYTES * 2]);
+    simulation.runFor(TIMEOUT_NANOS);
+    assertThat(log.getOldestPendingSyncNanos()).isGreaterThan(Nanos.ofSeconds(4));
+    machine.getDisk().setFull(false);
+    simulation.runUntil(() -> log.getDurablePosition() > position, TIMEOUT_NANOS);
+    assertThat(log.readRecord(position)).hasSize(SEGMENT_BYTES * 2);
+  }
+
+  @Test
+  void boundsFileCountWhenSegmentsAreReleased() throws IOException {
+    WriteAheadLog log = openLog();
+    for (int i = 0; i < 200; i++) {
+      log.releaseBefore(appendDurably(log, new byte[5_000]));
+    }
+    simulation.runFor(TIMEOUT_NANOS);
+    assertThat(machine.getDisk().getRoot().openDirectory("wal").listFiles()).hasSize(2);
+  }
+}
