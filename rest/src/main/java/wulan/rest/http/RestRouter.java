@@ -17,7 +17,7 @@ import wulan.runtime.WulanException;
 /** Maps a method and a path to a handler. Routes are registered before the server starts. */
 public final class RestRouter {
   /** A handler with the privilege that it needs on the {@code {index}} of its path. */
-  record Route(RestHandler handler, @Nullable Access access, List<String> template) {}
+  record Route(RestHandler handler, @Nullable Access access, String path, List<String> template) {}
 
   private static final class PathNode {
     final Map<String, PathNode> literalChildren = new HashMap<>();
@@ -47,7 +47,8 @@ public final class RestRouter {
         }
       }
       for (String method : methods.split(",")) {
-        Route previous = node.routesByMethod.put(method, new Route(handler, access, template));
+        Route previous =
+            node.routesByMethod.put(method, new Route(handler, access, path, template));
         Invariants.check(previous == null, "%s %s is registered twice", method, path);
       }
     }

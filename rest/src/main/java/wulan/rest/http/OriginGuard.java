@@ -1,0 +1,34 @@
+package wulan.rest.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.regex.Pattern;
+import wulan.runtime.WulanException;
+
+/**
+ * Keeps web pages of other origins out. {@code Origin} must match {@code Host}, and a node on a
+ * loopback address accepts only a loopback {@code Host}, which defeats DNS rebinding.
+ */
+public record OriginGuard(boolean loopback, RequestGuard nextGuard) implements RequestGuard {
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
+
+  @Override
+  public Authorizer admitRequest(HttpRequest request) {
+    String host = request.headers().get(HttpHeaderNames.HOST);
+    if (loopback && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
+      throw new WulanException(
+          403, "security_exception", "Host header [" + host + "] is not a loopback address");
+    }
+    String origin = request.headers().get(HttpHeaderNames.ORIGIN);
+    if (origin != null
+        && !origin.equalsIgnoreCase("http://" + host)
+        && !origin.equalsIgnoreCase("https://" + host)) {
+      throw new WulanException(
+          403,
+          "security_exception",
+          "Origin header [" + origin + "] does not match the Host header [" + host + "]");
+    }
+    return nextGuard.admitRequest(request);
+  }
+}

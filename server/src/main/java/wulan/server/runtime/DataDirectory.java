@@ -1,0 +1,41 @@
+package wulan.server.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.Objects;
+import wulan.runtime.BootRecord;
+
+/** A node's data directory, locked against other processes until it is closed. */
+public record DataDirectory(FileDisk disk, BootRecord bootRecord, FileChannel lockChannel)
+    implements Closeable {
+  /** Locks the directory, creating it if absent, checks its format version and counts this boot. */
+  public static DataDirectory open(Path path) throws IOException {
+    FileDisk disk = FileDisk.create(path);
+    FileChannel lockChannel =
+        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (lockChannel.tryLock() == null) {
+        throw new IOException("it is in use by another process");
+      }
+      return new DataDirectory(disk, BootRecord.recordBoot(disk, new SecureRandom()), lockChannel);
+    } catch (IOException | OverlappingFileLockException exception) {
+      lockChannel.close();
+      throw new IOException(
+          "cannot open data directory "
+              + path
+              + ": "
+              + Objects.requireNonNullElse(exception.getMessage(), "it is in use"),
+          exception);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+}

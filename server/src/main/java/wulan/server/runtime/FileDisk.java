@@ -1,0 +1,137 @@
+package wulan.server.runtime;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import wulan.runtime.Disk;
+import wulan.runtime.DiskFile;
+
+/** A directory of the real file system. */
+public record FileDisk(Path directory) implements Disk {
+  /** Durably creates {@code directory} and its missing ancestors. */
+  public static FileDisk create(Path directory) throws IOException {
+    Path absolute = directory.toAbsolutePath().normalize();
+    Path parent = absolute.getParent();
+    if (parent != null && !Files.isDirectory(absolute)) {
+      FileDisk parentDisk = create(parent);
+      Files.createDirectories(absolute);
+      parentDisk.syncDirectory();
+    }
+    return new FileDisk(absolute);
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .filter(Files::isRegularFile)
+          .map(path -> path.getFileName().toString())
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public DiskFile openFile(String name) throws IOException {
+    return new ChannelFile(
+        FileChannel.open(
+            directory.resolve(name),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE));
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    Files.move(directory.resolve(name), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public Disk openDirectory(String name) throws IOException {
+    Files.createDirectories(directory.resolve(name));
+    // Also when it exists: an earlier process may have been killed before this sync.
+    syncDirectory();
+    return new FileDisk(directory.resolve(name));
+  }
+
+  @Override
+  public Usage getUsage() throws IOException {
+    FileStore store = Files.getFileStore(directory);
+    return new Usage(store.getTotalSpace(), store.getUsableSpace());
+  }
+
+  private record ChannelFile(FileChannel channel) implements DiskFile {
+    /** The JDK copies a heap buffer through a cached direct buffer of the same size. */
+    private static final int MAX_TRANSFER_BYTES = 256 * 1024;
+
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public byte[] read(long position, int length) throws IOException {
+      byte[] bytes = new byte[length];
+      for (int offset = 0; offset < length; ) {
+        int count =
+            channel.read(
+                ByteBuffer.wrap(bytes, offset, Math.min(length - offset, MAX_TRANSFER_BYTES)),
+                position + offset);
+        if (count < 0) {
+          throw new EOFException(
+              "cannot read " + length + " bytes at " + position + " of " + channel.size());
+        }
+        offset += count;
+      }
+      return bytes;
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) throws IOException {
+      for (long offset = position; source.hasRemaining(); ) {
+        int count =
+            channel.write(
+                source.slice(source.position(), Math.min(source.remaining(), MAX_TRANSFER_BYTES)),
+                offset);
+        source.position(source.position() + count);
+        offset += count;
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    /** This is fdatasync, which also covers the file's size. */
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

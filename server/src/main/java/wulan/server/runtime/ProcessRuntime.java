@@ -1,0 +1,192 @@
+package wulan.server.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.transport.ChannelSecurity;
+import wulan.transport.LoopScheduler;
+import wulan.transport.Transport;
+
+/**
+ * The real threads, sockets and disk of a node. Its loops run nothing until {@link #startLoops}.
+ */
+public final class ProcessRuntime implements NodeRuntime {
+  private static final Logger LOG = LoggerFactory.getLogger(ProcessRuntime.class);
+  private static final int SYNC_THREAD_COUNT = 4;
+
+  private final DataDirectory dataDirectory;
+  private final NodeIdentity identity;
+  private final Runnable haltAction;
+  private final CompletableFuture<Unit> started = new CompletableFuture<>();
+  private final Map<Lane.Kind, LoopScheduler> schedulers = new EnumMap<>(Lane.Kind.class);
+  private final Map<Lane.Kind, Lane> lanes = new EnumMap<>(Lane.Kind.class);
+  private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
+  private final Transport transport;
+
+  /** Only a master gives its state lane a thread of its own, because only there is it busy. */
+  public ProcessRuntime(
+      DataDirectory dataDirectory,
+      NodeAddress address,
+      boolean masterEligible,
+      ChannelSecurity security,
+      Runnable haltAction) {
+    this.dataDirectory = dataDirectory;
+    this.haltAction = haltAction;
+    SecureRandom random = new SecureRandom();
+    identity =
+        new NodeIdentity(dataDirectory.bootRecord().nodeId(), Ids.generateId(random), address);
+    LoopScheduler control = createScheduler("control", random);
+    LoopScheduler data = createScheduler("data", random);
+    schedulers.put(Lane.Kind.CONTROL, control);
+    schedulers.put(Lane.Kind.STATE, masterEligible ? createScheduler("state", random) : control);
+    schedulers.put(Lane.Kind.DATA, data);
+    schedulers.put(Lane.Kind.RECOVERY, data);
+    transport = new Transport(identity, this::getScheduler, security);
+    schedulers.forEach(
+        (kind, scheduler) ->
+            lanes.put(kind, new Lane(scheduler, transport.getNetwork(kind), identity)));
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    createPool(Pool.SYNC, SYNC_THREAD_COUNT);
+    createPool(Pool.WRITE, Math.max(2, processorCount));
+    createPool(Pool.SEARCH, Math.max(2, processorCount));
+    createPool(Pool.BACKGROUND, Math.max(3, processorCount / 2));
+  }
+
+  public void startLoops() {
+    started.complete(Unit.INSTANCE);
+  }
+
+  public Transport getTransport() {
+    return transport;
+  }
+
+  public LoopScheduler getScheduler(Lane.Kind kind) {
+    return requireNonNull(schedulers.get(kind));
+  }
+
+  public ThreadPoolExecutor getPool(Pool pool) {
+    return requireNonNull(pools.get(pool));
+  }
+
+  @Override
+  public NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  @Override
+  public long getBootCount() {
+    return dataDirectory.bootRecord().bootCount();
+  }
+
+  @Override
+  public Lane getLane(Lane.Kind kind) {
+    return requireNonNull(lanes.get(kind));
+  }
+
+  @Override
+  public FileDisk getDisk() {
+    return dataDirectory.disk();
+  }
+
+  @Override
+  public BlockingExecutor getExecutor(Pool pool, Scheduler callbackLoop) {
+    Executor executor = getPool(pool);
+    return new BlockingExecutor() {
+      @Override
+      public <T> void submit(Task<T> task, Callback<T> callback) {
+        executor.execute(() -> callbackLoop.execute(runTask(task, callback)));
+      }
+    };
+  }
+
+  @Override
+  public void halt(String reason) {
+    LOG.error("stopping this node: {}", reason);
+    haltAction.run();
+  }
+
+  /** Stops the loops, lets running tasks finish without interrupting them, and unlocks the disk. */
+  public void close() throws IOException {
+    try {
+      var terminations = schedulers.values().stream().map(LoopScheduler::shutDown).toList();
+      startLoops();
+      for (var termination : terminations) {
+        termination.get();
+      }
+      pools.values().forEach(ThreadPoolExecutor::close);
+    } catch (InterruptedException | ExecutionException exception) {
+      throw new IOException("the event loops did not stop", exception);
+    } finally {
+      dataDirectory.close();
+    }
+  }
+
+  private <T> Runnable runTask(BlockingExecutor.Task<T> task, Callback<T> callback) {
+    try {
+      T result = task.run();
+      return () -> callback.onSuccess(result);
+    } catch (IOException | RuntimeException | StackOverflowError exception) {
+      if (!(exception instanceof WulanException || exception instanceof IOException)) {
+        LOG.error("a task failed unexpectedly", exception);
+      }
+      return () -> callback.onFailure(WulanException.from(exception));
+    }
+  }
+
+  private LoopScheduler createScheduler(String name, SecureRandom random) {
+    LoopScheduler scheduler = new LoopScheduler(name, random.nextLong(), this::handleDefect);
+    scheduler.execute(started::join);
+    return scheduler;
+  }
+
+  private void createPool(Pool pool, int threadCount) {
+    ThreadFactory namingFactory =
+        new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true);
+    ThreadFactory factory =
+        task -> {
+          Thread thread = namingFactory.newThread(task);
+          thread.setUncaughtExceptionHandler((_, defect) -> handleDefect(defect));
+          return thread;
+        };
+    // The queue is bounded by the callers; tasks are discarded only once the node has stopped.
+    pools.put(
+        pool,
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            factory,
+            new ThreadPoolExecutor.DiscardPolicy()));
+  }
+
+  private void handleDefect(Throwable defect) {
+    LOG.error("uncaught exception", defect);
+    halt(defect.toString());
+  }
+}

@@ -1,0 +1,159 @@
+package wulan.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import wulan.runtime.Invariants;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Network;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.codec.MessageTypes;
+
+/** The connections of one lane. Everything here runs on the lane's event loop. */
+public final class LaneNetwork implements Network {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+  /** Bounds how long TCP's retransmission backoff keeps a link down after a partition heals. */
+  private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 10_000;
+
+  final NodeIdentity identity;
+  final LoopScheduler scheduler;
+  private final Lane.Kind lane;
+  private final ChannelSecurity security;
+  private final Map<NodeAddress, Connection> connections = new HashMap<>();
+  private final Map<Class<?>, BiConsumer<NodeIdentity, Message>> handlers = new HashMap<>();
+  private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
+  private final AtomicLong sentBytes = new AtomicLong();
+
+  LaneNetwork(
+      NodeIdentity identity, Lane.Kind lane, LoopScheduler scheduler, ChannelSecurity security) {
+    this.identity = identity;
+    this.lane = lane;
+    this.scheduler = scheduler;
+    this.security = security;
+  }
+
+  @Override
+  public void send(NodeAddress destination, Message message) {
+    Invariants.check(scheduler.getLoop().inEventLoop(), "the %s lane was used off its loop", lane);
+    if (destination.equals(identity.address())) {
+      scheduler.execute(() -> dispatch(identity, message));
+    } else {
+      connections.computeIfAbsent(destination, this::openConnection).send(message);
+    }
+  }
+
+  @Override
+  public <M extends Message> void registerHandler(
+      Class<M> type, BiConsumer<NodeIdentity, M> handler) {
+    for (Class<?> concreteType : MessageTypes.register(type)) {
+      Object previous =
+          handlers.put(
+              concreteType, (sender, message) -> handler.accept(sender, type.cast(message)));
+      Invariants.check(previous == null, "%s already has a handler", concreteType);
+    }
+  }
+
+  @Override
+  public boolean isWritable(NodeAddress destination) {
+    Connection connection = connections.get(destination);
+    return connection == null || connection.isWritable();
+  }
+
+  @Override
+  public void addDisconnectListener(Consumer<NodeAddress> listener) {
+    disconnectListeners.add(listener);
+  }
+
+  /** Returns the bytes handed to sockets so far, before TLS. Thread-safe. */
+  public long getSentBytes() {
+    return sentBytes.get();
+  }
+
+  void countSentBytes(int byteCount) {
+    sentBytes.addAndGet(byteCount);
+  }
+
+  void dispatch(NodeIdentity sender, Message message) {
+    BiConsumer<NodeIdentity, Message> handler = handlers.get(message.getClass());
+    if (handler != null) {
+      handler.accept(sender, message);
+    }
+  }
+
+  void acceptConnection(Channel channel) {
+    activateConnection(new Connection(this, null), channel, false);
+  }
+
+  /** Sends to {@code peer} over an accepted connection, unless a usable one already exists. */
+  void adoptConnection(Connection accepted, NodeIdentity peer) {
+    Connection existing = connections.get(peer.address());
+    if (existing != null && existing.leadsToOtherProcessThan(peer)) {
+      existing.close();
+    }
+    connections.putIfAbsent(peer.address(), accepted);
+  }
+
+  void removeConnection(NodeAddress address, Connection connection) {
+    if (connections.remove(address, connection)) {
+      scheduler.execute(() -> disconnectListeners.forEach(listener -> listener.accept(address)));
+    }
+  }
+
+  private Connection openConnection(NodeAddress destination) {
+    Connection connection = new Connection(this, destination);
+    // Deferred, because a refusal can be reported inline, before the connection is in the map.
+    scheduler.execute(
+        () -> {
+          ChannelFuture connecting =
+              new Bootstrap()
+                  .group(scheduler.getLoop())
+                  .channel(EventLoops.getChannelType())
+                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                  .handler(new ChannelInboundHandlerAdapter())
+                  .connect(destination.host(), destination.port());
+          connecting.addListener(
+              result -> {
+                if (result.isSuccess()) {
+                  connecting.channel().write(Preamble.encode(lane));
+                  activateConnection(connection, connecting.channel(), true);
+                } else {
+                  connection.close();
+                }
+              });
+        });
+    return connection;
+  }
+
+  private void activateConnection(Connection connection, Channel channel, boolean outbound) {
+    if (!channel.isActive()) {
+      connection.close();
+      return;
+    }
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel
+        .config()
+        .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
+    channel
+        .config()
+        .setWriteBufferWaterMark(
+            new WriteBufferWaterMark(
+                Connection.HIGH_WATERMARK_BYTES / 2, Connection.HIGH_WATERMARK_BYTES));
+    security.addHandlers(channel.pipeline(), outbound);
+    channel.pipeline().addLast(connection);
+    connection.activate(channel);
+  }
+}

@@ -1,0 +1,78 @@
+package wulan.transport;
+
+import io.netty.channel.EventLoop;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+import wulan.runtime.Scheduler;
+
+/** A {@link Scheduler} on the Netty event loop that also serves its lanes' sockets. */
+public final class LoopScheduler implements Scheduler {
+  private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - Nanos.ofSeconds(1_000_000);
+
+  private final EventLoop loop;
+  private final Consumer<Throwable> defectHandler;
+  private final SplittableRandom random;
+
+  /** {@code defectHandler} receives whatever a task or a message handler throws. */
+  public LoopScheduler(String threadName, long seed, Consumer<Throwable> defectHandler) {
+    this.loop = EventLoops.createLoop(threadName);
+    this.random = new SplittableRandom(seed);
+    this.defectHandler = defectHandler;
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(() -> runTask(task));
+    } catch (RejectedExecutionException _) {
+      // The node has stopped, and its remaining work is dropped as in a crash.
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Future<?> future = loop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime() - CLOCK_ORIGIN_NANOS;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Closes the loop's channels and ends its thread. Does not wait. */
+  public Future<?> shutDown() {
+    return loop.parent().shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+
+  void runTask(Runnable task) {
+    if (loop.isShuttingDown()) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Throwable defect) {
+      defectHandler.accept(defect);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package wulan.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Function;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeIdentity;
+
+/**
+ * A node's transport port, and a {@link Network} for each lane.
+ *
+ * <p>A connection starts with a {@link Preamble} from the connecting side, then TLS if configured.
+ * Each side then sends its {@link NodeIdentity}, followed by messages, all prefixed with a 4-byte
+ * length. Two nodes use one connection a lane, in both directions, opened on demand.
+ */
+public final class Transport {
+  private final Map<Lane.Kind, LaneNetwork> networks = new EnumMap<>(Lane.Kind.class);
+
+  public Transport(
+      NodeIdentity identity,
+      Function<Lane.Kind, LoopScheduler> schedulers,
+      ChannelSecurity security) {
+    for (Lane.Kind kind : Lane.Kind.values()) {
+      networks.put(kind, new LaneNetwork(identity, kind, schedulers.apply(kind), security));
+    }
+  }
+
+  public LaneNetwork getNetwork(Lane.Kind kind) {
+    return requireNonNull(networks.get(kind));
+  }
+
+  /** Starts to accept connections. The port closes with the control lane's loop. */
+  public ChannelFuture bind(NodeAddress address) {
+    return new ServerBootstrap()
+        .group(getNetwork(Lane.Kind.CONTROL).scheduler.getLoop())
+        .channel(EventLoops.getServerChannelType())
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                channel.pipeline().addLast(new Preamble(Transport.this));
+              }
+            })
+        .bind(address.host(), address.port());
+  }
+}

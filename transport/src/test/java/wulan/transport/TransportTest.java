@@ -1,0 +1,120 @@
+package wulan.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.Request;
+import wulan.runtime.Rpc;
+
+class TransportTest {
+  record Echo(String text, byte[] payload) implements Request<Echo> {}
+
+  private static final long TIMEOUT_NANOS = Nanos.ofSeconds(30);
+
+  private final List<LoopScheduler> schedulers = new ArrayList<>();
+  private final List<Throwable> defects = new CopyOnWriteArrayList<>();
+
+  private record Node(NodeAddress address, Lane lane, LoopScheduler control, LoopScheduler data) {}
+
+  @AfterEach
+  void stopLoops() {
+    schedulers.forEach(LoopScheduler::shutDown);
+    assertThat(defects).isEmpty();
+  }
+
+  private static NodeAddress findFreeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new NodeAddress("127.0.0.1", socket.getLocalPort());
+    }
+  }
+
+  private Node startNode(NodeAddress address) {
+    LoopScheduler control = new LoopScheduler("control", 1, defects::add);
+    LoopScheduler data = new LoopScheduler("data", 2, defects::add);
+    schedulers.addAll(List.of(control, data));
+    NodeIdentity identity =
+        new NodeIdentity(new NodeId(address.port()), schedulers.size(), address);
+    Transport transport =
+        new Transport(
+            identity, kind -> kind == Lane.Kind.DATA ? data : control, ChannelSecurity.PLAINTEXT);
+    Lane lane = new Lane(data, transport.getNetwork(Lane.Kind.DATA), identity);
+    lane.rpc().registerHandler(Echo.class, (_, request, reply) -> reply.onSuccess(request));
+    transport.bind(address).syncUninterruptibly();
+    return new Node(address, lane, control, data);
+  }
+
+  private static CompletableFuture<Echo> sendEcho(Node source, NodeAddress destination, Echo echo) {
+    CompletableFuture<Echo> result = new CompletableFuture<>();
+    source.data.execute(
+        () ->
+            source
+                .lane
+                .rpc()
+                .call(
+                    destination,
+                    echo,
+                    TIMEOUT_NANOS,
+                    Callback.of(result::complete, result::completeExceptionally)));
+    return result;
+  }
+
+  @Test
+  void carriesSmallAndLargeMessagesInBothDirections() throws IOException {
+    Node first = startNode(findFreeAddress());
+    Node second = startNode(findFreeAddress());
+    byte[] payload = new byte[5 << 20];
+    new SplittableRandom(1).nextBytes(payload);
+    CompletableFuture<Echo> large = sendEcho(first, second.address, new Echo("besar", payload));
+    for (int i = 0; i < 100; i++) {
+      assertThat(sendEcho(second, first.address, new Echo("é" + i, new byte[0])).join().text())
+          .isEqualTo("é" + i);
+    }
+    assertThat(large.join().payload()).isEqualTo(payload);
+  }
+
+  @Test
+  void reportsRefusedConnectionAndReconnectsLater() throws IOException {
+    Node first = startNode(findFreeAddress());
+    NodeAddress address = findFreeAddress();
+    Echo echo = new Echo("a", new byte[0]);
+    assertThatThrownBy(() -> sendEcho(first, address, echo).join())
+        .hasMessageContaining(Rpc.DISCONNECTED);
+    startNode(address);
+    assertThat(sendEcho(first, address, echo).join().text()).isEqualTo("a");
+  }
+
+  @Test
+  void closesConnectionThatSendsGarbageAndKeepsServing() throws IOException {
+    Node first = startNode(findFreeAddress());
+    for (String garbage : List.of("GET / HTTP/1.1\r\n\r\n", "WULN\2\2", "WULN\1\2zzzzzzzz")) {
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), first.address.port())) {
+        socket.setSoTimeout(20_000);
+        socket.getOutputStream().write(garbage.getBytes(UTF_8));
+        assertThat(socket.getInputStream().readAllBytes().length).isLessThan(100);
+      }
+    }
+    assertThat(
+            sendEcho(startNode(findFreeAddress()), first.address, new Echo("a", new byte[0]))
+                .join()
+                .text())
+        .isEqualTo("a");
+  }
+}
