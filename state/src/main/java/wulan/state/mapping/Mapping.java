@@ -1,25 +1,110 @@
 package wulan.state.mapping;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 
-/** The fields of an index. Immutable. Placeholder: only the signatures are fixed. */
-public record Mapping(long version, ObjectNode definition) {
-  public static final Mapping EMPTY = new Mapping(0, Json.createObject());
+/**
+ * The fields of an index. Immutable, and shared between indices that have equal mappings.
+ *
+ * @param root the root object, whose parameters are the top-level keys such as {@code dynamic}
+ * @param fields all objects, fields, multi-fields and aliases by full path
+ */
+public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMapping> fields) {
+  public static final Mapping EMPTY =
+      new Mapping(
+          0,
+          new FieldMapping(
+              "",
+              FieldType.OBJECT,
+              false,
+              List.of(new FieldMapping.Revision(0, Collections.emptySortedMap()))),
+          Collections.emptySortedMap());
 
   /**
    * Merges {@code patch}, a mapping in OpenSearch's JSON form. Returns this instance if nothing
    * changes, and otherwise a mapping with the next version. Deterministic. Throws a 400 on
-   * conflict.
+   * conflict. Limits and analyzer names depend on the index settings: {@code IndexValidator} checks
+   * them.
    */
   public Mapping merge(JsonNode patch) {
-    ObjectNode merged = definition.deepCopy().setAll((ObjectNode) patch);
-    return merged.equals(definition) ? this : new Mapping(version + 1, merged);
+    return new MappingMerger(this).merge(patch);
+  }
+
+  /** Returns the definition at {@code path}, without resolving an alias. */
+  public @Nullable FieldMapping getField(String path) {
+    return fields.get(path);
+  }
+
+  /** Returns the definition at {@code path}, or the target's if it is an alias. */
+  public @Nullable FieldMapping resolveField(String path) {
+    FieldMapping field = fields.get(path);
+    return field != null && field.type() == FieldType.ALIAS
+        ? fields.get(field.findString("path"))
+        : field;
+  }
+
+  /** Returns the path of the innermost nested object that encloses {@code path}, or null. */
+  public @Nullable String findNestedParent(String path) {
+    for (int end = path.lastIndexOf('.'); end > 0; end = path.lastIndexOf('.', end - 1)) {
+      FieldMapping ancestor = fields.get(path.substring(0, end));
+      if (ancestor != null && ancestor.type() == FieldType.NESTED) {
+        return ancestor.path();
+      }
+    }
+    return null;
+  }
+
+  public boolean hasNestedFields() {
+    return fields.values().stream().anyMatch(field -> field.type() == FieldType.NESTED);
+  }
+
+  public boolean isRoutingRequired() {
+    return root.findParameter("_routing") != null;
+  }
+
+  /** Returns the fields and indexing parameters that were in force at an earlier version. */
+  public Mapping getAtVersion(long earlierVersion) {
+    SortedMap<String, FieldMapping> earlierFields = new TreeMap<>();
+    for (FieldMapping field : fields.values()) {
+      FieldMapping earlier = field.findAtVersion(earlierVersion);
+      if (earlier != null) {
+        earlierFields.put(earlier.path(), earlier);
+      }
+    }
+    return new Mapping(
+        earlierVersion, requireNonNull(root.findAtVersion(earlierVersion)), earlierFields);
   }
 
   /** Returns the mapping as {@code GET _mapping} shows it. */
   public ObjectNode toJson() {
-    return definition;
+    ObjectNode json = Json.createObject();
+    root.getParameters().forEach((name, value) -> json.set(name, value.deepCopy()));
+    Map<String, ObjectNode> definitions = new HashMap<>();
+    definitions.put("", json);
+    // A path sorts before its extensions, so each parent is written before its children.
+    for (FieldMapping field : fields.values()) {
+      ObjectNode parent = requireNonNull(definitions.get(field.getParentPath()));
+      ObjectNode definition =
+          parent
+              .withObjectProperty(field.multiField() ? "fields" : "properties")
+              .putObject(field.getName());
+      if (field.type() != FieldType.OBJECT
+          || fields.subMap(field.path() + ".", field.path() + "/").isEmpty()) {
+        definition.put("type", field.type().getTypeName());
+      }
+      field.getParameters().forEach((name, value) -> definition.set(name, value.deepCopy()));
+      definitions.put(field.path(), definition);
+    }
+    return json;
   }
 }

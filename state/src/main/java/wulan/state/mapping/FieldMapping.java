@@ -1,0 +1,99 @@
+package wulan.state.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition of one field. Immutable.
+ *
+ * @param path the full dotted path; empty for the root object
+ * @param multiField whether the field is declared in another field's {@code fields}
+ * @param revisions the parameters over time, oldest first. An operation is indexed with the
+ *     revision of its own mapping version, so that every copy indexes it identically.
+ */
+public record FieldMapping(
+    String path, FieldType type, boolean multiField, List<Revision> revisions) {
+  /** The non-default parameters that apply from mapping version {@code sinceVersion}. */
+  public record Revision(long sinceVersion, SortedMap<String, JsonNode> parameters) {}
+
+  /** Returns the last segment of the path. */
+  public String getName() {
+    return path.substring(path.lastIndexOf('.') + 1);
+  }
+
+  /** Returns the path of the enclosing object, or of the field that declares this multi-field. */
+  public String getParentPath() {
+    return path.substring(0, Math.max(0, path.lastIndexOf('.')));
+  }
+
+  public SortedMap<String, JsonNode> getParameters() {
+    return revisions.getLast().parameters();
+  }
+
+  public @Nullable JsonNode findParameter(String name) {
+    return getParameters().get(name);
+  }
+
+  public @Nullable String findString(String name) {
+    JsonNode value = findParameter(name);
+    return value == null ? null : value.asText();
+  }
+
+  public boolean getBoolean(String name, boolean defaultValue) {
+    JsonNode value = findParameter(name);
+    return value == null ? defaultValue : value.asBoolean();
+  }
+
+  public int getInt(String name, int defaultValue) {
+    JsonNode value = findParameter(name);
+    return value == null ? defaultValue : value.asInt();
+  }
+
+  public List<String> getList(String name) {
+    JsonNode value = findParameter(name);
+    return value == null ? List.of() : value.valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** Returns whether the field has postings or points. */
+  public boolean isIndexed() {
+    return switch (type) {
+      case BINARY, OBJECT, NESTED, ALIAS -> false;
+      default -> getBoolean("index", true);
+    };
+  }
+
+  /** Returns whether the field has doc values. Those of a text field hold its analyzed terms. */
+  public boolean hasDocValues() {
+    return switch (type) {
+      case BINARY, OBJECT, NESTED, ALIAS -> false;
+      case TEXT -> getBoolean("fielddata", false);
+      default -> getBoolean("doc_values", true);
+    };
+  }
+
+  public boolean hasNorms() {
+    return isIndexed() && getBoolean("norms", type == FieldType.TEXT);
+  }
+
+  public boolean hasPositions() {
+    String indexOptions = findString("index_options");
+    return type == FieldType.TEXT
+        && isIndexed()
+        && (indexOptions == null || indexOptions.equals("offsets"));
+  }
+
+  public DateFormat getDateFormat() {
+    String pattern = findString("format");
+    return DateFormat.of(
+        pattern == null ? DateFormat.DEFAULT_PATTERN : pattern, findString("locale"));
+  }
+
+  /** Returns the definition as of a mapping version, or null if the field was added later. */
+  @Nullable FieldMapping findAtVersion(long version) {
+    List<Revision> earlier =
+        revisions.stream().filter(revision -> revision.sinceVersion() <= version).toList();
+    return earlier.isEmpty() ? null : new FieldMapping(path, type, multiField, earlier);
+  }
+}

@@ -1,0 +1,274 @@
+package wulan.state.mapping;
+
+import static wulan.state.mapping.MappingErrors.createParsingError;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+
+/** Merges one patch in OpenSearch's JSON form into a mapping. Single use. */
+final class MappingMerger {
+  private final Mapping base;
+  private final long nextVersion;
+  private final SortedMap<String, FieldMapping> fields;
+
+  MappingMerger(Mapping base) {
+    this.base = base;
+    nextVersion = base.version() + 1;
+    fields = new TreeMap<>(base.fields());
+  }
+
+  Mapping merge(JsonNode patch) {
+    if (!patch.isObject()) {
+      throw createParsingError("mapping must be an object, but was [" + patch.getNodeType() + "]");
+    }
+    if (patch.has("_doc")) {
+      throw WulanException.illegalArgument("The mapping definition cannot be nested under a type");
+    }
+    FieldMapping root = mergeParameters("", FieldType.OBJECT, false, base.root(), patch);
+    mergeChildren("", patch.path("properties"), false);
+    if (root.equals(base.root()) && fields.equals(base.fields())) {
+      return base;
+    }
+    Mapping merged = new Mapping(nextVersion, root, Collections.unmodifiableSortedMap(fields));
+    fields.values().forEach(field -> checkReferences(merged, field));
+    return merged;
+  }
+
+  private void mergeChildren(String parentPath, JsonNode children, boolean multiFields) {
+    if (children.isMissingNode() || (children.isArray() && children.isEmpty())) {
+      return;
+    }
+    if (!children.isObject()) {
+      throw createParsingError(
+          "["
+              + (multiFields ? "fields" : "properties")
+              + "] of ["
+              + parentPath
+              + "] must be an object, but was ["
+              + children
+              + "]");
+    }
+    for (Map.Entry<String, JsonNode> child : children.properties()) {
+      List<String> segments = FieldNames.splitName(child.getKey());
+      if (multiFields && segments.size() > 1) {
+        throw createParsingError(
+            "Field name ["
+                + child.getKey()
+                + "] which is a multi field of ["
+                + parentPath
+                + "] cannot contain '.'");
+      }
+      String path = parentPath;
+      for (String segment : segments.subList(0, segments.size() - 1)) {
+        path = FieldNames.joinPath(path, segment);
+        mergeField(path, Json.createObject(), false);
+      }
+      mergeField(FieldNames.joinPath(path, segments.getLast()), child.getValue(), multiFields);
+    }
+  }
+
+  private void mergeField(String path, JsonNode definition, boolean multiField) {
+    if (!definition.isObject()) {
+      throw createParsingError(
+          "Expected map for property [fields] on field ["
+              + path
+              + "] but got ["
+              + definition
+              + "]");
+    }
+    if (FieldNames.isMetadataField(path)) {
+      throw createParsingError(
+          "Field [" + path + "] is a metadata field and cannot be defined in [properties]");
+    }
+    if (path.chars().filter(character -> character == '.').count() >= FieldNames.MAX_DEPTH) {
+      throw WulanException.illegalArgument(
+          "field [" + path + "] is nested deeper than " + FieldNames.MAX_DEPTH + " levels");
+    }
+    FieldMapping existing = fields.get(path);
+    FieldType type = parseType(path, definition, existing);
+    if (multiField && (type.isContainer() || type == FieldType.ALIAS)) {
+      throw createParsingError(
+          "Type [" + type.getTypeName() + "] cannot be used in multi field [" + path + "]");
+    }
+    if (existing != null && existing.type() != type) {
+      throw WulanException.illegalArgument(
+          "mapper ["
+              + path
+              + "] cannot be changed from type ["
+              + existing.type().getTypeName()
+              + "] to ["
+              + type.getTypeName()
+              + "]");
+    }
+    fields.put(path, mergeParameters(path, type, multiField, existing, definition));
+    mergeChildren(
+        path, definition.path(type.isContainer() ? "properties" : "fields"), !type.isContainer());
+  }
+
+  private static FieldType parseType(
+      String path, JsonNode definition, @Nullable FieldMapping existing) {
+    if (!definition.has("type")) {
+      if (!definition.isEmpty()
+          && !definition.has("properties")
+          && !definition.has("enabled")
+          && !definition.has("dynamic")) {
+        throw createParsingError("No type specified for field [" + path + "]");
+      }
+      return existing != null && existing.type().isContainer() ? existing.type() : FieldType.OBJECT;
+    }
+    String typeName = definition.path("type").asText();
+    FieldType type = FieldType.findByName(typeName);
+    if (type == null) {
+      throw createParsingError(
+          "No handler for type [" + typeName + "] declared on field [" + path + "]");
+    }
+    return type;
+  }
+
+  /** An omitted parameter of an object keeps its value; that of a leaf field is reset. */
+  private FieldMapping mergeParameters(
+      String path,
+      FieldType type,
+      boolean multiField,
+      @Nullable FieldMapping existing,
+      JsonNode definition) {
+    List<MappingParameter> supported = MappingParameter.listParameters(path, type);
+    checkKeys(path, type, definition, supported);
+    SortedMap<String, JsonNode> parameters =
+        existing != null && type.isContainer()
+            ? new TreeMap<>(existing.getParameters())
+            : new TreeMap<>();
+    for (MappingParameter parameter : supported) {
+      if (definition.has(parameter.name())) {
+        parameters.compute(
+            parameter.name(), (name, _) -> parseValue(path, parameter, definition.path(name)));
+      }
+    }
+    if (existing == null) {
+      return new FieldMapping(
+          path, type, multiField, List.of(new FieldMapping.Revision(nextVersion, parameters)));
+    }
+    boolean affectsIndexing = false;
+    for (MappingParameter parameter : supported) {
+      JsonNode oldValue = existing.findParameter(parameter.name());
+      JsonNode newValue = parameters.get(parameter.name());
+      if (!Objects.equals(oldValue, newValue)) {
+        if (parameter.update() == MappingParameter.Update.FIXED) {
+          throw WulanException.illegalArgument(
+              "Mapper for ["
+                  + (path.isEmpty() ? "_doc" : path)
+                  + "] conflicts with existing mapper:\n\tCannot update parameter ["
+                  + parameter.name()
+                  + "] from ["
+                  + describeValue(oldValue)
+                  + "] to ["
+                  + describeValue(newValue)
+                  + "]");
+        }
+        affectsIndexing |= parameter.update() == MappingParameter.Update.VERSIONED;
+      }
+    }
+    List<FieldMapping.Revision> revisions = new ArrayList<>(existing.revisions());
+    revisions.add(
+        new FieldMapping.Revision(
+            affectsIndexing ? nextVersion : revisions.removeLast().sinceVersion(), parameters));
+    return new FieldMapping(path, type, multiField, List.copyOf(revisions));
+  }
+
+  private static void checkKeys(
+      String path, FieldType type, JsonNode definition, List<MappingParameter> supported) {
+    for (Map.Entry<String, JsonNode> entry : definition.properties()) {
+      String key = entry.getKey();
+      boolean structural =
+          switch (key) {
+            case "type" -> !path.isEmpty();
+            case "properties" -> type.isContainer();
+            case "fields" -> !type.isContainer() && type != FieldType.ALIAS;
+            default -> false;
+          };
+      if (!structural && supported.stream().noneMatch(parameter -> parameter.name().equals(key))) {
+        throw createParsingError(
+            path.isEmpty()
+                ? "Root mapping definition has unsupported parameters:  ["
+                    + key
+                    + " : "
+                    + entry.getValue()
+                    + "]"
+                : "unknown parameter ["
+                    + key
+                    + "] on mapper ["
+                    + path
+                    + "] of type ["
+                    + type.getTypeName()
+                    + "]");
+      }
+    }
+  }
+
+  private static @Nullable JsonNode parseValue(
+      String path, MappingParameter parameter, JsonNode value) {
+    try {
+      return parameter.parser().parse(value);
+    } catch (WulanException cause) {
+      throw createParsingError(
+          "Error parsing ["
+              + parameter.name()
+              + "] on field ["
+              + path
+              + "]: "
+              + cause.getFailure().reason(),
+          cause);
+    }
+  }
+
+  private static String describeValue(@Nullable JsonNode value) {
+    return value == null ? "default" : value.isValueNode() ? value.asText() : value.toString();
+  }
+
+  private static void checkReferences(Mapping mapping, FieldMapping field) {
+    String nestedPath = mapping.findNestedParent(field.path());
+    if (field.type() == FieldType.ALIAS) {
+      String targetPath = Objects.requireNonNullElse(field.findString("path"), "");
+      FieldMapping target = mapping.getField(targetPath);
+      if (target == null
+          || target.type().isContainer()
+          || target.type() == FieldType.ALIAS
+          || !Objects.equals(nestedPath, mapping.findNestedParent(targetPath))) {
+        throw createParsingError(
+            "Invalid [path] value ["
+                + targetPath
+                + "] for field alias ["
+                + field.path()
+                + "]: an alias must refer to an existing field in the same nested scope");
+      }
+    }
+    for (String targetPath : field.getList("copy_to")) {
+      FieldNames.splitName(targetPath);
+      FieldMapping target = mapping.getField(targetPath);
+      String targetNestedPath = mapping.findNestedParent(targetPath);
+      String problem = null;
+      if (field.multiField() || (target != null && target.multiField())) {
+        problem = "a multi-field is neither a valid source nor a valid target";
+      } else if (FieldNames.isMetadataField(targetPath)
+          || (target != null
+              && (target.type().isContainer() || target.type() == FieldType.ALIAS))) {
+        problem = "the target is an object, an alias or a metadata field";
+      } else if (targetNestedPath != null && !field.path().startsWith(targetNestedPath + ".")) {
+        problem = "the target must be in the same nested document or in an enclosing one";
+      }
+      if (problem != null) {
+        throw WulanException.illegalArgument(
+            "Invalid [copy_to] from [" + field.path() + "] to [" + targetPath + "]: " + problem);
+      }
+    }
+  }
+}
