@@ -1,7 +1,12 @@
 package wulan.state;
 
+import static wulan.state.Setting.ofBoolean;
 import static wulan.state.Setting.ofBytes;
+import static wulan.state.Setting.ofChoice;
 import static wulan.state.Setting.ofInt;
+import static wulan.state.Setting.ofList;
+
+import java.util.List;
 
 /** Every cluster setting. A key that is not defined here is refused. */
 public final class ClusterSettings {
@@ -10,6 +15,42 @@ public final class ClusterSettings {
   // Metadata.
   public static final Setting<Integer> MAX_SHARDS_PER_NODE =
       REGISTRY.register(ofInt("cluster.max_shards_per_node", 1000, 1));
+
+  // Placement.
+  public static final Setting<String> LAYOUT =
+      REGISTRY.register(
+          ofChoice("cluster.routing.allocation.layout", "spread", "grid", "mirrored", "spread"));
+  public static final Setting<String> ALLOCATION_ENABLE =
+      REGISTRY.register(
+          ofChoice(
+              "cluster.routing.allocation.enable",
+              "all",
+              "all",
+              "primaries",
+              "new_primaries",
+              "none"));
+  public static final Setting<String> REBALANCE_ENABLE =
+      REGISTRY.register(ofChoice("cluster.routing.rebalance.enable", "all", "all", "none"));
+  public static final Setting<List<String>> EXCLUDED_NAMES =
+      REGISTRY.register(ofList("cluster.routing.allocation.exclude._name", ""));
+  public static final Setting<List<String>> EXCLUDED_IDS =
+      REGISTRY.register(ofList("cluster.routing.allocation.exclude._id", ""));
+  public static final Setting<List<String>> EXCLUDED_IPS =
+      REGISTRY.register(ofList("cluster.routing.allocation.exclude._ip", ""));
+  public static final Setting<List<String>> EXCLUDED_ZONES =
+      REGISTRY.register(ofList("cluster.routing.allocation.exclude.zone", ""));
+  public static final Setting<Boolean> DISK_THRESHOLD_ENABLED =
+      REGISTRY.register(ofBoolean("cluster.routing.allocation.disk.threshold_enabled", true));
+  public static final Setting<DiskWatermark> LOW_WATERMARK =
+      REGISTRY.register(
+          DiskWatermark.defineSetting("cluster.routing.allocation.disk.watermark.low", "85%"));
+  public static final Setting<DiskWatermark> HIGH_WATERMARK =
+      REGISTRY.register(
+          DiskWatermark.defineSetting("cluster.routing.allocation.disk.watermark.high", "90%"));
+
+  /** How many recoveries a node can be the source of, and how many the target of. */
+  public static final Setting<Integer> NODE_CONCURRENT_RECOVERIES =
+      REGISTRY.register(ofInt("cluster.routing.allocation.node_concurrent_recoveries", 4, 1));
 
   // Recovery.
   /** The ceiling of the recovery throttle on each node; 0 is no ceiling. */

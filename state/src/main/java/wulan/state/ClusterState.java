@@ -4,7 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
+import org.pcollections.PVector;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
 import wulan.runtime.NodeId;
@@ -23,6 +25,7 @@ public record ClusterState(
     PSortedMap<String, IndexUuid> indexNames,
     PSortedMap<String, PSortedSet<IndexUuid>> aliasIndices,
     MappingPool mappingPool,
+    PVector<Long> recentRequestIds,
     Settings persistentSettings,
     Settings transientSettings) {
   public static final ClusterState EMPTY =
@@ -37,6 +40,7 @@ public record ClusterState(
           TreePMap.empty(),
           TreePMap.empty(),
           MappingPool.EMPTY,
+          TreePVector.empty(),
           Settings.EMPTY,
           Settings.EMPTY);
 

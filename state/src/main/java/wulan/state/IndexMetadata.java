@@ -19,4 +19,13 @@ public record IndexMetadata(
   public IndexMetadata withMapping(Mapping newMapping) {
     return new IndexMetadata(uuid, name, shardCount, replicaCount, settings, newMapping, aliases);
   }
+
+  public IndexMetadata withAliases(SortedMap<String, Alias> newAliases) {
+    return new IndexMetadata(uuid, name, shardCount, replicaCount, settings, mapping, newAliases);
+  }
+
+  /** Returns how many shard copies the index should have. */
+  public int getCopyCount() {
+    return shardCount * (1 + replicaCount);
+  }
 }

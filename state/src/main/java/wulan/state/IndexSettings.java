@@ -20,6 +20,10 @@ public final class IndexSettings {
       REGISTRY.register(ofInt("index.number_of_replicas", 1, 0, 1024));
   public static final Setting<Boolean> HIDDEN = REGISTRY.register(ofBoolean("index.hidden", false));
 
+  /** Epoch milliseconds, set by the master. */
+  public static final Setting<Long> CREATION_DATE =
+      REGISTRY.register(Setting.ofLong("index.creation_date", -1).asStatic());
+
   // Placement.
   public static final Setting<Long> NODE_LEFT_DELAY =
       REGISTRY.register(ofNanos("index.unassigned.node_left.delayed_timeout", "60s"));

@@ -61,6 +61,19 @@ public record Setting<T>(
     return ofInt(key, defaultValue, minimum, Integer.MAX_VALUE);
   }
 
+  public static Setting<Long> ofLong(String key, long defaultValue) {
+    return ofScalar(
+        key,
+        Long.toString(defaultValue),
+        text -> {
+          try {
+            return Long.parseLong(text);
+          } catch (NumberFormatException _) {
+            throw createParseFailure(key, text, "an integer");
+          }
+        });
+  }
+
   public static Setting<Boolean> ofBoolean(String key, boolean defaultValue) {
     Setting<String> choice = ofChoice(key, Boolean.toString(defaultValue), "true", "false");
     return new Setting<>(key, choice.defaultText, true, choice.parser.andThen("true"::equals));

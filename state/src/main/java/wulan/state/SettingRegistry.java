@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import wulan.runtime.Invariants;
+import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 
 /** The known settings of one scope. Filled during class initialization, and then read-only. */
@@ -38,11 +39,18 @@ public final class SettingRegistry {
         "unknown setting [" + key + "]; docs/settings.md lists the supported settings");
   }
 
-  /** Throws a 400 for the first unknown key or invalid value. */
+  /** Throws a 400 for the first unknown key or invalid value. A null value is a removal. */
   public void validateSettings(Settings settings) {
     settings
         .values()
-        .forEach((key, value) -> requireNonNull(getSetting(key).parser().apply(value)));
+        .forEach(
+            (key, value) -> {
+              if (!value.isNull()) {
+                requireNonNull(getSetting(key).parser().apply(value));
+              } else if (!Wildcards.isPattern(key)) {
+                getSetting(key);
+              }
+            });
   }
 
   /** Returns the default of each setting that {@code settings} does not set. */

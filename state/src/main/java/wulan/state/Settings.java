@@ -1,11 +1,14 @@
 package wulan.state;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Units;
+import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 
 /** Flat settings. Each value is a JSON string or an array of JSON strings. Immutable. */
@@ -46,5 +49,32 @@ public record Settings(SortedMap<String, JsonNode> values) {
   public long getBytes(String key, long defaultBytes) {
     String text = getString(key);
     return text == null ? defaultBytes : Units.parseBytes(key, text);
+  }
+
+  public Settings with(String key, Object value) {
+    SortedMap<String, JsonNode> updated = new TreeMap<>(values);
+    updated.put(key, TextNode.valueOf(value.toString()));
+    return new Settings(updated);
+  }
+
+  /**
+   * Returns these settings with {@code changes}. In {@code changes} only, a value can be a JSON
+   * null, which removes the keys that its key matches as a wildcard pattern.
+   */
+  public Settings applyChanges(Settings changes) {
+    SortedMap<String, JsonNode> updated = new TreeMap<>(values);
+    changes.values.forEach(
+        (pattern, value) -> {
+          if (value.isNull()) {
+            updated.keySet().removeIf(key -> Wildcards.matches(pattern, key));
+          }
+        });
+    changes.values.forEach(
+        (key, value) -> {
+          if (!value.isNull()) {
+            updated.put(key, value);
+          }
+        });
+    return new Settings(updated);
   }
 }

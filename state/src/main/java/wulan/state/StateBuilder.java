@@ -19,6 +19,9 @@ import wulan.state.mapping.Mapping;
 
 /** Applies changes to a state one at a time and records them. Not thread-safe. */
 public final class StateBuilder {
+  /** Far more metadata requests than can be executed while one of them is still being retried. */
+  private static final int MAX_RECENT_REQUEST_COUNT = 1024;
+
   private final ClusterState baseState;
   private final List<StateChange> changes = new ArrayList<>();
   private long clusterUuid;
@@ -28,6 +31,7 @@ public final class StateBuilder {
   private PSortedMap<String, IndexUuid> indexNames;
   private PSortedMap<String, PSortedSet<IndexUuid>> aliasIndices;
   private MappingPool mappingPool;
+  private PVector<Long> recentRequestIds;
   private Settings persistentSettings;
   private Settings transientSettings;
 
@@ -40,6 +44,7 @@ public final class StateBuilder {
     indexNames = baseState.indexNames();
     aliasIndices = baseState.aliasIndices();
     mappingPool = baseState.mappingPool();
+    recentRequestIds = baseState.recentRequestIds();
     persistentSettings = baseState.persistentSettings();
     transientSettings = baseState.transientSettings();
   }
@@ -81,6 +86,12 @@ public final class StateBuilder {
                 shardId.index(),
                 new IndexState(index.metadata(), index.shards().with(shardId.number(), routing)));
       }
+      case StateChange.RecordRequest(long requestId) -> {
+        recentRequestIds = recentRequestIds.plus(requestId);
+        if (recentRequestIds.size() > MAX_RECENT_REQUEST_COUNT) {
+          recentRequestIds = recentRequestIds.minus(0);
+        }
+      }
       case StateChange.PutSettings(Settings persistent, Settings transients) -> {
         persistentSettings = persistent;
         transientSettings = transients;
@@ -101,6 +112,7 @@ public final class StateBuilder {
         indexNames,
         aliasIndices,
         mappingPool,
+        recentRequestIds,
         persistentSettings,
         transientSettings);
   }

@@ -31,4 +31,7 @@ public sealed interface StateChange {
   /** Replaces the cluster settings. */
   record PutSettings(Settings persistentSettings, Settings transientSettings)
       implements StateChange {}
+
+  /** Remembers that a metadata request took effect, so that its retries have none. */
+  record RecordRequest(long requestId) implements StateChange {}
 }

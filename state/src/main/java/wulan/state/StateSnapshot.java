@@ -18,6 +18,7 @@ public record StateSnapshot(
     @Nullable NodeId masterId,
     Settings persistentSettings,
     Settings transientSettings,
+    List<Long> recentRequestIds,
     List<NodeInfo> nodes,
     List<Mapping> mappings,
     List<IndexEntry> indices) {
@@ -41,6 +42,7 @@ public record StateSnapshot(
         state.masterId(),
         state.persistentSettings(),
         state.transientSettings(),
+        state.recentRequestIds(),
         List.copyOf(state.nodes().values()),
         List.copyOf(mappingOrdinals.keySet()),
         indices);
@@ -52,6 +54,7 @@ public record StateSnapshot(
       builder.apply(new StateChange.SetMaster(clusterUuid, masterId));
     }
     builder.apply(new StateChange.PutSettings(persistentSettings, transientSettings));
+    recentRequestIds.forEach(id -> builder.apply(new StateChange.RecordRequest(id)));
     nodes.forEach(node -> builder.apply(new StateChange.PutNode(node)));
     for (IndexEntry index : indices) {
       builder.putIndex(

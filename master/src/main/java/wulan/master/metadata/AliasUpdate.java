@@ -1,0 +1,147 @@
+package wulan.master.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+import wulan.state.Alias;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexNames;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+import wulan.state.IndexState;
+import wulan.state.IndexValidator;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.admin.AliasAction;
+
+/** Turns a list of alias actions into state changes, after checking their combined result. */
+final class AliasUpdate {
+  private static final IndexOptions INDEX_OPTIONS = new IndexOptions(false, false, true, false);
+
+  private final ClusterState state;
+  private final Map<IndexUuid, SortedMap<String, Alias>> aliasesByIndex = new TreeMap<>();
+  private final Set<IndexUuid> removedIndices = new TreeSet<>();
+  private final Set<String> addedAliasNames = new TreeSet<>();
+  private final Set<String> missingAliasPatterns = new LinkedHashSet<>();
+  private boolean hasEffect;
+
+  private AliasUpdate(ClusterState state) {
+    this.state = state;
+  }
+
+  static List<StateChange> computeChanges(
+      ClusterState state, List<AliasAction> actions, IndexValidator validator) {
+    AliasUpdate update = new AliasUpdate(state);
+    actions.forEach(update::applyAction);
+    return update.buildChanges(validator);
+  }
+
+  /** Throws a 400 unless each of {@code aliasNames} is a valid alias in {@code state}. */
+  static void validateAliases(ClusterState state, Set<String> aliasNames) {
+    for (String name : aliasNames) {
+      IndexNames.validateAliasName(name);
+      if (state.getIndex(name) != null) {
+        throw IndexNames.createInvalidAliasName(
+            name, "an index exists with the same name as the alias");
+      }
+      List<String> writeIndices = new ArrayList<>();
+      for (IndexState index : state.getAliasedIndices(name)) {
+        Alias alias = requireNonNull(index.metadata().aliases().get(name));
+        if (alias.indexRouting() != null && alias.indexRouting().contains(",")) {
+          throw WulanException.illegalArgument(
+              "alias [" + name + "] has several index routing values associated with it");
+        }
+        if (Boolean.TRUE.equals(alias.writeIndex())) {
+          writeIndices.add(index.metadata().name());
+        }
+      }
+      if (writeIndices.size() > 1) {
+        throw WulanException.illegalArgument(
+            "alias [" + name + "] has more than one write index " + writeIndices);
+      }
+    }
+  }
+
+  private void applyAction(AliasAction action) {
+    List<IndexState> indices =
+        IndexResolver.resolveConcreteIndices(state, action.indexExpression(), INDEX_OPTIONS);
+    switch (action) {
+      case AliasAction.Add(_, Alias alias) -> {
+        indices.forEach(index -> getAliases(index).put(alias.name(), alias));
+        addedAliasNames.add(alias.name());
+        hasEffect = true;
+      }
+      case AliasAction.Remove remove -> removeAliases(indices, remove);
+      case AliasAction.RemoveIndex _ -> {
+        indices.forEach(index -> removedIndices.add(index.metadata().uuid()));
+        hasEffect = true;
+      }
+    }
+  }
+
+  private void removeAliases(List<IndexState> indices, AliasAction.Remove action) {
+    for (String pattern : action.aliasPatterns()) {
+      String wildcard = pattern.equals("_all") ? "*" : pattern;
+      boolean matched = false;
+      for (IndexState index : indices) {
+        matched |= getAliases(index).keySet().removeIf(name -> Wildcards.matches(wildcard, name));
+      }
+      if (matched) {
+        hasEffect = true;
+      } else if (action.mustExist() == null) {
+        missingAliasPatterns.add(pattern);
+      } else if (action.mustExist()) {
+        throw createAliasesNotFound(List.of(pattern));
+      }
+    }
+  }
+
+  private List<StateChange> buildChanges(IndexValidator validator) {
+    if (!hasEffect && !missingAliasPatterns.isEmpty()) {
+      throw createAliasesNotFound(missingAliasPatterns);
+    }
+    StateBuilder trial = new StateBuilder(state);
+    removedIndices.forEach(uuid -> trial.apply(new StateChange.RemoveIndex(uuid)));
+    aliasesByIndex.forEach(
+        (uuid, aliases) -> {
+          IndexMetadata metadata = requireNonNull(state.getIndex(uuid)).metadata();
+          if (aliases.equals(metadata.aliases())) {
+            return;
+          }
+          if (!removedIndices.contains(uuid)) {
+            IndexMetadata updated = metadata.withAliases(aliases);
+            validator.validateIndex(updated);
+            trial.apply(new StateChange.PutIndex(updated));
+          } else if (!metadata.aliases().keySet().containsAll(aliases.keySet())) {
+            throw IndexResolver.createIndexNotFound(metadata.name());
+          }
+        });
+    validateAliases(trial.getState(), addedAliasNames);
+    return trial.getChanges();
+  }
+
+  private SortedMap<String, Alias> getAliases(IndexState index) {
+    return aliasesByIndex.computeIfAbsent(
+        index.metadata().uuid(), _ -> new TreeMap<>(index.metadata().aliases()));
+  }
+
+  private static WulanException createAliasesNotFound(Collection<String> patterns) {
+    return new Failure(404, "aliases_not_found_exception", "aliases " + patterns + " missing")
+        .withDetail("resource.id", String.join(",", patterns))
+        .withDetail("resource.type", "aliases")
+        .toException();
+  }
+}

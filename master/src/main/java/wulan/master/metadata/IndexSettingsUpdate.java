@@ -1,0 +1,90 @@
+package wulan.master.metadata;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexSettings;
+import wulan.state.Settings;
+
+/** Decides which settings can change on an existing index. */
+final class IndexSettingsUpdate {
+  private static final List<String> COMPONENT_KINDS = List.of("tokenizer", "filter", "char_filter");
+
+  private IndexSettingsUpdate() {}
+
+  /** Returns {@code metadata} with {@code changes}, or throws a 400. */
+  static IndexMetadata applyChanges(
+      IndexMetadata metadata, Settings changes, boolean preserveExisting) {
+    IndexSettings.REGISTRY.validateSettings(changes);
+    Settings previous = metadata.settings();
+    Settings updated = previous.applyChanges(changes);
+    if (preserveExisting) {
+      updated = updated.applyChanges(previous);
+    }
+    Set<String> indexTimePrefixes = listIndexTimePrefixes(metadata);
+    Set<String> keys = new TreeSet<>(previous.values().keySet());
+    keys.addAll(updated.values().keySet());
+    for (String key : keys) {
+      if (Objects.equals(previous.values().get(key), updated.values().get(key))) {
+        continue;
+      }
+      if (!IndexSettings.REGISTRY.getSetting(key).dynamic()) {
+
+        throw WulanException.illegalArgument(
+            "Can't update non dynamic settings [[%s]] for open indices [[%s/%s]]"
+                .formatted(key, metadata.name(), metadata.uuid()));
+      }
+      if (indexTimePrefixes.stream().anyMatch(key::startsWith)) {
+        throw WulanException.illegalArgument(
+            ("Can't update setting [%s] of index [%s], because a mapped field is indexed with it."
+                    + " Only analysis that is unused or used as a search_analyzer can change")
+                .formatted(key, metadata.name()));
+      }
+    }
+    int replicaCount = IndexSettings.REPLICA_COUNT.get(updated);
+    return new IndexMetadata(
+        metadata.uuid(),
+        metadata.name(),
+        metadata.shardCount(),
+        replicaCount,
+        updated.with(IndexSettings.REPLICA_COUNT.key(), replicaCount),
+        metadata.mapping(),
+        metadata.aliases());
+  }
+
+  /**
+   * Returns the key prefixes of the analysis definitions that produce indexed terms. Copies apply a
+   * settings change at different sequence numbers, so changing one would make them diverge.
+   */
+  private static Set<String> listIndexTimePrefixes(IndexMetadata metadata) {
+    Set<String> prefixes = new TreeSet<>();
+    collectFieldAnalyzers(metadata.mapping().toJson(), prefixes);
+    for (String analyzerPrefix : List.copyOf(prefixes)) {
+      for (String kind : COMPONENT_KINDS) {
+        for (String name : metadata.settings().getList(analyzerPrefix + kind)) {
+          prefixes.add(formatPrefix(kind, name));
+        }
+      }
+    }
+    return prefixes;
+  }
+
+  private static void collectFieldAnalyzers(JsonNode field, Set<String> prefixes) {
+    if (field.path("type").asText().equals("text")) {
+      prefixes.add(formatPrefix("analyzer", field.path("analyzer").asText("default")));
+    }
+    if (field.path("normalizer").isTextual()) {
+      prefixes.add(formatPrefix("normalizer", field.path("normalizer").asText()));
+    }
+    field.path("properties").forEach(child -> collectFieldAnalyzers(child, prefixes));
+    field.path("fields").forEach(child -> collectFieldAnalyzers(child, prefixes));
+  }
+
+  private static String formatPrefix(String kind, String name) {
+    return IndexSettings.ANALYSIS.key() + kind + "." + name + ".";
+  }
+}

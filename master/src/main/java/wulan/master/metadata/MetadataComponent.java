@@ -1,0 +1,197 @@
+package wulan.master.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import wulan.master.MasterComponent;
+import wulan.master.MasterContext;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.WulanException;
+import wulan.state.Alias;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+import wulan.state.CreateIndexRequest;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexNames;
+import wulan.state.IndexResolver;
+import wulan.state.IndexSettings;
+import wulan.state.IndexState;
+import wulan.state.IndexValidator;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.PutMappingRequest;
+import wulan.state.Setting;
+import wulan.state.Settings;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.admin.MetadataRequest;
+import wulan.state.mapping.Mapping;
+
+/** Executes changes of indices, mappings, aliases and settings. Each is all or nothing. */
+public final class MetadataComponent implements MasterComponent {
+  private final MasterContext context;
+  private final IndexValidator validator;
+
+  public MetadataComponent(MasterContext context, IndexValidator validator) {
+    this.context = context;
+    this.validator = validator;
+  }
+
+  @Override
+  public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    ClusterState state = builder.getState();
+    switch (request) {
+      case CreateIndexRequest create ->
+          applyOnce(builder, create.uuid().value(), () -> createIndex(state, create));
+      case PutMappingRequest put -> putMapping(state, put).forEach(builder::apply);
+      case MetadataRequest.DeleteIndices delete ->
+          delete.indices().stream()
+              .distinct()
+              .filter(uuid -> state.getIndex(uuid) != null)
+              .forEach(uuid -> builder.apply(new StateChange.RemoveIndex(uuid)));
+      case MetadataRequest.UpdateIndexSettings update ->
+          applyOnce(builder, update.requestId(), () -> updateIndexSettings(state, update));
+      case MetadataRequest.UpdateClusterSettings update ->
+          applyOnce(builder, update.requestId(), () -> updateClusterSettings(state, update));
+      case MetadataRequest.UpdateAliases update ->
+          applyOnce(
+              builder,
+              update.requestId(),
+              () -> AliasUpdate.computeChanges(state, update.actions(), validator));
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void reconcile(StateBuilder builder) {}
+
+  /** Keeps a retry from undoing a change that was made after the first attempt took effect. */
+  private static void applyOnce(
+      StateBuilder builder, long requestId, Supplier<List<StateChange>> computeChanges) {
+    if (!builder.getState().recentRequestIds().contains(requestId)) {
+      computeChanges.get().forEach(builder::apply);
+      builder.apply(new StateChange.RecordRequest(requestId));
+    }
+  }
+
+  private List<StateChange> createIndex(ClusterState state, CreateIndexRequest request) {
+    String name = request.name();
+    IndexNames.validateIndexName(name);
+    IndexState existing = state.getIndex(name);
+    if (existing != null) {
+      IndexUuid uuid = existing.metadata().uuid();
+      if (uuid.equals(request.uuid())) {
+        return List.of();
+      }
+      throw new Failure(
+              400,
+              "resource_already_exists_exception",
+              "index [" + name + "/" + uuid + "] already exists")
+          .withDetail("index", name)
+          .withDetail("index_uuid", uuid.toString())
+          .toException();
+    }
+    if (state.aliasIndices().containsKey(name)) {
+      throw IndexNames.createInvalidIndexName(name, "already exists as alias");
+    }
+    Settings settings = Settings.EMPTY.applyChanges(request.settings());
+    IndexSettings.REGISTRY.validateSettings(settings);
+    if (settings.getString(IndexSettings.CREATION_DATE.key()) == null) {
+      settings =
+          settings.with(IndexSettings.CREATION_DATE.key(), context.getScheduler().getWallMillis());
+    }
+    for (Setting<Integer> count : List.of(IndexSettings.SHARD_COUNT, IndexSettings.REPLICA_COUNT)) {
+      settings = settings.with(count.key(), count.get(settings));
+    }
+    SortedMap<String, Alias> aliases = new TreeMap<>();
+    request.aliases().forEach(alias -> aliases.put(alias.name(), alias));
+    IndexMetadata metadata =
+        new IndexMetadata(
+            request.uuid(),
+            name,
+            IndexSettings.SHARD_COUNT.get(settings),
+            IndexSettings.REPLICA_COUNT.get(settings),
+            settings,
+            Mapping.EMPTY.merge(request.mapping()),
+            aliases);
+    validator.validateIndex(metadata);
+    checkShardLimit(state, metadata.getCopyCount());
+    StateChange change = new StateChange.PutIndex(metadata);
+    StateBuilder trial = new StateBuilder(state);
+    trial.apply(change);
+    AliasUpdate.validateAliases(trial.getState(), aliases.keySet());
+    return List.of(change);
+  }
+
+  private List<StateChange> putMapping(ClusterState state, PutMappingRequest request) {
+    List<StateChange> changes = new ArrayList<>();
+    for (IndexUuid uuid : request.indices()) {
+      IndexMetadata metadata = requireMetadata(state, uuid);
+      Mapping merged = metadata.mapping().merge(request.patch());
+      if (!merged.equals(metadata.mapping())) {
+        validator.validateIndex(metadata.withMapping(merged));
+        changes.add(new StateChange.MergeMapping(uuid, request.patch()));
+      }
+    }
+    return changes;
+  }
+
+  private List<StateChange> updateIndexSettings(
+      ClusterState state, MetadataRequest.UpdateIndexSettings request) {
+    List<StateChange> changes = new ArrayList<>();
+    long addedCopyCount = 0;
+    for (IndexUuid uuid : request.indices()) {
+      IndexMetadata metadata = requireMetadata(state, uuid);
+      IndexMetadata updated =
+          IndexSettingsUpdate.applyChanges(metadata, request.changes(), request.preserveExisting());
+      if (!updated.equals(metadata)) {
+        validator.validateIndex(updated);
+        addedCopyCount += updated.getCopyCount() - metadata.getCopyCount();
+        changes.add(new StateChange.PutIndex(updated));
+      }
+    }
+    checkShardLimit(state, addedCopyCount);
+    return changes;
+  }
+
+  private static List<StateChange> updateClusterSettings(
+      ClusterState state, MetadataRequest.UpdateClusterSettings request) {
+    ClusterSettings.REGISTRY.validateSettings(request.persistentChanges());
+    ClusterSettings.REGISTRY.validateSettings(request.transientChanges());
+    return List.of(
+        new StateChange.PutSettings(
+            state.persistentSettings().applyChanges(request.persistentChanges()),
+            state.transientSettings().applyChanges(request.transientChanges())));
+  }
+
+  private static void checkShardLimit(ClusterState state, long addedCopyCount) {
+    long dataNodeCount = state.nodes().values().stream().filter(NodeInfo::dataNode).count();
+    long limit = Math.max(1, dataNodeCount) * ClusterSettings.MAX_SHARDS_PER_NODE.get(state);
+    long copyCount =
+        state.indices().values().stream().mapToLong(index -> index.metadata().getCopyCount()).sum();
+    if (addedCopyCount > 0 && copyCount + addedCopyCount > limit) {
+      throw new WulanException(
+          400,
+          "validation_exception",
+          ("Validation Failed: 1: this action would add [%s] total shards, but this cluster"
+                  + " currently has [%s]/[%s] maximum shards open; see [%s];")
+              .formatted(
+                  addedCopyCount, copyCount, limit, ClusterSettings.MAX_SHARDS_PER_NODE.key()));
+    }
+  }
+
+  private static IndexMetadata requireMetadata(ClusterState state, IndexUuid uuid) {
+    IndexState index = state.getIndex(uuid);
+    if (index == null) {
+      throw IndexResolver.createIndexNotFound(uuid.toString());
+    }
+    return index.metadata();
+  }
+}

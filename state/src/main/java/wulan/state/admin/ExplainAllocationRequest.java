@@ -1,0 +1,10 @@
+package wulan.state.admin;
+
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.NodeId;
+import wulan.runtime.Request;
+import wulan.runtime.ShardId;
+
+/** Asks the master about the copy of a shard on {@code currentNode}, or about a missing copy. */
+public record ExplainAllocationRequest(ShardId shardId, @Nullable NodeId currentNode)
+    implements Request<AllocationExplanation> {}

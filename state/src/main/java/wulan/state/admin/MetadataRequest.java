@@ -1,0 +1,33 @@
+package wulan.state.admin;
+
+import java.util.List;
+import wulan.runtime.IndexUuid;
+import wulan.state.MasterRequest;
+import wulan.state.Settings;
+
+/**
+ * A client's change of index or cluster metadata. A request with a {@code requestId} takes effect
+ * once, however often it is retried.
+ */
+public sealed interface MetadataRequest extends MasterRequest {
+  /** Deletes those of {@code indices} that still exist. */
+  record DeleteIndices(List<IndexUuid> indices) implements MetadataRequest {}
+
+  /**
+   * Changes dynamic settings on all of {@code indices}, or on none.
+   *
+   * @param changes as for {@link Settings#applyChanges}
+   * @param preserveExisting whether keys that an index already sets are left as they are
+   */
+  record UpdateIndexSettings(
+      long requestId, List<IndexUuid> indices, Settings changes, boolean preserveExisting)
+      implements MetadataRequest {}
+
+  /** Changes cluster settings as {@link Settings#applyChanges} does. */
+  record UpdateClusterSettings(
+      long requestId, Settings persistentChanges, Settings transientChanges)
+      implements MetadataRequest {}
+
+  /** Applies all of {@code actions} in one state version, or none. */
+  record UpdateAliases(long requestId, List<AliasAction> actions) implements MetadataRequest {}
+}
