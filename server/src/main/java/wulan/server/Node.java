@@ -1,0 +1,101 @@
+package wulan.server;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.rest.http.Authorizer;
+import wulan.rest.http.HttpServer;
+import wulan.rest.http.OriginGuard;
+import wulan.rest.http.RequestGuard;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Units;
+import wulan.server.runtime.DataDirectory;
+import wulan.server.runtime.ProcessRuntime;
+import wulan.transport.ChannelSecurity;
+import wulan.transport.EventLoops;
+import wulan.transport.LoopScheduler;
+
+/** A running node: its runtime, its modules and its two ports. */
+public final class Node implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /**
+   * Below this many processors for each HTTP thread, HTTP runs on the data loop without hand-offs.
+   */
+  private static final int PROCESSORS_PER_HTTP_THREAD = 6;
+
+  private final ProcessRuntime runtime;
+  private final NodeAssembly assembly;
+  private final EventLoopGroup httpLoops;
+
+  /** Starts a node. {@code haltAction} ends it abruptly after a failed fsync or a defect. */
+  public Node(NodeOptions options, Runnable haltAction) throws IOException {
+    options.validate();
+    long maxBodyBytes = Units.parseBytes("--max-content-length", options.maxContentLength);
+    runtime =
+        new ProcessRuntime(
+            DataDirectory.open(options.dataDirectory),
+            options.transportAddress,
+            options.isMasterEligible(),
+            ChannelSecurity.PLAINTEXT,
+            haltAction);
+    LoopScheduler dataLoop = runtime.getScheduler(Lane.Kind.DATA);
+    int httpThreadCount = Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_HTTP_THREAD;
+    httpLoops =
+        httpThreadCount == 0
+            ? dataLoop.getLoop().parent()
+            : EventLoops.createGroup("http", httpThreadCount);
+    assembly = new NodeAssembly(runtime, options);
+    RequestGuard guard =
+        new OriginGuard(
+            NodeOptions.isLoopback(options.getHttpBindAddress()), _ -> Authorizer.UNRESTRICTED);
+    HttpServer httpServer =
+        new HttpServer(
+            assembly.getRouter(),
+            dataLoop,
+            runtime.getPool(NodeRuntime.Pool.WRITE),
+            guard,
+            (_, _, _, _) -> {},
+            null,
+            maxBodyBytes);
+    ChannelFuture transportBinding = runtime.getTransport().bind(options.getTransportBindAddress());
+    ChannelFuture httpBinding =
+        httpServer.bind(options.getHttpBindAddress(), httpLoops, EventLoops.getServerChannelType());
+    runtime.startLoops();
+    awaitBinding(transportBinding, options.getTransportBindAddress());
+    awaitBinding(httpBinding, options.getHttpBindAddress());
+    LOG.info(
+        "node {} ({}) started: http {}, transport {}",
+        options.name,
+        runtime.getIdentity().id(),
+        options.httpAddress,
+        options.transportAddress);
+  }
+
+  /** Moves this node's primaries and mastership to other nodes, waiting a bounded time. */
+  public void handOverDuties() {
+    assembly.handOverDuties();
+  }
+
+  /** Stops at once, as a kill would, and releases the threads, ports and files. */
+  @Override
+  public void close() throws IOException {
+    httpLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    runtime.close();
+    assembly.close();
+  }
+
+  private void awaitBinding(ChannelFuture binding, NodeAddress address) throws IOException {
+    if (!binding.awaitUninterruptibly().isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package wulan.server;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs one node until the process is signalled. */
+@Command(
+    name = "node",
+    defaultValueProvider = OptionDefaults.class,
+    sortOptions = false,
+    description =
+        "Runs one node in the foreground; with no options, a one-node cluster on 127.0.0.1:9200. An option such as --data-dir can also come from WULAN_DATA_DIR or from the --config file.")
+final class NodeCommand implements Callable<Integer> {
+  private static final int HALT_STATUS = 70;
+
+  @Mixin private NodeOptions options = new NodeOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Node node = new Node(options, () -> Runtime.getRuntime().halt(HALT_STATUS));
+    if (options.pidFile != null) {
+      Files.writeString(options.pidFile, Long.toString(ProcessHandle.current().pid()));
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(node::handOverDuties, "shutdown"));
+    Thread.currentThread().join();
+    return 0;
+  }
+}

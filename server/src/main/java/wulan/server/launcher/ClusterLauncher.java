@@ -1,0 +1,118 @@
+package wulan.server.launcher;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+
+/** Starts one process for each node of a {@link Manifest}. */
+public final class ClusterLauncher {
+  private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private ClusterLauncher() {}
+
+  /** Starts the nodes and writes the manifest. If one fails to join, all are killed. */
+  public static Manifest startCluster(ClusterOptions options)
+      throws IOException, InterruptedException {
+    Manifest manifest = Manifest.plan(options);
+    if (Files.exists(Manifest.getPath(options.directory))
+        && Manifest.read(options.directory).nodes().stream()
+            .anyMatch(node -> node.findProcess().isPresent())) {
+      throw new IOException(
+          "a cluster is already running in " + options.directory + "; stop it first");
+    }
+    Files.createDirectories(options.directory);
+    manifest.write(options.directory);
+    Map<NodeProcess, Process> processes = new LinkedHashMap<>();
+    try {
+      for (NodeProcess node : manifest.nodes()) {
+        processes.put(node, node.start());
+      }
+      if (!options.noWait) {
+        awaitJoins(processes);
+      }
+    } catch (IOException | InterruptedException exception) {
+      processes.values().forEach(Process::destroyForcibly);
+      throw exception;
+    }
+    return manifest;
+  }
+
+  /**
+   * Returns the JSON that {@code node} answers a GET of {@code path} with, if the status is 200.
+   */
+  public static Optional<JsonNode> fetchJson(NodeProcess node, String path)
+      throws InterruptedException {
+    try {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(node.http() + path))
+              .timeout(Duration.ofSeconds(2))
+              .build();
+      HttpResponse<byte[]> response = CLIENT.send(request, HttpResponse.BodyHandlers.ofByteArray());
+      return response.statusCode() == 200
+          ? Optional.of(Json.parse(response.body()))
+          : Optional.empty();
+    } catch (IOException | WulanException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static void awaitJoins(Map<NodeProcess, Process> processes)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(JOIN_TIMEOUT);
+    for (NodeProcess node : processes.keySet()) {
+      while (!hasJoined(node)) {
+        checkRunning(processes);
+        if (Instant.now().isAfter(deadline)) {
+          throw new IOException(
+              node.name()
+                  + " did not join within "
+                  + JOIN_TIMEOUT.toSeconds()
+                  + " s; see "
+                  + node.logFile());
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+    checkRunning(processes);
+  }
+
+  /** The log is checked because another cluster could be answering on the same port. */
+  private static boolean hasJoined(NodeProcess node) throws IOException, InterruptedException {
+    return Files.readString(Path.of(node.logFile()), StandardCharsets.ISO_8859_1)
+            .contains(") started: ")
+        && fetchJson(node, "/_cluster/health?timeout=1s").isPresent();
+  }
+
+  private static void checkRunning(Map<NodeProcess, Process> processes) throws IOException {
+    for (Map.Entry<NodeProcess, Process> entry : processes.entrySet()) {
+      if (!entry.getValue().isAlive()) {
+        List<String> logLines = Files.readAllLines(Path.of(entry.getKey().logFile()));
+        throw new IOException(
+            entry.getKey().name()
+                + " exited with status "
+                + entry.getValue().exitValue()
+                + " ("
+                + (logLines.isEmpty() ? "no output" : logLines.getLast())
+                + "); see "
+                + entry.getKey().logFile());
+      }
+    }
+  }
+}

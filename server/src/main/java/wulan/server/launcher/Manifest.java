@@ -1,0 +1,155 @@
+package wulan.server.launcher;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import wulan.runtime.NodeAddress;
+
+/** The content of {@code cluster.json}. */
+public record Manifest(List<NodeProcess> nodes) {
+  private static final String FILE_NAME = "cluster.json";
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  public static Path getPath(Path directory) {
+    return directory.resolve(FILE_NAME);
+  }
+
+  public static Manifest read(Path directory) throws IOException {
+    return MAPPER.readValue(Files.readAllBytes(getPath(directory)), Manifest.class);
+  }
+
+  public void write(Path directory) throws IOException {
+    Files.write(
+        getPath(directory), MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+  }
+
+  /** Lays out the nodes that {@code options} describe, without starting them. */
+  public static Manifest plan(ClusterOptions options) {
+    int nodeCount = options.masterCount + options.dataNodeCount;
+    if (options.masterCount < 0
+        || options.dataNodeCount < 0
+        || nodeCount < 1
+        || nodeCount > ClusterOptions.TRANSPORT_PORT_OFFSET) {
+      throw new IllegalArgumentException(
+          "--masters plus --data-nodes must be from 1 to "
+              + ClusterOptions.TRANSPORT_PORT_OFFSET
+              + ", but they were "
+              + options.masterCount
+              + " and "
+              + options.dataNodeCount);
+    }
+    List<NodeAddress> masters =
+        !options.masterAddresses.isEmpty()
+            ? options.masterAddresses
+            : IntStream.range(0, Math.max(1, options.masterCount))
+                .mapToObj(index -> getTransportAddress(options, index))
+                .toList();
+    return new Manifest(
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> planNode(options, index, masters))
+            .toList());
+  }
+
+  /** Kills every node that is running, and waits until they have exited. */
+  public void killAll() {
+    List<ProcessHandle> processes =
+        nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    nodes.forEach(NodeProcess::awaitExit);
+  }
+
+  private static NodeProcess planNode(
+      ClusterOptions options, int index, List<NodeAddress> masters) {
+    boolean dedicatedMaster = index < options.masterCount;
+    NodeAddress transport = getTransportAddress(options, index);
+    NodeAddress http = new NodeAddress(options.host, options.firstHttpPort + index);
+    String name =
+        options.namePrefix
+            + (dedicatedMaster ? "master-" + index : "data-" + (index - options.masterCount));
+    List<String> roles =
+        dedicatedMaster
+            ? List.of("master")
+            : masters.contains(transport) ? List.of("master", "data") : List.of("data");
+    Path directory = options.directory.toAbsolutePath().normalize().resolve(name);
+    String dataDirectory = directory.resolve("data").toString();
+    String pidFile = directory.resolve("pid").toString();
+    List<String> command = createJavaCommand(options, pidFile);
+    command.addAll(
+        List.of(
+            "node",
+            "--name",
+            name,
+            "--roles",
+            String.join(",", roles),
+            "--data-dir",
+            dataDirectory,
+            "--http",
+            http.toString(),
+            "--transport",
+            transport.toString(),
+            "--masters",
+            masters.stream().map(NodeAddress::toString).collect(Collectors.joining(",")),
+            "--pid-file",
+            pidFile));
+    if (options.bindHost != null) {
+      command.addAll(
+          List.of(
+              "--http-bind",
+              options.bindHost + ":" + http.port(),
+              "--transport-bind",
+              options.bindHost + ":" + transport.port()));
+    }
+    if (!options.zones.isEmpty()) {
+      command.addAll(List.of("--zone", options.zones.get(index % options.zones.size())));
+    }
+    if (options.insecure) {
+      command.add("--insecure");
+    }
+    command.addAll(splitWords(options.nodeOptions));
+    return new NodeProcess(
+        name,
+        roles,
+        "http://" + http,
+        transport.toString(),
+        dataDirectory,
+        directory.resolve("node.log").toString(),
+        pidFile,
+        command);
+  }
+
+  private static List<String> createJavaCommand(ClusterOptions options, String pidFile) {
+    int processorCount =
+        options.processorCount > 0
+            ? options.processorCount
+            : Math.ceilDiv(
+                Runtime.getRuntime().availableProcessors(), Math.max(1, options.dataNodeCount));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + Path.of(System.getProperty("wulan.home"), "config", "jvm.options"),
+                // Identifies the process: the JDK shows only the first 4 KiB of a command line.
+                "-Dwulan.pid_file=" + pidFile,
+                "-Xmx" + options.heapSize,
+                "-XX:ActiveProcessorCount=" + processorCount));
+    command.addAll(splitWords(options.javaOptions));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "wulan.server.Wulan"));
+    return command;
+  }
+
+  private static NodeAddress getTransportAddress(ClusterOptions options, int index) {
+    return new NodeAddress(
+        options.host, options.firstHttpPort + ClusterOptions.TRANSPORT_PORT_OFFSET + index);
+  }
+
+  private static List<String> splitWords(String text) {
+    return text.isBlank() ? List.of() : List.of(text.strip().split("\\s+"));
+  }
+}

@@ -1,0 +1,13 @@
+<configuration>
+  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <!-- Control characters in a message are replaced, so that users' text cannot forge a line. -->
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %replace(%msg){'\p{Cntrl}', ' '}%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="io.netty" level="WARN"/>
+  <root level="${WULAN_LOG_LEVEL:-INFO}">
+    <appender-ref ref="console"/>
+  </root>
+</configuration>

@@ -1,0 +1,89 @@
+package wulan.server;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaCall;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  /** From the bottom up. A module imports only modules of the rows below its own. */
+  private static final List<List<String>> ROWS =
+      List.of(
+          List.of("runtime"),
+          List.of("state", "api"),
+          List.of("consensus", "wal"),
+          List.of("master", "replication"),
+          List.of("coordinator"),
+          List.of("rest", "transport", "engine", "bench"),
+          List.of("server"));
+
+  private static final String[] DETERMINISTIC_PACKAGES =
+      toPackages(
+          Stream.of("state", "api", "consensus", "wal", "master", "replication", "coordinator"));
+
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("-tests.jar"))
+          .importPackages("wulan");
+
+  private static String[] toPackages(Stream<String> modules) {
+    return modules.map(module -> "wulan." + module + "..").toArray(String[]::new);
+  }
+
+  @Test
+  void modulesImportOnlyLowerRows() {
+    for (int row = 0; row < ROWS.size() - 1; row++) {
+      for (String module : ROWS.get(row)) {
+        String[] forbidden =
+            toPackages(
+                ROWS.subList(row, ROWS.size()).stream()
+                    .flatMap(List::stream)
+                    .filter(other -> !other.equals(module)));
+        noClasses()
+            .that()
+            .resideInAPackage("wulan." + module + "..")
+            .should()
+            .dependOnClassesThat(resideInAnyPackage(forbidden))
+            .check(CLASSES);
+      }
+    }
+  }
+
+  @Test
+  void deterministicModulesUseNoSocketsFilesOrLucene() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "(io\\.netty|org\\.apache\\.lucene|java\\.nio\\.channels|java\\.net\\.(Server)?Socket|java\\.nio\\.file\\.Files|java\\.security\\.SecureRandom|java\\.util\\.concurrent\\.(Executors|ThreadLocalRandom)).*|java\\.lang\\.Thread")
+        .check(CLASSES);
+  }
+
+  @Test
+  void deterministicModulesReadNoClock() {
+    DescribedPredicate<JavaCall<?>> readsClock =
+        DescribedPredicate.describe(
+            "a clock is read",
+            call ->
+                call.getTarget()
+                    .getFullName()
+                    .matches(
+                        "java\\.lang\\.System\\.(nanoTime|currentTimeMillis).*|java\\.time\\..*\\.now\\(.*|java\\.lang\\.Math\\.random.*"));
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .should()
+        .callCodeUnitWhere(readsClock)
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,175 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import picocli.CommandLine;
+import wulan.runtime.Json;
+import wulan.runtime.NodeAddress;
+
+/**
+ * Nodes in this JVM, with real sockets and disks, driven over HTTP. The first node is the master.
+ */
+public final class TestCluster implements AutoCloseable {
+  /** An HTTP response. */
+  public record Response(int status, String body) {
+    public JsonNode json() {
+      return Json.parse(body);
+    }
+  }
+
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /**
+   * Ports below the ephemeral range, so that no outgoing connection takes a stopped node's port.
+   */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(20_000 + 100 * (int) (ProcessHandle.current().pid() % 120));
+
+  private final Path directory;
+  private final List<String> extraArguments;
+  private final List<NodeOptions> options = new ArrayList<>();
+  private final Map<Integer, Node> runningNodes = new ConcurrentHashMap<>();
+  private final AtomicInteger haltCount = new AtomicInteger();
+
+  /** Starts {@code nodeCount} data nodes and waits until they have joined. */
+  public TestCluster(Path directory, int nodeCount, String... extraArguments) throws IOException {
+    this.directory = directory;
+    this.extraArguments = List.of(extraArguments);
+    for (int i = 0; i < nodeCount; i++) {
+      addNode();
+    }
+  }
+
+  /** Starts one more data node, waits until it has joined, and returns its index. */
+  public int addNode() throws IOException {
+    int index = options.size();
+    String transport = "127.0.0.1:" + findFreePort();
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--name",
+                "node-" + index,
+                "--roles",
+                index == 0 ? "master,data" : "data",
+                "--data-dir",
+                getDataDirectory(index).toString(),
+                "--http",
+                "127.0.0.1:" + findFreePort(),
+                "--transport",
+                transport,
+                "--masters",
+                index == 0 ? transport : options.getFirst().transportAddress.toString()));
+    arguments.addAll(extraArguments);
+    NodeOptions nodeOptions = new NodeOptions();
+    new CommandLine(nodeOptions)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(NodeAddress.class, NodeAddress::parse)
+        .parseArgs(arguments.toArray(String[]::new));
+    options.add(nodeOptions);
+    startNode(index);
+    sendOk(index, "GET", "/_cluster/health?wait_for_nodes=" + runningNodes.size(), null);
+    return index;
+  }
+
+  public void startNode(int index) throws IOException {
+    runningNodes.put(index, new Node(options.get(index), haltCount::incrementAndGet));
+  }
+
+  /** Stops a node without a hand-over, as a kill would. */
+  public void stopNode(int index) throws IOException {
+    runningNodes.remove(index).close();
+  }
+
+  public Node getNode(int index) {
+    return runningNodes.get(index);
+  }
+
+  public Path getDataDirectory(int index) {
+    return directory.resolve("node-" + index);
+  }
+
+  public URI getUri(int index) {
+    return URI.create("http://" + options.get(index).httpAddress);
+  }
+
+  /** Sends a request to one node. {@code body} is JSON or NDJSON, or null. */
+  public Response send(int index, String method, String path, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(getUri(index) + path))
+            .timeout(Duration.ofMinutes(2))
+            .header("Content-Type", "application/json")
+            .method(
+                method,
+                body == null
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    HttpResponse<String> response =
+        CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    return new Response(response.statusCode(), response.body());
+  }
+
+  public Response send(String method, String path, String body) {
+    return send(0, method, path, body);
+  }
+
+  /** Sends a request, asserts a 2xx status and returns the JSON response. */
+  public JsonNode sendOk(int index, String method, String path, String body) {
+    Response response = send(index, method, path, body);
+    assertThat(response.status())
+        .as("%s %s answered %s", method, path, response.body())
+        .isBetween(200, 299);
+    return response.json();
+  }
+
+  public JsonNode sendOk(String method, String path, String body) {
+    return sendOk(0, method, path, body);
+  }
+
+  /** Waits until all running nodes have joined and every shard copy is in sync. */
+  public void waitForGreen() {
+    for (int index : runningNodes.keySet()) {
+      sendOk(
+          index,
+          "GET",
+          "/_cluster/health?wait_for_status=green&timeout=90s&wait_for_nodes="
+              + runningNodes.size(),
+          null);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (int index : List.copyOf(runningNodes.keySet())) {
+      stopNode(index);
+    }
+    assertThat(haltCount).as("the number of times that a node halted itself").hasValue(0);
+  }
+
+  private static int findFreePort() {
+    while (true) {
+      try (ServerSocket socket =
+          new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException _) {
+        // The port is in use; try the next one.
+      }
+    }
+  }
+}
