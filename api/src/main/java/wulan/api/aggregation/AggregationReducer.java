@@ -1,0 +1,163 @@
+package wulan.api.aggregation;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.AggregationResult.DistinctValues;
+import wulan.api.aggregation.AggregationResult.FixedBuckets;
+import wulan.api.aggregation.AggregationResult.HistogramBuckets;
+import wulan.api.aggregation.AggregationResult.RangeBuckets;
+import wulan.api.aggregation.AggregationResult.Stats;
+import wulan.api.aggregation.AggregationResult.TermBuckets;
+import wulan.runtime.WulanException;
+
+/**
+ * Combines the results of disjoint sets of shards. A coordinator calls {@link #merge} until one
+ * result is left, repeats the search while {@link #planRefinement} asks for it, and calls {@link
+ * #finish}. Each list of results is parallel to {@code aggregations}. Any method can throw a 400.
+ */
+public final class AggregationReducer {
+  /** The maximum number of buckets of one merged result, before the final ones are selected. */
+  private static final int MAX_MERGED_BUCKET_COUNT = 4 * Aggregation.MAX_BUCKET_COUNT;
+
+  private AggregationReducer() {}
+
+  /** Merges two partial results. The operation is associative and changes neither argument. */
+  public static List<AggregationResult> merge(
+      List<Aggregation> aggregations, List<AggregationResult> left, List<AggregationResult> right) {
+    if (aggregations.isEmpty()) {
+      return List.of();
+    }
+    List<AggregationResult> merged = new ArrayList<>(aggregations.size());
+    for (int i = 0; i < aggregations.size(); i++) {
+      merged.add(mergeResults(aggregations.get(i), left.get(i), right.get(i)));
+    }
+    return merged;
+  }
+
+  /**
+   * Returns null if every terms result in {@code merged} is exact, or can get no closer within the
+   * bucket limit. Otherwise returns the aggregations to run on all shards again; their result
+   * replaces {@code merged}, so the shards may have been refreshed in between.
+   */
+  public static @Nullable List<Aggregation> planRefinement(
+      List<Aggregation> aggregations, List<AggregationResult> merged) {
+    List<Aggregation> refined = TermsRefinement.refineAll(aggregations, List.of(merged));
+    return refined.equals(aggregations) ? null : refined;
+  }
+
+  /** Selects and orders the buckets of the response, and adds a histogram's empty buckets. */
+  public static List<AggregationResult> finish(
+      List<Aggregation> aggregations, List<AggregationResult> merged) {
+    return new ResultFinisher().finishAll(aggregations, merged);
+  }
+
+  private static AggregationResult mergeResults(
+      Aggregation aggregation, AggregationResult left, AggregationResult right) {
+    List<Aggregation> children = aggregation.children();
+    return switch (left) {
+      case TermBuckets terms -> mergeTerms(children, terms, (TermBuckets) right);
+      case HistogramBuckets histogram -> {
+        HistogramBuckets other = (HistogramBuckets) right;
+        yield new HistogramBuckets(
+            chooseFormat(histogram.format(), other.format()),
+            mergeByKey(children, histogram.buckets(), other.buckets()),
+            merge(children, histogram.emptyChildren(), other.emptyChildren()),
+            Math.min(histogram.minBound(), other.minBound()),
+            Math.max(histogram.maxBound(), other.maxBound()));
+      }
+      case RangeBuckets ranges -> {
+        RangeBuckets other = (RangeBuckets) right;
+        RangeBuckets mapped = ranges.format().kind() == ValueFormat.Kind.UNMAPPED ? other : ranges;
+        yield new RangeBuckets(
+            mapped.format(),
+            mergeByKey(children, ranges.buckets(), other.buckets()),
+            mapped.from(),
+            mapped.to());
+      }
+      case FixedBuckets fixed ->
+          new FixedBuckets(mergeByKey(children, fixed.buckets(), ((FixedBuckets) right).buckets()));
+      case Stats stats -> {
+        Stats other = (Stats) right;
+        yield new Stats(
+            chooseFormat(stats.format(), other.format()),
+            stats.count() + other.count(),
+            stats.sum() + other.sum(),
+            Math.min(stats.min(), other.min()),
+            Math.max(stats.max(), other.max()));
+      }
+      case DistinctValues values -> {
+        DistinctCounter counter =
+            new DistinctCounter(
+                ((AggregationType.Cardinality) aggregation.type()).precisionThreshold());
+        counter.addAll(values);
+        counter.addAll((DistinctValues) right);
+        yield counter.toResult();
+      }
+    };
+  }
+
+  private static TermBuckets mergeTerms(
+      List<Aggregation> children, TermBuckets left, TermBuckets right) {
+    ValueFormat.Kind leftKind = left.format().kind();
+    ValueFormat.Kind rightKind = right.format().kind();
+    if (leftKind == ValueFormat.Kind.LONG && rightKind == ValueFormat.Kind.DOUBLE) {
+      return mergeTerms(children, convertKeysToDouble(left, right.format()), right);
+    } else if (leftKind == ValueFormat.Kind.DOUBLE && rightKind == ValueFormat.Kind.LONG) {
+      return mergeTerms(children, left, convertKeysToDouble(right, left.format()));
+    } else if (leftKind != rightKind && !left.buckets().isEmpty() && !right.buckets().isEmpty()) {
+      throw WulanException.illegalArgument(
+          "cannot merge terms of type [" + leftKind + "] and [" + rightKind + "] across indices");
+    }
+    boolean usesRightFormat = left.buckets().isEmpty() && rightKind != ValueFormat.Kind.UNMAPPED;
+    return new TermBuckets(
+        usesRightFormat ? right.format() : left.format(),
+        mergeByKey(children, left.buckets(), right.buckets()),
+        left.otherDocCount() + right.otherDocCount(),
+        left.countError() + right.countError());
+  }
+
+  private static TermBuckets convertKeysToDouble(TermBuckets terms, ValueFormat format) {
+    List<Bucket> buckets = new ArrayList<>();
+    for (Bucket bucket : terms.buckets()) {
+      double key = ((Long) bucket.key()).doubleValue();
+      buckets.add(new Bucket(key, bucket.docCount(), bucket.resolvedError(), bucket.children()));
+    }
+    return new TermBuckets(format, buckets, terms.otherDocCount(), terms.countError());
+  }
+
+  private static ValueFormat chooseFormat(ValueFormat left, ValueFormat right) {
+    return left.kind() == ValueFormat.Kind.UNMAPPED ? right : left;
+  }
+
+  /** Merges two lists that are each sorted by key. */
+  private static List<Bucket> mergeByKey(
+      List<Aggregation> children, List<Bucket> left, List<Bucket> right) {
+    List<Bucket> merged = new ArrayList<>(Math.max(left.size(), right.size()));
+    int leftIndex = 0;
+    int rightIndex = 0;
+    while (leftIndex < left.size() && rightIndex < right.size()) {
+      Bucket leftBucket = left.get(leftIndex);
+      Bucket rightBucket = right.get(rightIndex);
+      int comparison = BucketComparators.compareKeys(leftBucket.key(), rightBucket.key());
+      leftIndex += comparison <= 0 ? 1 : 0;
+      rightIndex += comparison >= 0 ? 1 : 0;
+      if (comparison != 0) {
+        merged.add(comparison < 0 ? leftBucket : rightBucket);
+      } else {
+        merged.add(
+            new Bucket(
+                leftBucket.key(),
+                leftBucket.docCount() + rightBucket.docCount(),
+                leftBucket.resolvedError() + rightBucket.resolvedError(),
+                merge(children, leftBucket.children(), rightBucket.children())));
+      }
+    }
+    merged.addAll(left.subList(leftIndex, left.size()));
+    merged.addAll(right.subList(rightIndex, right.size()));
+    if (merged.size() > MAX_MERGED_BUCKET_COUNT) {
+      throw Aggregation.createTooManyBucketsFailure(merged.size());
+    }
+    return merged;
+  }
+}

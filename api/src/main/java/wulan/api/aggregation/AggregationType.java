@@ -1,0 +1,89 @@
+package wulan.api.aggregation;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
+
+/** What an aggregation computes. */
+public sealed interface AggregationType {
+  /**
+   * @param order ends with a key order, so that it is total
+   * @param nodeSize how many buckets a node returns, besides those of {@code requiredKeys}
+   * @param requiredKeys keys whose buckets every node returns; set by a refinement
+   */
+  record Terms(
+      ValueSource source,
+      int size,
+      long minDocCount,
+      List<BucketOrder> order,
+      @Nullable TermFilter filter,
+      boolean showsCountError,
+      int nodeSize,
+      Set<Object> requiredKeys)
+      implements AggregationType {
+    public Terms withRefinement(int newNodeSize, Set<Object> newRequiredKeys) {
+      return new Terms(
+          source, size, minDocCount, order, filter, showsCountError, newNodeSize, newRequiredKeys);
+    }
+  }
+
+  /** The {@code include} and {@code exclude} options of a terms aggregation. */
+  record TermFilter(
+      @Nullable String includePattern,
+      @Nullable String excludePattern,
+      @Nullable List<String> includeValues,
+      List<String> excludeValues,
+      int partition,
+      int partitionCount) {}
+
+  /** {@code range}, or {@code date_range} if {@code isDateRange}. */
+  record Range(ValueSource source, List<Interval> intervals, boolean keyed, boolean isDateRange)
+      implements AggregationType {}
+
+  /** The values from {@code from}, inclusive, to {@code to}, exclusive; null is unbounded. */
+  record Interval(@Nullable String key, @Nullable Object from, @Nullable Object to) {}
+
+  /** {@code histogram} or {@code date_histogram}, by the type of {@code rounding}. */
+  record Histogram(
+      ValueSource source,
+      Rounding rounding,
+      long minDocCount,
+      List<BucketOrder> order,
+      Bounds extendedBounds,
+      Bounds hardBounds,
+      boolean keyed)
+      implements AggregationType {}
+
+  record Bounds(@Nullable Object min, @Nullable Object max) {}
+
+  record Filter(Query query) implements AggregationType {}
+
+  /**
+   * @param keys the filters' names, or null for an array of anonymous filters
+   * @param otherBucketKey the name of a last bucket for the documents that match no filter
+   */
+  record Filters(@Nullable List<String> keys, List<Query> queries, @Nullable String otherBucketKey)
+      implements AggregationType {}
+
+  record Missing(ValueSource source) implements AggregationType {}
+
+  record Nested(String path) implements AggregationType {}
+
+  /** Joins nested documents to their ancestors at {@code path}; null is the root document. */
+  record ReverseNested(@Nullable String path) implements AggregationType {}
+
+  record Metric(MetricKind kind, ValueSource source) implements AggregationType {}
+
+  enum MetricKind {
+    MIN,
+    MAX,
+    SUM,
+    AVG,
+    STATS,
+    VALUE_COUNT
+  }
+
+  /** The count is exact up to {@code precisionThreshold} values. */
+  record Cardinality(ValueSource source, int precisionThreshold) implements AggregationType {}
+}

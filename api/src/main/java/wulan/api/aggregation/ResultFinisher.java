@@ -1,0 +1,122 @@
+package wulan.api.aggregation;
+
+import java.util.ArrayList;
+import java.util.List;
+import wulan.api.aggregation.AggregationResult.FixedBuckets;
+import wulan.api.aggregation.AggregationResult.HistogramBuckets;
+import wulan.api.aggregation.AggregationResult.RangeBuckets;
+import wulan.api.aggregation.AggregationResult.TermBuckets;
+
+/** Turns one fully merged result into the buckets of the response, within the bucket limit. */
+final class ResultFinisher {
+  private int bucketCount;
+
+  List<AggregationResult> finishAll(
+      List<Aggregation> aggregations, List<AggregationResult> results) {
+    List<AggregationResult> finished = new ArrayList<>(aggregations.size());
+    for (int i = 0; i < aggregations.size(); i++) {
+      finished.add(finishResult(aggregations.get(i), results.get(i)));
+    }
+    return finished;
+  }
+
+  /** Returns the buckets of {@code terms} that the response contains, in its order. */
+  static List<Bucket> selectTopBuckets(Aggregation aggregation, TermBuckets terms) {
+    AggregationType.Terms type = (AggregationType.Terms) aggregation.type();
+    List<Bucket> buckets = new ArrayList<>(terms.buckets());
+    buckets.removeIf(bucket -> bucket.docCount() < type.minDocCount());
+    buckets.sort(BucketComparators.createComparator(type.order(), aggregation.children()));
+    return buckets.subList(0, Math.min(type.size(), buckets.size()));
+  }
+
+  private AggregationResult finishResult(Aggregation aggregation, AggregationResult result) {
+    return switch (result) {
+      case TermBuckets terms -> finishTerms(aggregation, terms);
+      case HistogramBuckets histogram -> finishHistogram(aggregation, histogram);
+      case RangeBuckets(var format, var buckets, var from, var to) ->
+          new RangeBuckets(format, finishBuckets(aggregation, buckets), from, to);
+      case FixedBuckets(var buckets) -> new FixedBuckets(finishBuckets(aggregation, buckets));
+      default -> result;
+    };
+  }
+
+  private TermBuckets finishTerms(Aggregation aggregation, TermBuckets terms) {
+    AggregationType.Terms type = (AggregationType.Terms) aggregation.type();
+    List<Bucket> topBuckets = selectTopBuckets(aggregation, terms);
+    long otherDocCount = terms.otherDocCount();
+    for (Bucket bucket : terms.buckets()) {
+      otherDocCount += bucket.docCount() >= type.minDocCount() ? bucket.docCount() : 0;
+    }
+    for (Bucket bucket : topBuckets) {
+      otherDocCount -= bucket.docCount();
+    }
+    boolean isExact = TermsRefinement.isExact(type, terms, topBuckets);
+    return new TermBuckets(
+        terms.format(),
+        finishBuckets(aggregation, topBuckets),
+        otherDocCount,
+        isExact ? 0 : terms.countError());
+  }
+
+  private HistogramBuckets finishHistogram(Aggregation aggregation, HistogramBuckets histogram) {
+    AggregationType.Histogram type = (AggregationType.Histogram) aggregation.type();
+    List<Bucket> buckets =
+        type.minDocCount() == 0
+            ? addEmptyBuckets(type.rounding(), histogram)
+            : new ArrayList<>(histogram.buckets());
+    buckets.removeIf(bucket -> bucket.docCount() < type.minDocCount());
+    buckets.sort(BucketComparators.createComparator(type.order(), aggregation.children()));
+    return new HistogramBuckets(
+        histogram.format(),
+        finishBuckets(aggregation, buckets),
+        List.of(),
+        histogram.minBound(),
+        histogram.maxBound());
+  }
+
+  private static List<Bucket> addEmptyBuckets(Rounding rounding, HistogramBuckets histogram) {
+    List<Bucket> buckets = new ArrayList<>();
+    double nextKey = histogram.minBound();
+    if (Double.isFinite(nextKey)) {
+      nextKey = rounding.getKey(nextKey);
+    }
+    for (Bucket bucket : histogram.buckets()) {
+      double key = (Double) bucket.key();
+      addEmptyBucketRun(buckets, rounding, nextKey, Math.nextDown(key), histogram.emptyChildren());
+      buckets.add(bucket);
+      nextKey = rounding.getNextKey(key);
+    }
+    addEmptyBucketRun(buckets, rounding, nextKey, histogram.maxBound(), histogram.emptyChildren());
+    return buckets;
+  }
+
+  private static void addEmptyBucketRun(
+      List<Bucket> buckets,
+      Rounding rounding,
+      double firstKey,
+      double maxKey,
+      List<AggregationResult> emptyChildren) {
+    for (double key = firstKey; key <= maxKey; key = rounding.getNextKey(key)) {
+      buckets.add(new Bucket(key, 0, 0, emptyChildren));
+      if (buckets.size() > Aggregation.MAX_BUCKET_COUNT) {
+        throw Aggregation.createTooManyBucketsFailure(buckets.size());
+      }
+    }
+  }
+
+  private List<Bucket> finishBuckets(Aggregation aggregation, List<Bucket> buckets) {
+    bucketCount += buckets.size();
+    if (bucketCount > Aggregation.MAX_BUCKET_COUNT) {
+      throw Aggregation.createTooManyBucketsFailure(bucketCount);
+    }
+    if (aggregation.children().isEmpty()) {
+      return buckets;
+    }
+    List<Bucket> finished = new ArrayList<>(buckets.size());
+    for (Bucket bucket : buckets) {
+      List<AggregationResult> children = finishAll(aggregation.children(), bucket.children());
+      finished.add(new Bucket(bucket.key(), bucket.docCount(), bucket.resolvedError(), children));
+    }
+    return finished;
+  }
+}

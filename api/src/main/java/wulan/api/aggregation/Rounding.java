@@ -1,0 +1,115 @@
+package wulan.api.aggregation;
+
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import org.jspecify.annotations.Nullable;
+
+/** Maps values to the keys of histogram buckets. Dates are epoch milliseconds. */
+public sealed interface Rounding {
+  /** Returns the key of the bucket that contains {@code value}. */
+  double getKey(double value);
+
+  /** Returns the key of the bucket after the one with {@code key}. */
+  double getNextKey(double key);
+
+  record Numeric(double interval, double offset) implements Rounding {
+    @Override
+    public double getKey(double value) {
+      // Adding 0.0 turns -0.0 into 0.0.
+      return Math.floor((value - offset) / interval) * interval + offset + 0.0;
+    }
+
+    @Override
+    public double getNextKey(double key) {
+      return getKey(key + interval + interval / 2);
+    }
+  }
+
+  /**
+   * Rounds down in the local time of {@code timeZone}.
+   *
+   * @param unit a calendar unit of a day or more, or null for multiples of {@code intervalMillis}
+   */
+  record Date(@Nullable CalendarUnit unit, long intervalMillis, long offsetMillis, String timeZone)
+      implements Rounding {
+    @Override
+    public double getKey(double value) {
+      long millis = (long) value - offsetMillis;
+      ZoneId zone = ZoneId.of(timeZone);
+      long start =
+          unit == null
+              ? roundToInterval(millis, zone.getRules())
+              : unit.getFirstDay(LocalDate.ofInstant(Instant.ofEpochMilli(millis), zone))
+                  .atStartOfDay(zone)
+                  .toInstant()
+                  .toEpochMilli();
+      return (double) (start + offsetMillis);
+    }
+
+    @Override
+    public double getNextKey(double key) {
+      // No bucket is shorter than one step, except at a change of the zone's offset.
+      double step = (double) (unit == null ? Math.max(1, intervalMillis / 2) : unit.minMillis);
+      double value = key + step;
+      for (int i = 0; i < 1000 && getKey(value) <= key; i++) {
+        value += step;
+      }
+      return getKey(value);
+    }
+
+    private long roundToInterval(long millis, ZoneRules rules) {
+      long instant = millis;
+      while (true) {
+        long zoneMillis = rules.getOffset(Instant.ofEpochMilli(instant)).getTotalSeconds() * 1000L;
+        long start = instant - Math.floorMod(instant + zoneMillis, intervalMillis);
+        ZoneOffsetTransition transition =
+            rules.previousTransition(Instant.ofEpochMilli(instant + 1));
+        if (transition == null || transition.getInstant().toEpochMilli() <= start) {
+          return start;
+        }
+        long transitionMillis = transition.getInstant().toEpochMilli();
+        if (transition.isGap() && toMillis(transition.getDateTimeBefore()) <= start + zoneMillis) {
+          return transitionMillis;
+        }
+        instant = transitionMillis - 1;
+      }
+    }
+
+    private static long toMillis(LocalDateTime localTime) {
+      return localTime.toInstant(ZoneOffset.UTC).toEpochMilli();
+    }
+  }
+
+  enum CalendarUnit {
+    DAY(1),
+    WEEK(7),
+    MONTH(28),
+    QUARTER(89),
+    YEAR(365);
+
+    private final long minMillis;
+
+    CalendarUnit(int minDayCount) {
+      this.minMillis = Duration.ofDays(minDayCount).minus(2, ChronoUnit.HOURS).toMillis();
+    }
+
+    private LocalDate getFirstDay(LocalDate date) {
+      return switch (this) {
+        case DAY -> date;
+        case WEEK -> date.with(DayOfWeek.MONDAY);
+        case MONTH -> date.withDayOfMonth(1);
+        case QUARTER -> date.with(IsoFields.DAY_OF_QUARTER, 1);
+        case YEAR -> date.withDayOfYear(1);
+      };
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package wulan.api.aggregation;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The field that an aggregation reads.
+ *
+ * @param missing the value of a document that has none
+ * @param format a date or decimal pattern for {@code key_as_string} and {@code value_as_string}
+ */
+public record ValueSource(
+    String field, @Nullable Object missing, @Nullable String format, @Nullable String timeZone) {}

@@ -1,0 +1,33 @@
+package wulan.api.query;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code highlight} section of a search, with the top-level options merged into each field. */
+public record Highlight(List<Field> fields) {
+  /**
+   * @param pattern a field name, which may contain {@code *}
+   * @param fragmentCount 0 highlights each whole value
+   * @param noMatchSize the length of the leading text that is returned when nothing matches
+   * @param query replaces the search's query
+   */
+  public record Field(
+      String pattern,
+      String preTag,
+      String postTag,
+      boolean encodesHtml,
+      int fragmentSize,
+      int fragmentCount,
+      int noMatchSize,
+      boolean ordersByScore,
+      boolean requiresFieldMatch,
+      BoundaryScanner boundaryScanner,
+      String boundaryLocale,
+      @Nullable Integer maxAnalyzerOffset,
+      @Nullable Query query) {}
+
+  public enum BoundaryScanner {
+    SENTENCE,
+    WORD
+  }
+}

@@ -1,0 +1,27 @@
+package wulan.api.query;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of the full-text queries.
+ *
+ * @param requiresAllTerms true for {@code operator: and}
+ * @param lenient whether a value of the wrong type matches nothing instead of failing; null means
+ *     only when all fields are searched
+ * @param matchesAllWithoutTerms true for {@code zero_terms_query: all}
+ * @param synonymPhrases whether a synonym of several terms must match as a phrase
+ */
+public record MatchOptions(
+    boolean requiresAllTerms,
+    @Nullable String analyzer,
+    @Nullable String minimumShouldMatch,
+    @Nullable Fuzziness fuzziness,
+    int slop,
+    int maxExpansions,
+    @Nullable Boolean lenient,
+    boolean matchesAllWithoutTerms,
+    boolean synonymPhrases) {
+  public static final int DEFAULT_MAX_EXPANSIONS = 50;
+  public static final MatchOptions DEFAULT =
+      new MatchOptions(false, null, null, null, 0, DEFAULT_MAX_EXPANSIONS, null, false, true);
+}
