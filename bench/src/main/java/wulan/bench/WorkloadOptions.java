@@ -1,0 +1,103 @@
+package wulan.bench;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import wulan.bench.workload.Dataset;
+import wulan.bench.workload.Profile;
+import wulan.bench.workload.Traffic;
+
+/** The options that define the data and the traffic. */
+final class WorkloadOptions {
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description = "market (default), unique, full-shards or wide.")
+  String profileName = Profile.MARKET.toString();
+
+  @Option(
+      names = "--indices",
+      paramLabel = "N",
+      description = "Default: from the profile and the number of data nodes.")
+  @Nullable Integer indexCount;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Primary shards of each index. Default: from the profile.")
+  @Nullable Integer shardCount;
+
+  @Option(
+      names = "--listings-per-shard",
+      paramLabel = "N",
+      description = "Default: from the profile.")
+  @Nullable Integer listingsPerShard;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The seed of the data and the traffic. Default: 1.")
+  long seed = 1;
+
+  @Option(
+      names = "--index-prefix",
+      paramLabel = "TEXT",
+      description =
+          "The load phase replaces the indices PREFIX0, PREFIX1, ... Default: bench-PROFILE-.")
+  @Nullable String indexPrefix;
+
+  @Option(
+      names = "--refresh-interval",
+      paramLabel = "VALUE",
+      description = "The indices' refresh_interval. Default: not sent.")
+  @Nullable String refreshInterval;
+
+  @Option(
+      names = "--index-setting",
+      paramLabel = "KEY=VALUE",
+      description = "Another index setting. Repeatable.")
+  Map<String, String> indexSettings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--mix",
+      paramLabel = "U:S[:G]",
+      description = "The ratio of updates, searches and gets. Default: 12:5:1.")
+  String mix = "12:5:1";
+
+  @Option(
+      names = "--bulk-size",
+      paramLabel = "N",
+      description = "Writes in each request of the run. Default: 20 for unique, otherwise 1.")
+  @Nullable Integer bulkSize;
+
+  Dataset createDataset(IntSupplier dataNodeCountSupplier) {
+    Profile profile = Profile.parseName(profileName);
+    int dataNodeCount = dataNodeCountSupplier.getAsInt();
+    int shards = Objects.requireNonNullElse(shardCount, profile.getShardCount(dataNodeCount));
+    return new Dataset(
+        seed,
+        Objects.requireNonNullElse(indexPrefix, "bench-" + profile + "-"),
+        Objects.requireNonNullElse(indexCount, profile.getIndexCount(dataNodeCount, shards)),
+        shards,
+        Objects.requireNonNullElse(listingsPerShard, profile.getListingsPerShard()));
+  }
+
+  Traffic createTraffic() {
+    Profile profile = Profile.parseName(profileName);
+    return Traffic.parseMix(
+        mix,
+        Objects.requireNonNullElse(bulkSize, profile.getBulkSize()),
+        profile.hasUniqueQueries());
+  }
+
+  Map<String, String> createIndexSettings() {
+    Map<String, String> settings = new LinkedHashMap<>(indexSettings);
+    if (refreshInterval != null) {
+      settings.put("refresh_interval", refreshInterval);
+    }
+    return settings;
+  }
+}

@@ -1,0 +1,163 @@
+package wulan.bench.demo;
+
+import java.io.PrintWriter;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import wulan.bench.http.ClientSettings;
+import wulan.bench.report.Counter;
+import wulan.bench.report.Latency;
+import wulan.bench.report.Measurement;
+import wulan.bench.run.Benchmark;
+import wulan.bench.run.Loader;
+import wulan.bench.run.Schedule;
+import wulan.bench.workload.Dataset;
+import wulan.bench.workload.Traffic;
+
+/**
+ * The script of {@code wulan demo}, for a running cluster with at least three data nodes. It takes
+ * about 30 s, and leaves the index {@code listings-0} in the cluster.
+ */
+public final class DemoScenario {
+  /** The data node that the demo kills. */
+  public interface NodeControl {
+    String getNodeName();
+
+    /** Kills the node's process with SIGKILL. */
+    void killNode();
+
+    /** Starts the node again from its data directory. */
+    void restartNode();
+  }
+
+  private static final Dataset DATASET = new Dataset(1, "listings-", 1, 6, 5000);
+  private static final Traffic TRAFFIC = new Traffic(12, 5, 1, 1, false);
+  private static final int RATE = 300;
+  private static final int LOAD_CONCURRENCY = 4;
+  private static final int PROGRESS_BAR_WIDTH = 40;
+  private static final Duration WARMUP = Duration.ofSeconds(3);
+  private static final Duration RUN_DURATION = Duration.ofSeconds(5);
+  private static final Duration KILL_DELAY = Duration.ofSeconds(1);
+
+  private final List<URI> urls;
+  private final NodeControl node;
+  private final PrintWriter output;
+  private int printedBarWidth;
+
+  /**
+   * @param urls the HTTP addresses of the nodes; the first one appears in the printed examples
+   */
+  public DemoScenario(List<URI> urls, NodeControl node, PrintWriter output) {
+    this.urls = List.copyOf(urls);
+    this.node = node;
+    this.output = output;
+  }
+
+  /** Runs the demo, and returns whether every answer was right and no write was lost. */
+  public boolean run() {
+    try (Benchmark benchmark =
+        new Benchmark(Benchmark.Settings.of(ClientSettings.of(urls), DATASET, TRAFFIC))) {
+      Loader loader = benchmark.getLoader();
+      loadListings(loader);
+
+      print("%n2. Sending %d operations/s: sellers edit listings while buyers search%n", RATE);
+      Measurement steady = benchmark.run(Schedule.of(RATE, WARMUP, RUN_DURATION));
+      printMeasurement(steady);
+
+      print("%n3. Killing %s with SIGKILL under the same load%n", node.getNodeName());
+      CompletableFuture<Void> kill =
+          CompletableFuture.runAsync(
+              node::killNode,
+              CompletableFuture.delayedExecutor(KILL_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+      Measurement failover = benchmark.run(Schedule.of(RATE, Duration.ZERO, RUN_DURATION));
+      kill.join();
+      printMeasurement(failover);
+
+      print("%n4. Comparing the remaining nodes with every acknowledged write%n");
+      failover.addWrongAnswers(steady);
+      benchmark.verify(failover);
+      printVerification(failover);
+
+      print("%n5. Restarting %s%n", node.getNodeName());
+      node.restartNode();
+      loader.waitUntilGreen();
+      print("   Every shard has two copies again.%n");
+      printExamples();
+      return failover.isCorrect();
+    }
+  }
+
+  private void loadListings(Loader loader) {
+    print(
+        "1. Loading %,d listings into %d shards with two copies each%n",
+        DATASET.getListingsPerIndex(), DATASET.shardCount());
+    loader.deleteIndices();
+    loader.createIndices(Map.of());
+    long startNanos = System.nanoTime();
+    long listingCount = loader.loadListings(LOAD_CONCURRENCY, this::printProgress);
+    print(
+        "%n   %,.0f listings/s%n", listingCount * 1e9 / (double) (System.nanoTime() - startNanos));
+  }
+
+  private synchronized void printProgress(double fraction) {
+    printedBarWidth = Math.max(printedBarWidth, (int) (fraction * PROGRESS_BAR_WIDTH));
+    print(
+        "\r   [%s%s] %3d%%",
+        "#".repeat(printedBarWidth),
+        " ".repeat(PROGRESS_BAR_WIDTH - printedBarWidth),
+        100 * printedBarWidth / PROGRESS_BAR_WIDTH);
+  }
+
+  private void printMeasurement(Measurement measurement) {
+    print(
+        "   %,d of %,d operations succeeded%n",
+        measurement.getCount(Counter.SUCCESSFUL), measurement.getCount(Counter.OPERATIONS));
+    print(
+        "   search p99 %.0f ms, write p99 %.0f ms, longest write wait %.0f ms%n",
+        measurement.getPercentileMillis(Latency.SEARCH, 99),
+        measurement.getPercentileMillis(Latency.WRITE, 99),
+        measurement.getPercentileMillis(Latency.WRITE_WAIT, 100));
+    print(
+        "   an edit was searchable after %.0f ms (median)%n",
+        measurement.getPercentileMillis(Latency.SEARCHABLE, 50));
+  }
+
+  private void printVerification(Measurement measurement) {
+    print(
+        "   %,d listings and %d queries checked: %d writes lost, %d wrong answers%n",
+        measurement.getCount(Counter.VERIFIED_LISTINGS),
+        measurement.getCount(Counter.VERIFIED_QUERIES),
+        measurement.getCount(Counter.LOST_WRITES),
+        measurement.getCount(Counter.WRONG_ANSWERS));
+    measurement.getViolationExamples().forEach(example -> print("   %s%n", example));
+  }
+
+  private void printExamples() {
+    print(
+        """
+
+        Nodes: %3$s
+
+        Try:
+          curl '%1$s/_cat/shards?v'
+          curl '%1$s/%2$s/_doc/42?pretty'
+          curl '%1$s/%2$s/_search?pretty' -H 'Content-Type: application/json' \\
+            -d '{"size":3,"query":{"match":{"title":"honda mulus"}},"aggs":{"cities":{"terms":{"field":"city"}}}}'
+          curl '%1$s/%2$s/_update/42?pretty' -H 'Content-Type: application/json' \\
+            -d '{"doc":{"status":"sold"},"doc_as_upsert":true}'
+        """,
+        urls.getFirst(),
+        DATASET.getIndexName(0),
+        String.join(" ", urls.stream().map(URI::toString).toList()));
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private void print(String format, Object... arguments) {
+    output.printf(Locale.ROOT, format, arguments);
+    output.flush();
+  }
+}

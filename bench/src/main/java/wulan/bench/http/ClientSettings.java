@@ -1,0 +1,44 @@
+package wulan.bench.http;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that an {@link HttpClient} sends to, and how.
+ *
+ * @param caFile PEM certificates to trust for HTTPS instead of the JDK's trust store
+ * @param credentials {@code USER:PASSWORD} for basic authentication
+ */
+public record ClientSettings(
+    List<URI> urls, Duration timeout, @Nullable Path caFile, @Nullable String credentials) {
+  public ClientSettings {
+    urls = List.copyOf(urls);
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("urls must contain at least one URL, but was empty");
+    }
+    for (URI url : urls) {
+      boolean isHttp = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
+      if (!isHttp || url.getHost() == null || url.getPort() < 0) {
+        throw new IllegalArgumentException(
+            "each URL must have the form http[s]://HOST:PORT, but one was " + url);
+      }
+    }
+  }
+
+  /** Returns settings without authentication and with a timeout of 30 s. */
+  public static ClientSettings of(List<URI> urls) {
+    return new ClientSettings(urls, Duration.ofSeconds(30), null, null);
+  }
+
+  public ClientSettings withTimeout(Duration newTimeout) {
+    return new ClientSettings(urls, newTimeout, caFile, credentials);
+  }
+
+  @Override
+  public String toString() {
+    return "ClientSettings" + urls;
+  }
+}

@@ -1,0 +1,131 @@
+package wulan.bench.workload;
+
+import java.util.List;
+import java.util.function.Function;
+
+/** A query clause, both as JSON and as a predicate on the model. */
+public sealed interface Filter {
+  void appendJson(StringBuilder json);
+
+  /** Returns false only if the listing must not match. */
+  boolean mayMatch(Listing listing);
+
+  /** Returns true only if the listing must match. */
+  default boolean mustMatch(Listing listing) {
+    return mayMatch(listing);
+  }
+
+  /** A field of type {@code keyword}. */
+  record KeywordField(String name, Function<Listing, String> accessor) {
+    public static final KeywordField STATUS = new KeywordField("status", Listing::status);
+    public static final KeywordField CATEGORY = new KeywordField("category", Listing::category);
+    public static final KeywordField CONDITION = new KeywordField("condition", Listing::condition);
+    public static final KeywordField CITY = new KeywordField("city", Listing::city);
+    public static final KeywordField PROVINCE = new KeywordField("province", Listing::province);
+    public static final KeywordField SELLER = new KeywordField("seller", Listing::seller);
+  }
+
+  record Term(KeywordField field, String value) implements Filter {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"term\":{\"")
+          .append(field.name())
+          .append("\":\"")
+          .append(value)
+          .append("\"}}");
+    }
+
+    @Override
+    public boolean mayMatch(Listing listing) {
+      return field.accessor().apply(listing).equals(value);
+    }
+  }
+
+  /** Both bounds are inclusive. */
+  record PriceRange(long minimum, long maximum) implements Filter {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"range\":{\"price\":{\"gte\":").append(minimum);
+      json.append(",\"lte\":").append(maximum).append("}}}");
+    }
+
+    @Override
+    public boolean mayMatch(Listing listing) {
+      return listing.price() >= minimum && listing.price() <= maximum;
+    }
+  }
+
+  /** Matches the loaded listings of one generator. */
+  record LoadedBy(Partition partition) implements Filter {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append(partition.formatLoadedFilter());
+    }
+
+    @Override
+    public boolean mayMatch(Listing listing) {
+      return listing.id() < partition.listingsPerIndex() && partition.findSlot(listing.id()) >= 0;
+    }
+  }
+
+  record GeoRadius(double latitude, double longitude, int radiusKilometers) implements Filter {
+    /** Covers the quantization of indexed points and the engine's approximate trigonometry. */
+    public static final double TOLERANCE_METERS = 0.5;
+
+    private static final double EARTH_RADIUS_METERS = 6_371_008.7714;
+
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"geo_distance\":{\"distance\":\"").append(radiusKilometers).append("km\",");
+      appendCenter(json).append("}}");
+    }
+
+    @Override
+    public boolean mayMatch(Listing listing) {
+      return computeDistanceMeters(listing) <= radiusKilometers * 1000 + TOLERANCE_METERS;
+    }
+
+    @Override
+    public boolean mustMatch(Listing listing) {
+      return computeDistanceMeters(listing) <= radiusKilometers * 1000 - TOLERANCE_METERS;
+    }
+
+    StringBuilder appendCenter(StringBuilder json) {
+      json.append("\"location\":{\"lat\":").append(latitude);
+      return json.append(",\"lon\":").append(longitude).append('}');
+    }
+
+    double computeDistanceMeters(Listing listing) {
+      double latitudeSine = Math.sin(Math.toRadians(listing.latitude() - latitude) / 2);
+      double longitudeSine = Math.sin(Math.toRadians(listing.longitude() - longitude) / 2);
+      double cosines =
+          Math.cos(Math.toRadians(latitude)) * Math.cos(Math.toRadians(listing.latitude()));
+      double haversine = latitudeSine * latitudeSine + cosines * longitudeSine * longitudeSine;
+      return 2 * EARTH_RADIUS_METERS * Math.asin(Math.sqrt(haversine));
+    }
+  }
+
+  /** A scored {@code multi_match} on the title and the description. */
+  record Keywords(List<String> words, boolean requiresAll) implements Filter {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"multi_match\":{\"query\":\"").append(String.join(" ", words));
+      json.append("\",\"fields\":[\"title^3\",\"description\"]");
+      json.append(requiresAll ? ",\"operator\":\"and\"}}" : "}}");
+    }
+
+    @Override
+    public boolean mayMatch(Listing listing) {
+      return matchesText(listing.title()) || matchesText(listing.description());
+    }
+
+    private boolean matchesText(String text) {
+      String paddedText = " " + text + " ";
+      int matchCount = 0;
+      for (String word : words) {
+        matchCount += paddedText.contains(" " + word + " ") ? 1 : 0;
+      }
+      return matchCount >= (requiresAll ? words.size() : 1);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package wulan.bench.workload;
+
+import java.util.List;
+import java.util.stream.Stream;
+import wulan.bench.http.HttpCall;
+
+/** A search for one page of active listings over a whole index. */
+public record Query(OperationKind kind, int index, List<Filter> filters, Sort sort, int from) {
+  public static final int PAGE_SIZE = 20;
+
+  public boolean hasFacets() {
+    return kind == OperationKind.FACETS;
+  }
+
+  public Query withFilter(Filter filter) {
+    return new Query(
+        kind, index, Stream.concat(filters.stream(), Stream.of(filter)).toList(), sort, from);
+  }
+
+  /** Returns false only if the listing must not match. */
+  public boolean mayMatch(Listing listing) {
+    for (Filter filter : filters) {
+      if (!filter.mayMatch(listing)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns true only if the listing must match. */
+  public boolean mustMatch(Listing listing) {
+    return filters.stream().allMatch(filter -> filter.mustMatch(listing));
+  }
+
+  public HttpCall createCall(Dataset dataset, boolean hasExactTotal) {
+    return HttpCall.of(
+        "POST", "/" + dataset.getIndexName(index) + "/_search", formatJson(hasExactTotal));
+  }
+
+  public String formatJson(boolean hasExactTotal) {
+    StringBuilder json = new StringBuilder(512).append("{\"query\":{\"bool\":{");
+    for (Filter filter : filters) {
+      if (filter instanceof Filter.Keywords) {
+        filter.appendJson(json.append("\"must\":["));
+        json.append("],");
+      }
+    }
+    String separator = "\"filter\":[";
+    for (Filter filter : filters) {
+      if (!(filter instanceof Filter.Keywords)) {
+        filter.appendJson(json.append(separator));
+        separator = ",";
+      }
+    }
+    json.append("]}},\"size\":").append(PAGE_SIZE);
+    if (from > 0) {
+      json.append(",\"from\":").append(from);
+    }
+    sort.appendJson(json);
+    if (hasFacets()) {
+      separator = ",\"aggs\":{";
+      for (Facet facet : Facet.values()) {
+        facet.appendJson(json.append(separator));
+        separator = ",";
+      }
+      json.append('}');
+    }
+    return json.append(hasExactTotal ? ",\"track_total_hits\":true}" : "}").toString();
+  }
+}

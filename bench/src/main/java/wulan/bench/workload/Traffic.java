@@ -1,0 +1,48 @@
+package wulan.bench.workload;
+
+/**
+ * The composition of the load. The weights count operations, not requests.
+ *
+ * @param bulkSize the writes in one {@code _bulk} request, or 1 for single-document requests
+ * @param hasUniqueQueries whether every query is new instead of drawn from a Zipf distribution
+ */
+public record Traffic(
+    int updateWeight, int searchWeight, int getWeight, int bulkSize, boolean hasUniqueQueries) {
+  public Traffic {
+    if (updateWeight + searchWeight + getWeight <= 0 || bulkSize < 1) {
+      throw new IllegalArgumentException(
+          "the sum of the weights and bulkSize must be positive, but were %d:%d:%d and %d"
+              .formatted(updateWeight, searchWeight, getWeight, bulkSize));
+    }
+  }
+
+  /** Parses {@code mix} as {@code UPDATES:SEARCHES[:GETS]}. */
+  public static Traffic parseMix(String mix, int bulkSize, boolean hasUniqueQueries) {
+    if (!mix.matches("\\d{1,6}(:\\d{1,6}){1,2}")) {
+      throw new IllegalArgumentException("mix must be UPDATES:SEARCHES[:GETS], but was " + mix);
+    }
+    String[] weights = (mix + ":0").split(":");
+    return new Traffic(
+        Integer.parseInt(weights[0]),
+        Integer.parseInt(weights[1]),
+        Integer.parseInt(weights[2]),
+        bulkSize,
+        hasUniqueQueries);
+  }
+
+  public double getWriteRequestsPerOperation() {
+    return (double) updateWeight / bulkSize / getTotalWeight();
+  }
+
+  public double getSearchesPerOperation() {
+    return (double) searchWeight / getTotalWeight();
+  }
+
+  public double getRequestsPerOperation() {
+    return getWriteRequestsPerOperation() + (double) (searchWeight + getWeight) / getTotalWeight();
+  }
+
+  private int getTotalWeight() {
+    return updateWeight + searchWeight + getWeight;
+  }
+}

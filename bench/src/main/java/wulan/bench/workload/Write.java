@@ -1,0 +1,54 @@
+package wulan.bench.workload;
+
+import java.util.List;
+import wulan.bench.http.HttpCall;
+
+/** The write that turns the previous revision of a listing into {@code listing}. */
+public record Write(int index, OperationKind kind, Listing listing) {
+  public HttpCall createCall(Dataset dataset) {
+    String endpoint = isPartialUpdate() ? "/_update/" : "/_doc/";
+    String path = "/" + dataset.getIndexName(index) + endpoint + listing.id();
+    if (kind == OperationKind.DELETE) {
+      return HttpCall.of("DELETE", path);
+    }
+    return HttpCall.of(
+        isPartialUpdate() ? "POST" : "PUT", path, appendBody(new StringBuilder(640)));
+  }
+
+  public static HttpCall createBulkCall(Dataset dataset, List<Write> writes) {
+    StringBuilder body = new StringBuilder(writes.size() * 640);
+    for (Write write : writes) {
+      boolean isDelete = write.kind == OperationKind.DELETE;
+      String action = write.isPartialUpdate() ? "update" : isDelete ? "delete" : "index";
+      body.append("{\"").append(action).append("\":{\"_index\":\"");
+      body.append(dataset.getIndexName(write.index));
+      body.append("\",\"_id\":\"").append(write.listing.id()).append("\"}}\n");
+      if (!isDelete) {
+        write.appendBody(body).append('\n');
+      }
+    }
+    return HttpCall.of("POST", "/_bulk", body);
+  }
+
+  private boolean isPartialUpdate() {
+    return kind != OperationKind.CREATE && kind != OperationKind.DELETE;
+  }
+
+  private StringBuilder appendBody(StringBuilder json) {
+    if (kind == OperationKind.CREATE) {
+      return listing.appendJson(json);
+    }
+    json.append("{\"doc\":{\"revision\":").append(listing.revision());
+    switch (kind) {
+      case PRICE -> json.append(",\"price\":").append(listing.price());
+      case BUMP -> json.append(",\"bumped_at\":").append(listing.bumpedAtMillis());
+      case SOLD -> json.append(",\"status\":\"").append(listing.status()).append('"');
+      case TEXT_EDIT -> {
+        json.append(",\"title\":\"").append(listing.title());
+        json.append("\",\"description\":\"").append(listing.description()).append('"');
+      }
+      default -> throw new IllegalStateException("kind must be a partial update, but was " + kind);
+    }
+    return json.append("}}");
+  }
+}
