@@ -7,6 +7,11 @@ import wulan.api.query.Query;
 
 /** What an aggregation computes. */
 public sealed interface AggregationType {
+  /** Returns whether the aggregation can have sub-aggregations. */
+  default boolean hasBuckets() {
+    return !(this instanceof Metric || this instanceof Cardinality);
+  }
+
   /**
    * @param order ends with a key order, so that it is total
    * @param nodeSize how many buckets a node returns, besides those of {@code requiredKeys}

@@ -1,0 +1,187 @@
+package wulan.rest.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.AggregationType.MetricKind;
+import wulan.api.aggregation.BucketComparators;
+import wulan.api.aggregation.BucketOrder;
+import wulan.api.aggregation.ValueSource;
+import wulan.api.query.Query;
+import wulan.rest.query.JsonOptions;
+import wulan.rest.query.QueryParser;
+import wulan.runtime.WulanException;
+
+/** Parses the {@code aggs} section of a search. Malformed input is a 400. */
+public final class AggregationParser {
+  private static final String ERROR_TYPE = "x_content_parse_exception";
+  private static final int MAX_PRECISION_THRESHOLD = 40_000;
+
+  private AggregationParser() {}
+
+  /** Parses an object that maps names to aggregations. */
+  public static List<Aggregation> parseAggregations(JsonNode json) {
+    if (!json.isObject()) {
+      throw WulanException.parsing(
+          "[aggs] must be an object, but was [" + json.getNodeType() + "]");
+    }
+    List<Aggregation> aggregations = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> entry : json.properties()) {
+      aggregations.add(parseAggregation(entry.getKey(), entry.getValue()));
+    }
+    return aggregations;
+  }
+
+  private static Aggregation parseAggregation(String name, JsonNode json) {
+    if (name.isEmpty() || name.contains("[") || name.contains("]") || name.contains(">")) {
+      throw WulanException.parsing(
+          "Invalid aggregation name ["
+              + name
+              + "]. Aggregation names can contain any character except '[', ']', and '>'");
+    }
+    List<Aggregation> children = null;
+    JsonNode meta = null;
+    String typeName = null;
+    for (Map.Entry<String, JsonNode> entry : json.properties()) {
+      String key = entry.getKey();
+      boolean isChildren = key.equals("aggs") || key.equals("aggregations");
+      if (!entry.getValue().isObject()) {
+        throw WulanException.parsing("Expected an object under [" + key + "] in [" + name + "]");
+      } else if (key.equals("meta")) {
+        meta = entry.getValue();
+      } else if (isChildren ? children != null : typeName != null) {
+        throw WulanException.parsing("Found a second definition [" + key + "] in [" + name + "]");
+      } else if (isChildren) {
+        children = parseAggregations(entry.getValue());
+      } else {
+        typeName = key;
+      }
+    }
+    if (typeName == null) {
+      throw WulanException.parsing("Missing definition for aggregation [" + name + "]");
+    }
+    children = Objects.requireNonNullElse(children, List.of());
+    AggregationType type = parseType(typeName, json.get(typeName), children);
+    if (!children.isEmpty() && !type.hasBuckets()) {
+      throw WulanException.illegalArgument(
+          "Aggregator [" + name + "] of type [" + typeName + "] cannot accept sub-aggregations");
+    }
+    return new Aggregation(name, type, children, meta);
+  }
+
+  private static AggregationType parseType(
+      String typeName, JsonNode body, List<Aggregation> children) {
+    if (typeName.equals("filter")) {
+      return new AggregationType.Filter(QueryParser.parseQuery(body));
+    }
+    JsonOptions options = new JsonOptions(typeName, body, ERROR_TYPE);
+    AggregationType type =
+        switch (typeName) {
+          case "terms" -> TermsParser.parseTerms(options, children);
+          case "range" -> parseRange(options, false);
+          case "date_range" -> parseRange(options, true);
+          case "histogram" -> HistogramParser.parseHistogram(options, children);
+          case "date_histogram" -> HistogramParser.parseDateHistogram(options, children);
+          case "filters" -> parseFilters(options);
+          case "missing" -> new AggregationType.Missing(parseValueSource(options));
+          case "nested" -> new AggregationType.Nested(options.getString("path"));
+          case "reverse_nested" -> new AggregationType.ReverseNested(options.findString("path"));
+          case "min", "max", "sum", "avg", "stats", "value_count" ->
+              new AggregationType.Metric(
+                  MetricKind.valueOf(typeName.toUpperCase(Locale.ROOT)), parseValueSource(options));
+          case "cardinality" ->
+              new AggregationType.Cardinality(
+                  parseValueSource(options),
+                  Math.min(
+                      MAX_PRECISION_THRESHOLD, options.getInt("precision_threshold", 3000, 0)));
+          default -> throw WulanException.parsing("Unknown aggregation type [" + typeName + "]");
+        };
+    options.checkFullyRead();
+    return type;
+  }
+
+  static ValueSource parseValueSource(JsonOptions options) {
+    String field = options.findString("field");
+    if (field == null) {
+      throw WulanException.illegalArgument(
+          "Required one of fields [field], but none were specified; [script] is not supported");
+    }
+    return new ValueSource(
+        field,
+        options.findScalar("missing"),
+        options.findString("format"),
+        options.findString("time_zone"));
+  }
+
+  /** Parses {@code order}, and appends the key order that breaks ties. */
+  static List<BucketOrder> parseOrder(
+      JsonOptions options, BucketOrder defaultOrder, List<Aggregation> children) {
+    List<BucketOrder> order = new ArrayList<>();
+    for (JsonNode element : JsonOptions.toList(options.findNode("order"), node -> node)) {
+      JsonOptions directions = new JsonOptions("order", element, ERROR_TYPE);
+      String path = null;
+      for (Map.Entry<String, JsonNode> entry : element.properties()) {
+        path = entry.getKey();
+      }
+      if (path == null) {
+        throw options.createFailure("[order] must name a key");
+      }
+      boolean ascending = directions.getChoice(path, "asc", "desc").equals("asc");
+      order.add(new BucketOrder(path.equals("_term") ? BucketOrder.KEY : path, ascending));
+    }
+    if (order.isEmpty()) {
+      order.add(defaultOrder);
+    }
+    if (!order.getLast().path().equals(BucketOrder.KEY)) {
+      order.add(BucketOrder.KEY_ASCENDING);
+    }
+    BucketComparators.createComparator(order, children);
+    return order;
+  }
+
+  private static AggregationType parseRange(JsonOptions options, boolean isDateRange) {
+    List<AggregationType.Interval> intervals =
+        JsonOptions.toList(options.findNode("ranges"), AggregationParser::parseInterval);
+    if (intervals.isEmpty()) {
+      throw WulanException.illegalArgument("No [ranges] specified for the range aggregation");
+    }
+    return new AggregationType.Range(
+        parseValueSource(options), intervals, options.getBoolean("keyed", false), isDateRange);
+  }
+
+  private static AggregationType.Interval parseInterval(JsonNode json) {
+    JsonOptions options = new JsonOptions("ranges", json, ERROR_TYPE);
+    AggregationType.Interval interval =
+        new AggregationType.Interval(
+            options.findString("key"), options.findScalar("from"), options.findScalar("to"));
+    options.checkFullyRead();
+    return interval;
+  }
+
+  private static AggregationType parseFilters(JsonOptions options) {
+    JsonNode filters = options.findNode("filters");
+    if (filters == null || filters.isEmpty()) {
+      throw WulanException.illegalArgument("[filters] cannot be empty.");
+    }
+    String otherKey = options.findString("other_bucket_key");
+    boolean hasOtherBucket = options.getBoolean("other_bucket", otherKey != null);
+    otherKey = hasOtherBucket ? Objects.requireNonNullElse(otherKey, "_other_") : null;
+    if (filters.isArray()) {
+      return new AggregationType.Filters(
+          null, JsonOptions.toList(filters, QueryParser::parseQuery), otherKey);
+    }
+    SortedMap<String, Query> queries = new TreeMap<>();
+    filters
+        .properties()
+        .forEach(entry -> queries.put(entry.getKey(), QueryParser.parseQuery(entry.getValue())));
+    return new AggregationType.Filters(
+        List.copyOf(queries.keySet()), List.copyOf(queries.values()), otherKey);
+  }
+}

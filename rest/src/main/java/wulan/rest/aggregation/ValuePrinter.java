@@ -1,0 +1,61 @@
+package wulan.rest.aggregation;
+
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HexFormat;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.ValueFormat;
+import wulan.state.mapping.DateFormat;
+import wulan.state.mapping.DateMath;
+
+/** Prints the keys and values of one aggregation result. Not thread-safe. */
+final class ValuePrinter {
+  private final ValueFormat format;
+  private @Nullable DecimalFormat decimalFormat;
+
+  ValuePrinter(ValueFormat format) {
+    this.format = format;
+  }
+
+  /** Returns whether the response has a string form of each number besides the number. */
+  boolean hasStringForm() {
+    return format.pattern() != null || format.kind() == ValueFormat.Kind.BOOLEAN;
+  }
+
+  String printNumber(Number value) {
+    String pattern = format.pattern();
+    if (format.kind() == ValueFormat.Kind.BOOLEAN) {
+      return Boolean.toString(value.doubleValue() != 0);
+    } else if (pattern == null) {
+      return value.toString();
+    } else if (format.kind() == ValueFormat.Kind.DATE) {
+      ZoneId zone =
+          format.timeZone() == null ? ZoneOffset.UTC : DateMath.parseZone(format.timeZone());
+      return DateFormat.of(pattern).formatMillis(value.longValue(), zone);
+    }
+    if (decimalFormat == null) {
+      decimalFormat = new DecimalFormat(pattern, DecimalFormatSymbols.getInstance(Locale.ROOT));
+    }
+    return decimalFormat.format(value);
+  }
+
+  String printString(String key) {
+    return format.kind() == ValueFormat.Kind.IP
+        ? NetUtil.toAddressString(toAddress(HexFormat.of().parseHex(key)))
+        : key;
+  }
+
+  private static InetAddress toAddress(byte[] bytes) {
+    try {
+      return InetAddress.getByAddress(bytes);
+    } catch (UnknownHostException exception) {
+      throw new IllegalStateException("an IP key has " + bytes.length + " bytes", exception);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package wulan.rest.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import wulan.api.query.Highlight;
+import wulan.runtime.WulanException;
+
+/** Parses the {@code highlight} section of a search. */
+public final class HighlightParser {
+  private static final String ERROR_TYPE = "x_content_parse_exception";
+  private static final Highlight.Field DEFAULTS =
+      new Highlight.Field(
+          "",
+          "<em>",
+          "</em>",
+          false,
+          100,
+          5,
+          0,
+          false,
+          true,
+          Highlight.BoundaryScanner.SENTENCE,
+          "",
+          null,
+          null);
+
+  private HighlightParser() {}
+
+  public static Highlight parseHighlight(JsonNode json) {
+    JsonOptions options = new JsonOptions("highlight", json, ERROR_TYPE);
+    Highlight.Field defaults = parseField("", options, DEFAULTS);
+    List<Highlight.Field> fields = new ArrayList<>();
+    for (JsonNode group : JsonOptions.toList(options.findNode("fields"), node -> node)) {
+      if (!group.isObject()) {
+        throw options.createFailure("[fields] must contain objects, but had [" + group + "]");
+      }
+      for (Map.Entry<String, JsonNode> entry : group.properties()) {
+        JsonOptions fieldOptions = new JsonOptions("highlight_field", entry.getValue(), ERROR_TYPE);
+        fields.add(parseField(entry.getKey(), fieldOptions, defaults));
+        fieldOptions.checkFullyRead();
+      }
+    }
+    options.checkFullyRead();
+    return new Highlight(fields);
+  }
+
+  private static Highlight.Field parseField(
+      String pattern, JsonOptions options, Highlight.Field defaults) {
+    options.getChoice("type", "unified");
+    // Text always comes from the source, whatever this option says.
+    options.findBoolean("force_source");
+    List<String> preTags = options.getStrings("pre_tags");
+    List<String> postTags = options.getStrings("post_tags");
+    if (!preTags.isEmpty() && postTags.isEmpty()) {
+      throw WulanException.parsing("pre_tags are set but post_tags are not set");
+    }
+    boolean isStyled = options.getChoice("tags_schema", "default", "styled").equals("styled");
+    String defaultPreTag = isStyled ? "<em class=\"hlt1\">" : defaults.preTag();
+    JsonNode query = options.findNode("highlight_query");
+    return new Highlight.Field(
+        pattern,
+        preTags.isEmpty() ? defaultPreTag : preTags.getFirst(),
+        postTags.isEmpty() ? defaults.postTag() : postTags.getFirst(),
+        options.findNode("encoder") == null
+            ? defaults.encodesHtml()
+            : options.getChoice("encoder", "default", "html").equals("html"),
+        options.getInt("fragment_size", defaults.fragmentSize(), 0),
+        options.getInt("number_of_fragments", defaults.fragmentCount(), 0),
+        options.getInt("no_match_size", defaults.noMatchSize(), 0),
+        options.findNode("order") == null
+            ? defaults.ordersByScore()
+            : options.getChoice("order", "none", "score").equals("score"),
+        options.getBoolean("require_field_match", defaults.requiresFieldMatch()),
+        options.getEnum("boundary_scanner", defaults.boundaryScanner()),
+        options.getString("boundary_scanner_locale", defaults.boundaryLocale()),
+        options.findNode("max_analyzer_offset") == null
+            ? defaults.maxAnalyzerOffset()
+            : Integer.valueOf(options.getInt("max_analyzer_offset", 1, 1)),
+        query == null ? defaults.query() : QueryParser.parseQuery(query));
+  }
+}

@@ -1,0 +1,226 @@
+package wulan.rest.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.WulanException;
+
+/**
+ * Reads the keys of one JSON object, with OpenSearch's coercion of strings to numbers and booleans,
+ * and rejects the keys that were not read. A JSON null counts as absent.
+ */
+public final class JsonOptions {
+  private final String context;
+  private final JsonNode object;
+  private final String errorType;
+  private final List<String> readKeys = new ArrayList<>();
+
+  /**
+   * @param context the name of the object in error messages, such as {@code bool}
+   */
+  public JsonOptions(String context, JsonNode object) {
+    this(context, object, "parsing_exception");
+  }
+
+  public JsonOptions(String context, JsonNode object, String errorType) {
+    if (!object.isObject()) {
+      throw WulanException.parsing(
+          "[" + context + "] must be an object, but was [" + object.getNodeType() + "]");
+    }
+    this.context = context;
+    this.object = object;
+    this.errorType = errorType;
+  }
+
+  /** Converts a scalar to a {@code String}, {@code Long}, {@code Double} or {@code Boolean}. */
+  public static Object toScalar(String name, JsonNode value) {
+    if (!value.isValueNode() || value.isNull()) {
+      throw WulanException.parsing(
+          "[" + name + "] must be a string, number or boolean, but was [" + value + "]");
+    } else if (value.isBoolean()) {
+      return value.booleanValue();
+    } else if (value.isIntegralNumber() && value.canConvertToLong()) {
+      return value.longValue();
+    } else if (value.isFloatingPointNumber()) {
+      return value.doubleValue();
+    }
+    return value.asText();
+  }
+
+  /** Converts an array, or a single value as an array of one, with {@code parser}. */
+  public static <T> List<T> toList(@Nullable JsonNode value, Function<JsonNode, T> parser) {
+    if (value == null) {
+      return List.of();
+    }
+    List<T> elements = new ArrayList<>();
+    for (JsonNode element : value.isArray() ? value : List.of(value)) {
+      elements.add(parser.apply(element));
+    }
+    return elements;
+  }
+
+  public @Nullable JsonNode findNode(String key) {
+    JsonNode value = object.get(key);
+    if (value != null && !readKeys.contains(key)) {
+      readKeys.add(key);
+    }
+    return value == null || value.isNull() ? null : value;
+  }
+
+  public JsonNode getNode(String key) {
+    JsonNode value = findNode(key);
+    if (value == null) {
+      throw createFailure("requires [" + key + "]");
+    }
+    return value;
+  }
+
+  public @Nullable Object findScalar(String key) {
+    JsonNode value = findNode(key);
+    if (value != null && !value.isValueNode()) {
+      throw createFailure("[" + key + "] does not support values of type " + value.getNodeType());
+    }
+    return value == null ? null : toScalar(key, value);
+  }
+
+  public @Nullable String findString(String key) {
+    Object value = findScalar(key);
+    return value == null ? null : value.toString();
+  }
+
+  public String getString(String key) {
+    getNode(key);
+    return requireNonNull(findString(key));
+  }
+
+  public String getString(String key, String defaultValue) {
+    return Objects.requireNonNullElse(findString(key), defaultValue);
+  }
+
+  public List<String> getStrings(String key) {
+    return toList(findNode(key), value -> toScalar(key, value).toString());
+  }
+
+  public @Nullable Boolean findBoolean(String key) {
+    String text = findString(key);
+    if (text != null && !text.equals("true") && !text.equals("false")) {
+      throw createValueFailure(key, "[true] or [false]", text);
+    }
+    return text == null ? null : Boolean.valueOf(text);
+  }
+
+  public boolean getBoolean(String key, boolean defaultValue) {
+    return Objects.requireNonNullElse(findBoolean(key), defaultValue);
+  }
+
+  /** Returns a finite number, or null if the key is absent. */
+  public @Nullable Double findDouble(String key) {
+    Object value = findScalar(key);
+    if (value == null) {
+      return null;
+    }
+    try {
+      double number =
+          value instanceof Number parsed
+              ? parsed.doubleValue()
+              : Double.parseDouble(value.toString());
+      if (Double.isFinite(number)) {
+        return number;
+      }
+    } catch (NumberFormatException _) {
+      // Reported below.
+    }
+    throw createValueFailure(key, "a finite number", value);
+  }
+
+  public double getDouble(String key, double defaultValue) {
+    return Objects.requireNonNullElse(findDouble(key), defaultValue);
+  }
+
+  /** Returns a float from 0 to {@code max}. */
+  public float getFloat(String key, float defaultValue, float max) {
+    double value = getDouble(key, defaultValue);
+    if (value < 0 || (float) value > max) {
+      throw createValueFailure(key, "between 0 and " + max, value);
+    }
+    return (float) value;
+  }
+
+  /** Returns an int of at least {@code min}; a fraction is truncated. */
+  public int getInt(String key, int defaultValue, int min) {
+    double value = getDouble(key, defaultValue);
+    if (value < min || value > Integer.MAX_VALUE) {
+      throw createValueFailure(key, "an integer of at least " + min, (long) value);
+    }
+    return (int) value;
+  }
+
+  /** Returns the constant whose name equals the value, ignoring case. */
+  public <E extends Enum<E>> E getEnum(String key, E defaultValue) {
+    String text = getString(key, defaultValue.name());
+    E[] constants = defaultValue.getDeclaringClass().getEnumConstants();
+    for (E constant : constants) {
+      if (constant.name().equalsIgnoreCase(text)) {
+        return constant;
+      }
+    }
+    throw createValueFailure(
+        key, "one of " + Arrays.toString(constants).toLowerCase(Locale.ROOT), text);
+  }
+
+  /**
+   * Returns the one of {@code choices} that equals the value, ignoring case; the first if absent.
+   */
+  public String getChoice(String key, String... choices) {
+    String text = getString(key, choices[0]).toLowerCase(Locale.ROOT);
+    if (!Arrays.asList(choices).contains(text)) {
+      throw createValueFailure(key, "one of " + Arrays.toString(choices), text);
+    }
+    return text;
+  }
+
+  /** Parses the only key that has not been read, which is the name of a document field. */
+  public <T> T parseField(BiFunction<String, JsonNode, T> parser) {
+    List<String> keys = listUnreadKeys();
+    if (keys.size() > 1) {
+      throw createFailure("query doesn't support multiple fields, found " + keys);
+    } else if (keys.isEmpty() || keys.getFirst().isEmpty()) {
+      throw WulanException.illegalArgument("[" + context + "] field name is null or empty");
+    }
+    readKeys.add(keys.getFirst());
+    return parser.apply(keys.getFirst(), object.get(keys.getFirst()));
+  }
+
+  /** Throws a 400 that names the first key that has not been read. */
+  public void checkFullyRead() {
+    if (readKeys.size() < object.size()) {
+      throw createFailure("unknown or unsupported field [" + listUnreadKeys().getFirst() + "]");
+    }
+  }
+
+  public WulanException createFailure(String reason) {
+    return new WulanException(400, errorType, "[" + context + "] " + reason);
+  }
+
+  private WulanException createValueFailure(String key, String expected, Object actual) {
+    String reason = "[" + key + "] must be " + expected + ", but was [" + actual + "]";
+    return errorType.equals("parsing_exception")
+        ? WulanException.illegalArgument("[" + context + "] " + reason)
+        : createFailure(reason);
+  }
+
+  private List<String> listUnreadKeys() {
+    List<String> keys = new ArrayList<>();
+    object.fieldNames().forEachRemaining(keys::add);
+    keys.removeAll(readKeys);
+    return keys;
+  }
+}

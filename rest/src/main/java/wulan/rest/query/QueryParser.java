@@ -1,0 +1,278 @@
+package wulan.rest.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
+import wulan.rest.http.RestRequest;
+import wulan.runtime.Failure;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+
+/** Parses the query DSL. Malformed input is a 400. */
+public final class QueryParser {
+  private static final int MAX_TERM_COUNT = Integer.getInteger("wulan.query.max_terms", 65_536);
+  private static final String OBJECT_PARSER_ERROR = "x_content_parse_exception";
+
+  private QueryParser() {}
+
+  /** Parses an object such as {@code {"term": {...}}}. */
+  public static Query parseQuery(JsonNode json) {
+    if (!json.isObject()) {
+      throw WulanException.parsing("[_na] query malformed, must start with start_object");
+    } else if (json.isEmpty()) {
+      throw WulanException.illegalArgument("query malformed, empty clause found");
+    }
+    String type = json.fieldNames().next();
+    JsonNode body = json.get(type);
+    if (!body.isObject()) {
+      throw WulanException.parsing(
+          "[" + type + "] query malformed, no start_object after query name");
+    } else if (json.size() > 1) {
+      throw WulanException.parsing(
+          "[" + type + "] malformed query, expected [END_OBJECT] but found [FIELD_NAME]");
+    }
+    return switch (type) {
+      case "match_all" -> parseOptions(type, body, _ -> Query.MATCH_ALL);
+      case "match_none" -> parseOptions(type, body, _ -> new Query.MatchNone());
+      case "bool" ->
+          parseOptions(new JsonOptions(type, body, OBJECT_PARSER_ERROR), QueryParser::parseBool);
+      case "constant_score" ->
+          parseOptions(
+              type, body, options -> new Query.ConstantScore(parseChild(options, "filter")));
+      case "dis_max" -> parseOptions(type, body, QueryParser::parseDisMax);
+      case "boosting" -> parseOptions(type, body, QueryParser::parseBoosting);
+      case "nested" -> parseOptions(type, body, QueryParser::parseNested);
+      case "function_score" -> parseOptions(type, body, FunctionScoreParser::parseFunctionScore);
+      case "term" -> parseFieldQuery(type, body, "value", QueryParser::parseTerm);
+      case "terms" ->
+          parseOptions(type, body, options -> options.parseField(QueryParser::parseTerms));
+      case "range" -> parseFieldQuery(type, body, null, QueryParser::parseRange);
+      case "exists" ->
+          parseOptions(type, body, options -> new Query.Exists(options.getString("field")));
+      case "ids" ->
+          parseOptions(
+              type, body, options -> new Query.Ids(checkTermCount(options.getStrings("values"))));
+      case "prefix" -> parseFieldQuery(type, body, "value", QueryParser::parsePrefix);
+      case "wildcard" -> parseFieldQuery(type, body, "value", QueryParser::parseWildcard);
+      case "regexp" -> parseFieldQuery(type, body, "value", QueryParser::parseRegexp);
+      case "fuzzy" -> parseFieldQuery(type, body, "value", TextQueryParser::parseFuzzy);
+      case "match" -> parseMatch(type, body, Query.MatchType.BOOLEAN);
+      case "match_phrase" -> parseMatch(type, body, Query.MatchType.PHRASE);
+      case "match_phrase_prefix" -> parseMatch(type, body, Query.MatchType.PHRASE_PREFIX);
+      case "match_bool_prefix" -> parseMatch(type, body, Query.MatchType.BOOL_PREFIX);
+      case "multi_match" -> parseOptions(type, body, TextQueryParser::parseMultiMatch);
+      case "query_string" -> parseOptions(type, body, TextQueryParser::parseQueryString);
+      case "simple_query_string" ->
+          parseOptions(type, body, TextQueryParser::parseSimpleQueryString);
+      case "geo_distance" -> parseOptions(type, body, GeoQueryParser::parseGeoDistance);
+      case "geo_bounding_box" -> parseOptions(type, body, GeoQueryParser::parseGeoBoundingBox);
+      default -> throw WulanException.parsing("unknown query [" + type + "]");
+    };
+  }
+
+  /** Parses {@code q} and its companion URL parameters; returns null without {@code q}. */
+  public static @Nullable Query parseUriQuery(RestRequest request) {
+    String text = request.getString("q");
+    if (text == null) {
+      return null;
+    }
+    ObjectNode options = Json.createObject().put("query", text);
+    options.put("default_field", request.getString("df"));
+    options.put("analyzer", request.getString("analyzer"));
+    options.put("default_operator", request.getString("default_operator"));
+    options.put("analyze_wildcard", request.getBoolean("analyze_wildcard", false));
+    if (request.getString("lenient") != null) {
+      options.put("lenient", request.getBoolean("lenient", false));
+    }
+    return parseOptions("query_string", options, TextQueryParser::parseQueryString);
+  }
+
+  private static Query parseOptions(
+      String type, JsonNode body, Function<JsonOptions, Query> parser) {
+    return parseOptions(new JsonOptions(type, body), parser);
+  }
+
+  /** Reads {@code boost} and {@code _name}, runs {@code parser}, and rejects the other keys. */
+  private static Query parseOptions(JsonOptions options, Function<JsonOptions, Query> parser) {
+    float boost = options.getFloat("boost", 1, Float.MAX_VALUE);
+    String name = options.findString("_name");
+    Query query = parser.apply(options);
+    options.checkFullyRead();
+    Query boosted = boost == 1 ? query : new Query.Boosted(query, boost);
+    return name == null ? boosted : new Query.Named(boosted, name);
+  }
+
+  /**
+   * Parses {@code {FIELD: {options}}}, or {@code {FIELD: value}} as the option {@code valueKey}.
+   */
+  private static Query parseFieldQuery(
+      String type,
+      JsonNode body,
+      @Nullable String valueKey,
+      BiFunction<String, JsonOptions, Query> parser) {
+    return new JsonOptions(type, body)
+        .parseField(
+            (field, value) -> {
+              boolean isShortForm = valueKey != null && !value.isObject();
+              return parseOptions(
+                  type,
+                  isShortForm ? Json.createObject().set(valueKey, value) : value,
+                  options -> parser.apply(field, options));
+            });
+  }
+
+  private static Query parseMatch(String type, JsonNode body, Query.MatchType matchType) {
+    return parseFieldQuery(
+        type,
+        body,
+        "query",
+        (field, options) -> TextQueryParser.parseMatch(field, matchType, options));
+  }
+
+  private static Query parseChild(JsonOptions options, String key) {
+    return parseQuery(options.getNode(key));
+  }
+
+  private static Query parseBool(JsonOptions options) {
+    if (!options.getBoolean("adjust_pure_negative", true)) {
+      throw options.createFailure("[adjust_pure_negative] supports only [true]");
+    }
+    return new Query.Bool(
+        parseClauses(options, "must"),
+        parseClauses(options, "filter"),
+        parseClauses(options, "should"),
+        parseClauses(options, "must_not"),
+        options.findString("minimum_should_match"));
+  }
+
+  private static List<Query> parseClauses(JsonOptions options, String key) {
+    try {
+      return JsonOptions.toList(options.findNode(key), QueryParser::parseQuery);
+    } catch (WulanException exception) {
+      Failure cause = exception.getFailure();
+      if (cause.reason().startsWith("unknown query") || exception.hasType(OBJECT_PARSER_ERROR)) {
+        throw exception;
+      }
+      throw options
+          .createFailure("failed to parse field [" + key + "]: " + cause.reason())
+          .getFailure()
+          .withCause(cause)
+          .toException();
+    }
+  }
+
+  private static Query parseDisMax(JsonOptions options) {
+    return new Query.DisMax(
+        JsonOptions.toList(options.getNode("queries"), QueryParser::parseQuery),
+        options.getFloat("tie_breaker", 0, 1));
+  }
+
+  private static Query parseBoosting(JsonOptions options) {
+    options.getNode("negative_boost");
+    return new Query.Boosting(
+        parseChild(options, "positive"),
+        parseChild(options, "negative"),
+        options.getFloat("negative_boost", 0, Float.MAX_VALUE));
+  }
+
+  private static Query parseNested(JsonOptions options) {
+    return new Query.Nested(
+        options.getString("path"),
+        parseChild(options, "query"),
+        options.getEnum("score_mode", Query.NestedScoreMode.AVG),
+        options.getBoolean("ignore_unmapped", false));
+  }
+
+  private static Query parseTerm(String field, JsonOptions options) {
+    Object value = options.findScalar(options.findNode("term") != null ? "term" : "value");
+    if (value == null) {
+      throw WulanException.illegalArgument("[term] value of field [" + field + "] cannot be null");
+    }
+    return new Query.Term(field, value, options.getBoolean("case_insensitive", false));
+  }
+
+  private static Query parseTerms(String field, JsonNode values) {
+    if (!values.isArray()) {
+      throw WulanException.parsing(
+          "[terms] query requires an array for ["
+              + field
+              + "]"
+              + (values.isObject() ? "; a terms lookup is not supported" : ""));
+    }
+    return new Query.Terms(
+        field,
+        checkTermCount(JsonOptions.toList(values, value -> JsonOptions.toScalar(field, value))));
+  }
+
+  private static <T> List<T> checkTermCount(List<T> terms) {
+    if (terms.size() > MAX_TERM_COUNT) {
+      throw WulanException.illegalArgument(
+          "The number of terms ["
+              + terms.size()
+              + "] has exceeded the allowed maximum of ["
+              + MAX_TERM_COUNT
+              + "], set by [wulan.query.max_terms].");
+    }
+    return terms;
+  }
+
+  private static Query parseRange(String field, JsonOptions options) {
+    Bound lower = parseBound(options, "gt", "from", "include_lower");
+    Bound upper = parseBound(options, "lt", "to", "include_upper");
+    options.getChoice("relation", "intersects", "contains", "within");
+    return new Query.Range(
+        field,
+        lower.value(),
+        upper.value(),
+        lower.inclusive(),
+        upper.inclusive(),
+        options.findString("format"),
+        options.findString("time_zone"));
+  }
+
+  private record Bound(@Nullable Object value, boolean inclusive) {}
+
+  private static Bound parseBound(
+      JsonOptions options, String exclusiveKey, String plainKey, String inclusionKey) {
+    Bound bound = new Bound(options.findScalar(plainKey), options.getBoolean(inclusionKey, true));
+    for (String key : List.of(exclusiveKey, exclusiveKey + "e")) {
+      Object value = options.findScalar(key);
+      if (value != null && bound.value() != null) {
+        throw options.createFailure("[" + key + "] conflicts with another bound on the same side");
+      } else if (value != null) {
+        bound = new Bound(value, !key.equals(exclusiveKey));
+      }
+    }
+    return bound;
+  }
+
+  private static Query parsePrefix(String field, JsonOptions options) {
+    return new Query.Prefix(
+        field,
+        options.getString("value"),
+        options.getBoolean("case_insensitive", false),
+        options.findString("rewrite"));
+  }
+
+  private static Query parseWildcard(String field, JsonOptions options) {
+    return new Query.Wildcard(
+        field,
+        options.getString(options.findNode("wildcard") != null ? "wildcard" : "value"),
+        options.getBoolean("case_insensitive", false),
+        options.findString("rewrite"));
+  }
+
+  private static Query parseRegexp(String field, JsonOptions options) {
+    return new Query.Regexp(
+        field,
+        options.getString("value"),
+        options.getString("flags", "ALL"),
+        options.getBoolean("case_insensitive", false),
+        TextQueryParser.parseMaxDeterminizedStates(options),
+        options.findString("rewrite"));
+  }
+}
