@@ -11,12 +11,14 @@ import wulan.rest.http.Authorizer;
 import wulan.rest.http.HttpServer;
 import wulan.rest.http.OriginGuard;
 import wulan.rest.http.RequestGuard;
+import wulan.rest.security.CredentialGuard;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Units;
 import wulan.server.runtime.DataDirectory;
 import wulan.server.runtime.ProcessRuntime;
+import wulan.server.security.SecurityDirectory;
 import wulan.transport.ChannelSecurity;
 import wulan.transport.EventLoops;
 import wulan.transport.LoopScheduler;
@@ -38,12 +40,14 @@ public final class Node implements Closeable {
   public Node(NodeOptions options, Runnable haltAction) throws IOException {
     options.validate();
     long maxBodyBytes = Units.parseBytes("--max-content-length", options.maxContentLength);
+    SecurityDirectory security =
+        options.securityDirectory == null ? null : new SecurityDirectory(options.securityDirectory);
     runtime =
         new ProcessRuntime(
             DataDirectory.open(options.dataDirectory),
             options.transportAddress,
             options.isMasterEligible(),
-            ChannelSecurity.PLAINTEXT,
+            security == null ? ChannelSecurity.PLAINTEXT : security.createChannelSecurity(),
             haltAction);
     LoopScheduler dataLoop = runtime.getScheduler(Lane.Kind.DATA);
     int httpThreadCount = Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_HTTP_THREAD;
@@ -53,8 +57,12 @@ public final class Node implements Closeable {
             : EventLoops.createGroup("http", httpThreadCount);
     assembly = new NodeAssembly(runtime, options);
     RequestGuard guard =
-        new OriginGuard(
-            NodeOptions.isLoopback(options.getHttpBindAddress()), _ -> Authorizer.UNRESTRICTED);
+        security == null
+            ? new OriginGuard(
+                NodeOptions.isLoopback(options.getHttpBindAddress()), _ -> Authorizer.UNRESTRICTED)
+            : new OriginGuard(
+                false,
+                new CredentialGuard(security.readAdminSecretHash(), assembly.getClusterView()));
     HttpServer httpServer =
         new HttpServer(
             assembly.getRouter(),
@@ -62,7 +70,7 @@ public final class Node implements Closeable {
             runtime.getPool(NodeRuntime.Pool.WRITE),
             guard,
             (_, _, _, _) -> {},
-            null,
+            security == null ? null : security.createHttpContext(),
             maxBodyBytes);
     ChannelFuture transportBinding = runtime.getTransport().bind(options.getTransportBindAddress());
     ChannelFuture httpBinding =

@@ -6,6 +6,7 @@ import wulan.coordinator.cluster.ClusterService;
 import wulan.rest.http.RestRouter;
 import wulan.runtime.Disk;
 import wulan.server.runtime.ProcessRuntime;
+import wulan.state.ClusterView;
 import wulan.state.NodeInfo;
 import wulan.state.NodeReport;
 
@@ -28,6 +29,10 @@ final class NodeAssembly implements Closeable {
     clusterService = new ClusterService(runtime, localNode, options.getMasterAddresses());
     Disk.Usage usage = runtime.getDisk().getUsage();
     clusterService.start(() -> new NodeReport(0, 0, usage));
+  }
+
+  ClusterView getClusterView() {
+    return clusterService.getClusterView();
   }
 
   RestRouter getRouter() {

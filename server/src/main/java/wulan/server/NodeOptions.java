@@ -80,6 +80,13 @@ public final class NodeOptions {
   @Nullable Path pidFile;
 
   @Option(
+      names = "--security-dir",
+      paramLabel = "DIR",
+      description =
+          "Turns on mutual TLS between nodes and authenticated HTTPS, with the files of `wulan admin create-certificates`.")
+  @Nullable Path securityDirectory;
+
+  @Option(
       names = "--insecure",
       description = "Allows a non-loopback address without TLS and authentication.")
   boolean insecure;
@@ -125,9 +132,9 @@ public final class NodeOptions {
                   + transportAddress);
     }
     for (NodeAddress address : List.of(getHttpBindAddress(), getTransportBindAddress())) {
-      if (!insecure && !isLoopback(address)) {
+      if (!insecure && securityDirectory == null && !isLoopback(address)) {
         throw new IllegalArgumentException(
-            address + " is not a loopback address; it needs TLS and authentication, or --insecure");
+            address + " is not a loopback address; it needs --security-dir, or else --insecure");
       }
     }
   }

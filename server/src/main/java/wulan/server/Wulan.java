@@ -5,8 +5,10 @@ import java.nio.file.NoSuchFileException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
+import wulan.bench.BenchCommand;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.WulanException;
+import wulan.server.admin.AdminCommand;
 import wulan.server.launcher.ClusterCommand;
 
 /** The entry point of {@code bin/wulan}. */
@@ -18,7 +20,13 @@ import wulan.server.launcher.ClusterCommand;
     scope = ScopeType.INHERIT,
     showDefaultValues = true,
     usageHelpAutoWidth = true,
-    subcommands = {NodeCommand.class, ClusterCommand.class})
+    subcommands = {
+      DemoCommand.class,
+      NodeCommand.class,
+      ClusterCommand.class,
+      BenchCommand.class,
+      AdminCommand.class
+    })
 public final class Wulan {
   private Wulan() {}
 

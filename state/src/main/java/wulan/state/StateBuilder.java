@@ -34,6 +34,7 @@ public final class StateBuilder {
   private PVector<Long> recentRequestIds;
   private Settings persistentSettings;
   private Settings transientSettings;
+  private PSortedMap<String, Credential> credentials;
 
   public StateBuilder(ClusterState baseState) {
     this.baseState = baseState;
@@ -47,6 +48,7 @@ public final class StateBuilder {
     recentRequestIds = baseState.recentRequestIds();
     persistentSettings = baseState.persistentSettings();
     transientSettings = baseState.transientSettings();
+    credentials = baseState.credentials();
   }
 
   /** Returns the state before any change. */
@@ -72,6 +74,9 @@ public final class StateBuilder {
         masterId = nodeId;
       }
       case StateChange.PutNode(NodeInfo node) -> nodes = nodes.plus(node.id(), node);
+      case StateChange.PutCredential(String name, Credential credential) ->
+          credentials =
+              credential == null ? credentials.minus(name) : credentials.plus(name, credential);
       case StateChange.RemoveNode(NodeId nodeId) -> nodes = nodes.minus(nodeId);
       case StateChange.PutIndex(IndexMetadata metadata) -> putIndex(metadata);
       case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
@@ -110,6 +115,7 @@ public final class StateBuilder {
         nodes,
         indices,
         indexNames,
+        credentials,
         aliasIndices,
         mappingPool,
         recentRequestIds,

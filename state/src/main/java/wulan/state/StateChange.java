@@ -1,6 +1,7 @@
 package wulan.state;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
@@ -34,4 +35,7 @@ public sealed interface StateChange {
 
   /** Remembers that a metadata request took effect, so that its retries have none. */
   record RecordRequest(long requestId) implements StateChange {}
+
+  /** Creates or replaces a credential, or deletes it if {@code credential} is null. */
+  record PutCredential(String name, @Nullable Credential credential) implements StateChange {}
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePVector;
 import wulan.runtime.NodeId;
@@ -19,6 +20,7 @@ public record StateSnapshot(
     Settings persistentSettings,
     Settings transientSettings,
     List<Long> recentRequestIds,
+    SortedMap<String, Credential> credentials,
     List<NodeInfo> nodes,
     List<Mapping> mappings,
     List<IndexEntry> indices) {
@@ -43,6 +45,7 @@ public record StateSnapshot(
         state.persistentSettings(),
         state.transientSettings(),
         state.recentRequestIds(),
+        state.credentials(),
         List.copyOf(state.nodes().values()),
         List.copyOf(mappingOrdinals.keySet()),
         indices);
@@ -55,6 +58,8 @@ public record StateSnapshot(
     }
     builder.apply(new StateChange.PutSettings(persistentSettings, transientSettings));
     recentRequestIds.forEach(id -> builder.apply(new StateChange.RecordRequest(id)));
+    credentials.forEach(
+        (name, credential) -> builder.apply(new StateChange.PutCredential(name, credential)));
     nodes.forEach(node -> builder.apply(new StateChange.PutNode(node)));
     for (IndexEntry index : indices) {
       builder.putIndex(

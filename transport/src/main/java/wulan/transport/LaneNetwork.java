@@ -128,7 +128,7 @@ public final class LaneNetwork implements Network {
           connecting.addListener(
               result -> {
                 if (result.isSuccess()) {
-                  connecting.channel().write(Preamble.encode(lane));
+                  connecting.channel().writeAndFlush(Preamble.encode(lane));
                   activateConnection(connection, connecting.channel(), true);
                 } else {
                   connection.close();

@@ -6,8 +6,9 @@ import java.util.regex.Pattern;
 import wulan.runtime.WulanException;
 
 /**
- * Keeps web pages of other origins out. {@code Origin} must match {@code Host}, and a node on a
- * loopback address accepts only a loopback {@code Host}, which defeats DNS rebinding.
+ * Keeps web pages of other origins out. {@code Origin} must match {@code Host}, and an
+ * unauthenticated node on a loopback address accepts only a loopback {@code Host}, which defeats
+ * DNS rebinding.
  */
 public record OriginGuard(boolean loopback, RequestGuard nextGuard) implements RequestGuard {
   private static final Pattern LOOPBACK_HOST =

@@ -50,7 +50,7 @@ public final class ClusterCommand {
       if (process.isEmpty()) {
         exitStatus = 1;
       } else if (health.isEmpty()) {
-        health = ClusterLauncher.fetchJson(node, "/_cluster/health");
+        health = node.createClient().fetchHealth(node);
       }
     }
     System.out.println(

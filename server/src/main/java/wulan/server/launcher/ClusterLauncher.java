@@ -1,11 +1,6 @@
 package wulan.server.launcher;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,16 +9,11 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import wulan.runtime.Json;
-import wulan.runtime.WulanException;
 
 /** Starts one process for each node of a {@link Manifest}. */
 public final class ClusterLauncher {
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final HttpClient CLIENT =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private ClusterLauncher() {}
 
@@ -54,30 +44,12 @@ public final class ClusterLauncher {
     return manifest;
   }
 
-  /**
-   * Returns the JSON that {@code node} answers a GET of {@code path} with, if the status is 200.
-   */
-  public static Optional<JsonNode> fetchJson(NodeProcess node, String path)
-      throws InterruptedException {
-    try {
-      HttpRequest request =
-          HttpRequest.newBuilder(URI.create(node.http() + path))
-              .timeout(Duration.ofSeconds(2))
-              .build();
-      HttpResponse<byte[]> response = CLIENT.send(request, HttpResponse.BodyHandlers.ofByteArray());
-      return response.statusCode() == 200
-          ? Optional.of(Json.parse(response.body()))
-          : Optional.empty();
-    } catch (IOException | WulanException _) {
-      return Optional.empty();
-    }
-  }
-
   private static void awaitJoins(Map<NodeProcess, Process> processes)
       throws IOException, InterruptedException {
+    NodeClient client = processes.keySet().iterator().next().createClient();
     Instant deadline = Instant.now().plus(JOIN_TIMEOUT);
     for (NodeProcess node : processes.keySet()) {
-      while (!hasJoined(node)) {
+      while (!hasJoined(client, node)) {
         checkRunning(processes);
         if (Instant.now().isAfter(deadline)) {
           throw new IOException(
@@ -94,10 +66,11 @@ public final class ClusterLauncher {
   }
 
   /** The log is checked because another cluster could be answering on the same port. */
-  private static boolean hasJoined(NodeProcess node) throws IOException, InterruptedException {
+  private static boolean hasJoined(NodeClient client, NodeProcess node)
+      throws IOException, InterruptedException {
     return Files.readString(Path.of(node.logFile()), StandardCharsets.ISO_8859_1)
             .contains(") started: ")
-        && fetchJson(node, "/_cluster/health?timeout=1s").isPresent();
+        && client.fetchHealth(node).isPresent();
   }
 
   private static void checkRunning(Map<NodeProcess, Process> processes) throws IOException {

@@ -89,6 +89,13 @@ public final class ClusterOptions {
   public List<String> zones = new ArrayList<>();
 
   @Option(
+      names = "--security-dir",
+      paramLabel = "DIR",
+      description =
+          "Turns on TLS and authentication. Waiting for the nodes then needs WULAN_CREDENTIAL=NAME:SECRET.")
+  public @Nullable Path securityDirectory;
+
+  @Option(
       names = "--insecure",
       description = "Allows a non-loopback address without TLS and authentication.")
   public boolean insecure;

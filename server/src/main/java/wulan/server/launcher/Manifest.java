@@ -109,6 +109,10 @@ public record Manifest(List<NodeProcess> nodes) {
     if (!options.zones.isEmpty()) {
       command.addAll(List.of("--zone", options.zones.get(index % options.zones.size())));
     }
+    if (options.securityDirectory != null) {
+      command.addAll(
+          List.of("--security-dir", options.securityDirectory.toAbsolutePath().toString()));
+    }
     if (options.insecure) {
       command.add("--insecure");
     }
@@ -116,7 +120,7 @@ public record Manifest(List<NodeProcess> nodes) {
     return new NodeProcess(
         name,
         roles,
-        "http://" + http,
+        (options.securityDirectory == null ? "http://" : "https://") + http,
         transport.toString(),
         dataDirectory,
         directory.resolve("node.log").toString(),

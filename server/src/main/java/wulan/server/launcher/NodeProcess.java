@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import wulan.runtime.Nanos;
+import wulan.server.security.SecurityDirectory;
 
 /** One node of a {@link Manifest}. {@code command} starts or restarts it. */
 public record NodeProcess(
@@ -50,6 +51,15 @@ public record NodeProcess(
     } catch (IOException | NumberFormatException _) {
       return Optional.empty();
     }
+  }
+
+  /** Returns a client that trusts this node's certificate. */
+  public NodeClient createClient() throws IOException {
+    int optionIndex = command.indexOf("--security-dir");
+    return new NodeClient(
+        optionIndex < 0
+            ? null
+            : new SecurityDirectory(Path.of(command.get(optionIndex + 1))).getCaCertificate());
   }
 
   /** Sends SIGKILL and waits for the exit. */

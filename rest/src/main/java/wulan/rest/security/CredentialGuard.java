@@ -1,0 +1,95 @@
+package wulan.rest.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import wulan.rest.http.Access;
+import wulan.rest.http.Authorizer;
+import wulan.rest.http.RequestGuard;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.Credential;
+
+/**
+ * Authenticates {@code Authorization: Basic} and {@code Authorization: ApiKey}, both followed by
+ * the Base64 of {@code name:secret}. The built-in {@value #ADMIN_NAME} works without a cluster
+ * state.
+ */
+public record CredentialGuard(String adminSecretHash, ClusterView clusterView)
+    implements RequestGuard {
+  public static final String ADMIN_NAME = "admin";
+
+  @Override
+  public Authorizer admitRequest(HttpRequest request) {
+    String[] header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
+    if (header.length < 2
+        || !(header[0].equalsIgnoreCase("Basic") || header[0].equalsIgnoreCase("ApiKey"))) {
+      throw createUnauthenticated(
+          "the request has no Authorization header of type Basic or ApiKey");
+    }
+    String[] nameAndSecret;
+    try {
+      nameAndSecret = new String(Base64.getDecoder().decode(header[1]), UTF_8).split(":", 2);
+    } catch (IllegalArgumentException _) {
+      throw createUnauthenticated("the Authorization header is not the Base64 of name:secret");
+    }
+    String name = nameAndSecret[0];
+    ClusterState state = clusterView.getState();
+    Credential credential =
+        name.equals(ADMIN_NAME)
+            ? new Credential(
+                adminSecretHash, List.of(new Credential.Grant(Credential.Role.ADMIN, "*")))
+            : state.credentials().get(name);
+    if (credential == null && state.version() == 0) {
+      throw new WulanException(
+          503, "cluster_block_exception", "this node has not joined a cluster yet");
+    }
+    if (credential == null
+        || nameAndSecret.length < 2
+        || !Secrets.matchesHash(nameAndSecret[1], credential.secretHash())) {
+      throw createUnauthenticated("unknown name or wrong secret");
+    }
+    return (access, indexExpression) -> checkGrants(name, credential, access, indexExpression);
+  }
+
+  /**
+   * A requested wildcard is covered when a grant matches its text, since the grant then matches
+   * every name that it can expand to. An exclusion after the first part only narrows the request.
+   */
+  private static void checkGrants(
+      String name, Credential credential, Access access, String indexExpression) {
+    Credential.Role requiredRole = Credential.Role.valueOf(access.name());
+    List<String> patterns =
+        credential.grants().stream()
+            .filter(grant -> grant.role().compareTo(requiredRole) >= 0)
+            .map(Credential.Grant::indexPattern)
+            .toList();
+    String[] parts = indexExpression.split(",", -1);
+    for (int i = 0; i < parts.length; i++) {
+      String part = parts[i].isEmpty() || parts[i].equals("_all") ? "*" : parts[i];
+      boolean isExclusion = part.startsWith("-");
+      if (!(isExclusion && i > 0) && !Wildcards.matchesAny(patterns, isExclusion ? "*" : part)) {
+        throw new WulanException(
+            403,
+            "security_exception",
+            "credential ["
+                + name
+                + "] has no ["
+                + access.name().toLowerCase(Locale.ROOT)
+                + "] role on ["
+                + part
+                + "]");
+      }
+    }
+  }
+
+  private static WulanException createUnauthenticated(String reason) {
+    return new WulanException(401, "security_exception", reason);
+  }
+}

@@ -1,0 +1,51 @@
+package wulan.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import wulan.server.launcher.NodeClient;
+
+/** The connection options of the {@code wulan admin} commands, and requests that must succeed. */
+final class AdminClient {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  @Option(
+      names = "--url",
+      description =
+          "Any node. A secured cluster also needs WULAN_CREDENTIAL=NAME:SECRET in the environment.")
+  private String url = "http://127.0.0.1:9200";
+
+  @Option(
+      names = "--ca-certificate",
+      paramLabel = "FILE",
+      description = "The cluster's ca.pem, for an https URL.")
+  private @Nullable Path caCertificate;
+
+  private @Nullable NodeClient client;
+
+  JsonNode send(String method, String path, @Nullable JsonNode body)
+      throws IOException, InterruptedException {
+    if (client == null) {
+      client = new NodeClient(caCertificate);
+    }
+    NodeClient.Response response =
+        client.send(method, url.replaceAll("/+$", "") + path, body, TIMEOUT);
+    if (response.status() >= 300) {
+      throw new IOException(
+          "status "
+              + response.status()
+              + ": "
+              + response.body().path("error").path("reason").asText(response.body().toString()));
+    }
+    return response.body();
+  }
+
+  static String encodeSegment(String text) {
+    return java.net.URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+}

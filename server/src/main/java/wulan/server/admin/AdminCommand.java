@@ -1,0 +1,10 @@
+package wulan.server.admin;
+
+import picocli.CommandLine.Command;
+
+/** The {@code wulan admin} commands. */
+@Command(
+    name = "admin",
+    description = "Certificates, API keys, draining and forgetting a node, and unsafe recovery.",
+    subcommands = {CreateCertificatesCommand.class, CreateKeyCommand.class, DeleteKeyCommand.class})
+public final class AdminCommand {}

@@ -1,0 +1,58 @@
+package wulan.server.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import wulan.runtime.Json;
+
+/** Creates a credential. */
+@Command(
+    name = "create-key",
+    description =
+        "Creates or replaces a credential, for basic authentication or as an API key, and prints its secret once.")
+final class CreateKeyCommand implements Callable<Integer> {
+  @Mixin private AdminClient client = new AdminClient();
+
+  @Parameters(paramLabel = "NAME", description = "The credential's name.")
+  private String name = "";
+
+  @Option(
+      names = "--read",
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Indices to search and get from.")
+  private List<String> readPatterns = new ArrayList<>();
+
+  @Option(
+      names = "--write",
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Indices to read and write.")
+  private List<String> writePatterns = new ArrayList<>();
+
+  @Option(
+      names = "--admin",
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Indices to manage; * also manages the cluster.")
+  private List<String> adminPatterns = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JsonNode grants =
+        Json.MAPPER.valueToTree(
+            Map.of("read", readPatterns, "write", writePatterns, "admin", adminPatterns));
+    System.out.println(
+        client
+            .send("PUT", "/_security/credentials/" + AdminClient.encodeSegment(name), grants)
+            .toPrettyString());
+    return 0;
+  }
+}

@@ -1,0 +1,84 @@
+package wulan.server.launcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.server.security.SecurityDirectory;
+
+/**
+ * Sends the commands' requests to nodes. The credential is {@code NAME:SECRET} from {@code
+ * WULAN_CREDENTIAL}.
+ */
+public final class NodeClient {
+  /** A status with its JSON body. */
+  public record Response(int status, JsonNode body) {}
+
+  private final HttpClient client;
+  private final @Nullable String credential;
+
+  public NodeClient(@Nullable Path caCertificate) throws IOException {
+    this(caCertificate, System.getenv("WULAN_CREDENTIAL"));
+  }
+
+  public NodeClient(@Nullable Path caCertificate, @Nullable String credential) throws IOException {
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (caCertificate != null) {
+      builder.sslContext(SecurityDirectory.createClientContext(caCertificate));
+    }
+    this.client = builder.build();
+    this.credential = credential;
+  }
+
+  public Response send(String method, String url, @Nullable JsonNode body, Duration timeout)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url))
+            .timeout(timeout)
+            .header("Content-Type", "application/json")
+            .method(
+                method,
+                body == null
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofByteArray(Json.toBytes(body)));
+    if (credential != null) {
+      request.header(
+          "Authorization",
+          "Basic " + Base64.getEncoder().encodeToString(credential.strip().getBytes(UTF_8)));
+    }
+    try {
+      HttpResponse<byte[]> response =
+          client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      return new Response(response.statusCode(), Json.parse(response.body()));
+    } catch (IOException | WulanException exception) {
+      throw new IOException(method + " " + url + " failed: " + exception, exception);
+    }
+  }
+
+  /** Returns the node's view of cluster health, or nothing while it cannot answer. */
+  public Optional<JsonNode> fetchHealth(NodeProcess node) throws IOException, InterruptedException {
+    Response response;
+    try {
+      response =
+          send("GET", node.http() + "/_cluster/health?timeout=1s", null, Duration.ofSeconds(2));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+    if (response.status == 401 || response.status == 403) {
+      throw new IOException(
+          node.name() + " refuses the credential; set WULAN_CREDENTIAL to admin:SECRET");
+    }
+    return response.status == 200 ? Optional.of(response.body) : Optional.empty();
+  }
+}

@@ -1,0 +1,86 @@
+package wulan.server.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import wulan.transport.ChannelSecurity;
+
+/**
+ * The files that secure a node: the cluster's CA certificate, a node certificate with its key, and
+ * the admin secret's hash.
+ */
+public record SecurityDirectory(Path path) {
+  static final String CA_CERTIFICATE = "ca.pem";
+  static final String NODE_CERTIFICATE = "node.pem";
+  static final String NODE_KEY = "node-key.pem";
+  static final String ADMIN_HASH = "admin.sha256";
+
+  public Path getCaCertificate() {
+    return path.resolve(CA_CERTIFICATE);
+  }
+
+  public String readAdminSecretHash() throws IOException {
+    return Files.readString(path.resolve(ADMIN_HASH)).strip();
+  }
+
+  public SslContext createHttpContext() throws SSLException {
+    return createServerBuilder().build();
+  }
+
+  /**
+   * Both ends must present a certificate of the cluster's own CA, which is what makes a node a
+   * member.
+   */
+  public ChannelSecurity createChannelSecurity() throws SSLException {
+    SslContext server =
+        createServerBuilder()
+            .trustManager(getCaCertificate().toFile())
+            .clientAuth(ClientAuth.REQUIRE)
+            .protocols("TLSv1.3")
+            .build();
+    SslContext client =
+        SslContextBuilder.forClient()
+            .keyManager(path.resolve(NODE_CERTIFICATE).toFile(), path.resolve(NODE_KEY).toFile())
+            .trustManager(getCaCertificate().toFile())
+            .endpointIdentificationAlgorithm(null)
+            .protocols("TLSv1.3")
+            .build();
+    return (pipeline, outbound) ->
+        pipeline.addLast((outbound ? client : server).newHandler(pipeline.channel().alloc()));
+  }
+
+  /** Returns a client context that trusts only the CA in {@code caCertificate}. */
+  public static SSLContext createClientContext(Path caCertificate) throws IOException {
+    try (InputStream input = Files.newInputStream(caCertificate)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      store.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+      TrustManagerFactory factory =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, factory.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException exception) {
+      throw new IOException(
+          "cannot read the certificate " + caCertificate + ": " + exception.getMessage(),
+          exception);
+    }
+  }
+
+  private SslContextBuilder createServerBuilder() {
+    return SslContextBuilder.forServer(
+        path.resolve(NODE_CERTIFICATE).toFile(), path.resolve(NODE_KEY).toFile());
+  }
+}

@@ -1,0 +1,20 @@
+package wulan.state;
+
+import java.util.List;
+
+/**
+ * A user or API key. The secret itself is never stored.
+ *
+ * @param secretHash the SHA-256 of a generated 192-bit secret, in hexadecimal
+ */
+public record Credential(String secretHash, List<Grant> grants) {
+  /** What a credential may do; each role includes those before it. */
+  public enum Role {
+    READ,
+    WRITE,
+    ADMIN
+  }
+
+  /** A role on the indices and aliases whose names match {@code indexPattern}. */
+  public record Grant(Role role, String indexPattern) {}
+}
