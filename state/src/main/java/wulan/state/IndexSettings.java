@@ -32,6 +32,10 @@ public final class IndexSettings {
   public static final Setting<Integer> GROUP_SIZE =
       REGISTRY.register(ofInt("index.routing.allocation.group_size", 0, 0, 1024));
 
+  /** The modulus of the routing hash; unless set, {@link DocumentRouting} derives it. */
+  public static final Setting<Integer> ROUTING_SHARD_COUNT =
+      REGISTRY.register(ofInt("index.number_of_routing_shards", 1, 1).asStatic());
+
   // Writes and storage.
   public static final Setting<Long> REFRESH_INTERVAL =
       REGISTRY.register(ofNanos("index.refresh_interval", "1s"));
@@ -55,6 +59,22 @@ public final class IndexSettings {
   public static final Setting<JsonNode> ANALYSIS = REGISTRY.register(ofGroup("index.analysis."));
   public static final Setting<Integer> MAX_FIELD_COUNT =
       REGISTRY.register(ofInt("index.mapping.total_fields.limit", 1000, 0));
+  public static final Setting<Integer> MAX_MAPPING_DEPTH =
+      REGISTRY.register(ofInt("index.mapping.depth.limit", 20, 1));
+  public static final Setting<Integer> MAX_NESTED_FIELD_COUNT =
+      REGISTRY.register(ofInt("index.mapping.nested_fields.limit", 50, 0));
+  public static final Setting<Integer> MAX_NESTED_OBJECT_COUNT =
+      REGISTRY.register(ofInt("index.mapping.nested_objects.limit", 10_000, 0));
+  public static final Setting<Boolean> COERCE =
+      REGISTRY.register(ofBoolean("index.mapping.coerce", true).asStatic());
+  public static final Setting<Boolean> IGNORE_MALFORMED =
+      REGISTRY.register(ofBoolean("index.mapping.ignore_malformed", false).asStatic());
+  public static final Setting<Integer> MAX_NGRAM_DIFFERENCE =
+      REGISTRY.register(ofInt("index.max_ngram_diff", 1, 0));
+  public static final Setting<Integer> MAX_SHINGLE_DIFFERENCE =
+      REGISTRY.register(ofInt("index.max_shingle_diff", 3, 0));
+  public static final Setting<Integer> MAX_ANALYZED_TOKEN_COUNT =
+      REGISTRY.register(ofInt("index.analyze.max_token_count", 10_000, 1));
 
   // Search.
   public static final Setting<Integer> MAX_RESULT_WINDOW =

@@ -1,0 +1,123 @@
+package wulan.api.document;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+
+/**
+ * Selects the parts of {@code _source} to return. A pattern may contain {@code *}, and selects a
+ * path with everything below it. Values are copied as they were written.
+ *
+ * @param includes empty to include everything
+ */
+public record SourceFilter(boolean enabled, List<String> includes, List<String> excludes) {
+  public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
+  public static final SourceFilter NONE = new SourceFilter(false, List.of(), List.of());
+
+  /** Parses a body's {@code _source}: a boolean, a pattern, an array, or includes and excludes. */
+  public static SourceFilter parse(JsonNode json) {
+    if (json.isBoolean()) {
+      return json.booleanValue() ? ALL : NONE;
+    }
+    if (!json.isObject()) {
+      return new SourceFilter(true, parsePatterns(json), List.of());
+    }
+    List<String> includes = List.of();
+    List<String> excludes = List.of();
+    for (Map.Entry<String, JsonNode> entry : json.properties()) {
+      switch (entry.getKey()) {
+        case "includes", "include" -> includes = parsePatterns(entry.getValue());
+        case "excludes", "exclude" -> excludes = parsePatterns(entry.getValue());
+        default ->
+            throw WulanException.parsing("Unknown key [" + entry.getKey() + "] in [_source]");
+      }
+    }
+    return new SourceFilter(true, includes, excludes);
+  }
+
+  /** Returns the selected parts of a stored source. The caller checks {@link #enabled} first. */
+  public byte[] filterSource(byte[] source) {
+    if (includes.isEmpty() && excludes.isEmpty()) {
+      return source;
+    }
+    JsonBuffer output = new JsonBuffer(Math.min(source.length, 512));
+    copyMembers(source, 0, true, "", includes.isEmpty(), output);
+    return output.toByteArray();
+  }
+
+  /** Copies the selected members of an object or array; returns whether there was any. */
+  private boolean copyMembers(
+      byte[] source,
+      int offset,
+      boolean object,
+      String parentPath,
+      boolean parentIncluded,
+      JsonBuffer output) {
+    output.append(object ? '{' : '[');
+    int emptyLength = output.getLength();
+    for (JsonCursor cursor = new JsonCursor(source, offset); cursor.advance(); ) {
+      String path =
+          !object
+              ? parentPath
+              : parentPath.isEmpty() ? cursor.getKey() : parentPath + "." + cursor.getKey();
+      boolean included = parentIncluded || selectsPath(includes, path);
+      boolean container = cursor.isObjectValue() || cursor.isArrayValue();
+      if (selectsPath(excludes, path)
+          || !(included || (container && maySelectBelow(includes, path)))) {
+        continue;
+      }
+      int memberOffset = output.getLength();
+      output.startMember();
+      if (included && !(container && maySelectBelow(excludes, path))) {
+        output.append(source, cursor.getMemberStart(), cursor.getValueEnd());
+        continue;
+      }
+      output.append(source, cursor.getMemberStart(), cursor.getValueStart());
+      boolean hasMembers =
+          copyMembers(
+              source, cursor.getValueStart(), cursor.isObjectValue(), path, included, output);
+      if (!hasMembers && !(included && object)) {
+        output.truncate(memberOffset);
+      }
+    }
+    boolean hasMembers = output.getLength() > emptyLength;
+    output.append(object ? '}' : ']');
+    return hasMembers;
+  }
+
+  private static boolean selectsPath(List<String> patterns, String path) {
+    for (String pattern : patterns) {
+      // A key can itself contain dots, so every prefix of the path is a candidate.
+      for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
+        if (Wildcards.matches(pattern, path.substring(0, end))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean maySelectBelow(List<String> patterns, String path) {
+    for (String pattern : patterns) {
+      int wildcardIndex = pattern.indexOf('*');
+      if (pattern.regionMatches(
+          0, path, 0, wildcardIndex < 0 ? path.length() : Math.min(wildcardIndex, path.length()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<String> parsePatterns(JsonNode json) {
+    List<JsonNode> patterns = json.isArray() ? json.valueStream().toList() : List.of(json);
+    if (!patterns.stream().allMatch(JsonNode::isTextual)) {
+      throw WulanException.parsing(
+          "[_source] must be a boolean, a string, an array of strings or an object, but was ["
+              + json
+              + "]");
+    }
+    return patterns.stream().map(JsonNode::asText).toList();
+  }
+}

@@ -1,0 +1,59 @@
+package wulan.engine.analysis;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.state.IndexSettings;
+import wulan.state.Settings;
+
+/**
+ * The index settings that analysis depends on. Indices with equal values share their analyzers.
+ *
+ * @param definitions {@code index.analysis.*} as a tree of kind, component name and option
+ */
+public record AnalysisSettings(
+    JsonNode definitions, int maxNgramDifference, int maxShingleDifference) {
+  private static final List<String> KINDS =
+      List.of("analyzer", "normalizer", "tokenizer", "filter", "char_filter");
+
+  public static AnalysisSettings of(Settings settings) {
+    String prefix = IndexSettings.ANALYSIS.key();
+    ObjectNode definitions = Json.createObject();
+    settings
+        .values()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(prefix)) {
+                String[] segments = key.substring(prefix.length()).split("\\.", 3);
+                if (segments.length < 3 || !KINDS.contains(segments[0])) {
+                  throw WulanException.illegalArgument(
+                      "unknown setting ["
+                          + key
+                          + "]: expected "
+                          + prefix
+                          + "KIND.NAME.OPTION with a KIND of "
+                          + KINDS);
+                }
+                definitions
+                    .withObjectProperty(segments[0])
+                    .withObjectProperty(segments[1])
+                    .set(segments[2], value);
+              }
+            });
+    return new AnalysisSettings(
+        definitions,
+        IndexSettings.MAX_NGRAM_DIFFERENCE.get(settings),
+        IndexSettings.MAX_SHINGLE_DIFFERENCE.get(settings));
+  }
+
+  /** Returns the definition of a component given inline, by a configured name or by a type name. */
+  JsonNode resolveDefinition(String kind, JsonNode reference) {
+    if (reference.isObject()) {
+      return reference;
+    }
+    JsonNode configured = definitions.path(kind).path(reference.asText());
+    return configured.isObject() ? configured : Json.createObject().put("type", reference.asText());
+  }
+}

@@ -1,0 +1,64 @@
+package wulan.engine.analysis;
+
+import java.io.Reader;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
+import org.apache.lucene.analysis.charfilter.MappingCharFilter;
+import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
+import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
+
+/** Lucene's character filters under OpenSearch's names. */
+final class CharFilters {
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|.)");
+
+  private CharFilters() {}
+
+  static UnaryOperator<Reader> createCharFilter(String type, ComponentOptions options) {
+    return switch (type) {
+      case "html_strip" -> {
+        Set<String> escapedTags = new TreeSet<>(options.getList("escaped_tags"));
+        yield reader -> new HTMLStripCharFilter(reader, escapedTags.isEmpty() ? null : escapedTags);
+      }
+      case "mapping" -> {
+        NormalizeCharMap.Builder builder = new NormalizeCharMap.Builder();
+        for (String rule : options.getRequiredRules("mappings")) {
+          int arrow = rule.lastIndexOf("=>");
+          if (arrow < 0) {
+            throw options.createError("Invalid mapping rule: [" + rule + "]");
+          }
+          builder.add(
+              unescapeText(rule.substring(0, arrow).strip()),
+              unescapeText(rule.substring(arrow + 2).strip()));
+        }
+        NormalizeCharMap mappings = builder.build();
+        yield reader -> new MappingCharFilter(mappings, reader);
+      }
+      case "pattern_replace" -> {
+        Pattern pattern = options.getPattern(null);
+        String replacement = options.getString("replacement", "");
+        yield reader -> new PatternReplaceCharFilter(pattern, replacement, reader);
+      }
+      default -> throw options.createError("unknown type [" + type + "]");
+    };
+  }
+
+  static String unescapeText(String text) {
+    return ESCAPE
+        .matcher(text)
+        .replaceAll(
+            match -> {
+              String escape = match.group(1);
+              return java.util.regex.Matcher.quoteReplacement(
+                  switch (escape) {
+                    case "n", "t", "r", "b", "f" -> match.group().translateEscapes();
+                    default ->
+                        escape.length() == 1
+                            ? escape
+                            : Character.toString(Integer.parseInt(escape.substring(1), 16));
+                  });
+            });
+  }
+}

@@ -1,0 +1,295 @@
+package wulan.engine.analysis;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.TokenStream;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+
+/** The configured and built-in analyzers and normalizers of an index. Thread-safe. */
+public final class IndexAnalyzers {
+  private static final int DEFAULT_POSITION_INCREMENT_GAP = 100;
+
+  private final AnalysisSettings settings;
+  private final NamedAnalyzer keywordAnalyzer;
+  private final Map<String, NamedAnalyzer> analyzers = new ConcurrentHashMap<>();
+  private final Map<String, NamedAnalyzer> normalizers = new ConcurrentHashMap<>();
+
+  /** Builds every configured component, so that an invalid one is a 400 here. */
+  public IndexAnalyzers(AnalysisSettings settings) {
+    this.settings = settings;
+    keywordAnalyzer = createNormalizerChain("keyword", List.of(), List.of());
+    JsonNode definitions = settings.definitions();
+    definitions.path("analyzer").fieldNames().forEachRemaining(this::getAnalyzer);
+    definitions.path("normalizer").fieldNames().forEachRemaining(this::getNormalizer);
+    definitions
+        .path("tokenizer")
+        .fieldNames()
+        .forEachRemaining(
+            name ->
+                createChain(name, List.of(), TextNode.valueOf(name), List.of()).analyzer().close());
+    JsonNode whitespace = Json.createObject().put("type", "whitespace");
+    definitions
+        .path("char_filter")
+        .fieldNames()
+        .forEachRemaining(
+            name ->
+                createChain(name, toReferences(List.of(name)), whitespace, List.of())
+                    .analyzer()
+                    .close());
+    definitions
+        .path("filter")
+        .fieldNames()
+        .forEachRemaining(
+            name ->
+                createChain(name, List.of(), whitespace, toReferences(List.of(name)))
+                    .analyzer()
+                    .close());
+  }
+
+  public boolean isConfigured(String analyzerName) {
+    return settings.definitions().path("analyzer").has(analyzerName);
+  }
+
+  /** Returns a configured or built-in analyzer, or throws a 400. */
+  public NamedAnalyzer getAnalyzer(String name) {
+    return analyzers.computeIfAbsent(name, this::createAnalyzer);
+  }
+
+  /** Returns the analyzer that emits its input as one token. */
+  public NamedAnalyzer getKeywordAnalyzer() {
+    return keywordAnalyzer;
+  }
+
+  /** Returns a configured or built-in normalizer, or throws a 400. */
+  public NamedAnalyzer getNormalizer(String name) {
+    return normalizers.computeIfAbsent(name, this::createNormalizer);
+  }
+
+  private NamedAnalyzer createAnalyzer(String name) {
+    JsonNode definition = settings.resolveDefinition("analyzer", TextNode.valueOf(name));
+    ComponentOptions options = new ComponentOptions("analyzer [" + name + "]", definition);
+    String type = options.getString("type", "custom");
+    NamedAnalyzer analyzer =
+        switch (type) {
+          case "custom" ->
+              createChain(
+                  name,
+                  toReferences(options.getList("char_filter")),
+                  TextNode.valueOf(options.getRequiredString("tokenizer")),
+                  toReferences(options.getList("filter")));
+          case "standard", "default" ->
+              createBuiltIn(
+                  name,
+                  copyOptions(definition, options, "standard", "max_token_length"),
+                  true,
+                  definition,
+                  options,
+                  "_none_");
+          case "pattern" ->
+              createBuiltIn(
+                  name,
+                  copyOptions(definition, options, "pattern", "pattern", "flags"),
+                  options.getBoolean("lowercase", true),
+                  definition,
+                  options,
+                  "_none_");
+          case "simple", "stop" ->
+              createBuiltIn(
+                  name,
+                  copyOptions(definition, options, "letter"),
+                  true,
+                  definition,
+                  options,
+                  type.equals("stop") ? "_english_" : "_none_");
+          case "whitespace", "keyword" ->
+              createChain(name, List.of(), copyOptions(definition, options, type), List.of());
+          default -> {
+            Language language = Language.findByName(type);
+            if (language == null) {
+              throw WulanException.illegalArgument(
+                  isConfigured(name)
+                      ? "Unknown analyzer type [" + type + "] for [" + name + "]"
+                      : "failed to find analyzer [" + name + "]");
+            }
+            Analyzer languageAnalyzer =
+                language.createAnalyzer(
+                    options.getStopWords("stopwords", language.getStopWords(), false),
+                    new CharArraySet(options.getList("stem_exclusion"), false));
+            yield new NamedAnalyzer(
+                name, languageAnalyzer, definition, true, DEFAULT_POSITION_INCREMENT_GAP);
+          }
+        };
+    int gap = options.getInt("position_increment_gap", DEFAULT_POSITION_INCREMENT_GAP);
+    if (gap < 0) {
+      throw options.createError(
+          "option [position_increment_gap] must not be negative, but was [" + gap + "]");
+    }
+    options.checkFullyRead();
+    return new NamedAnalyzer(
+        name, analyzer.analyzer(), analyzer.definition(), analyzer.alwaysIndexable(), gap);
+  }
+
+  private NamedAnalyzer createBuiltIn(
+      String name,
+      JsonNode tokenizer,
+      boolean lowercase,
+      JsonNode definition,
+      ComponentOptions options,
+      String defaultStopWords) {
+    List<JsonNode> filters = new ArrayList<>();
+    if (lowercase) {
+      filters.add(Json.createObject().put("type", "lowercase"));
+    }
+    if (options.hasOption("stopwords") || !defaultStopWords.equals("_none_")) {
+      filters.add(copyOptions(definition, options, "stop", "stopwords"));
+    }
+    return createChain(name, List.of(), tokenizer, filters);
+  }
+
+  /** Returns an inline component of {@code type} that takes over {@code keys} from an analyzer. */
+  private static JsonNode copyOptions(
+      JsonNode definition, ComponentOptions options, String type, String... keys) {
+    ObjectNode component = Json.createObject().put("type", type);
+    for (String key : keys) {
+      if (options.hasOption(key)) {
+        options.getRules(key);
+        component.set(key, definition.get(key));
+      }
+    }
+    return component;
+  }
+
+  private NamedAnalyzer createNormalizer(String name) {
+    JsonNode definition = settings.definitions().path("normalizer").path(name);
+    if (definition.isMissingNode()) {
+      if (!name.equals("lowercase")) {
+        throw WulanException.illegalArgument("normalizer [" + name + "] not found");
+      }
+      return createNormalizerChain(
+          name, List.of(), List.of(Json.createObject().put("type", "lowercase")));
+    }
+    ComponentOptions options = new ComponentOptions("normalizer [" + name + "]", definition);
+    if (!options.getString("type", "custom").equals("custom")) {
+      throw options.createError("option [type] must be [custom]");
+    }
+    NamedAnalyzer normalizer =
+        createNormalizerChain(
+            name,
+            toReferences(options.getList("char_filter")),
+            toReferences(options.getList("filter")));
+    options.checkFullyRead();
+    return normalizer;
+  }
+
+  NamedAnalyzer createNormalizerChain(
+      String name, List<JsonNode> charFilters, List<JsonNode> tokenFilters) {
+    NamedAnalyzer normalizer =
+        createChain(name, charFilters, Json.createObject().put("type", "keyword"), tokenFilters);
+    ChainAnalyzer chain = (ChainAnalyzer) normalizer.analyzer();
+    Stream.concat(chain.getCharFilters().stream(), chain.getTokenFilters().stream())
+        .filter(stage -> !stage.normalizing())
+        .forEach(
+            stage -> {
+              throw WulanException.illegalArgument(
+                  "Custom normalizer [" + name + "] may not use filter [" + stage.name() + "]");
+            });
+    return normalizer;
+  }
+
+  /** Builds an analyzer from components that are given by name or inline. */
+  NamedAnalyzer createChain(
+      String name, List<JsonNode> charFilters, JsonNode tokenizer, List<JsonNode> tokenFilters) {
+    ArrayNode definitions = Json.MAPPER.createArrayNode();
+    try {
+      List<ChainAnalyzer.Stage<Reader>> readerStages = new ArrayList<>();
+      for (JsonNode reference : charFilters) {
+        readerStages.add(
+            createComponent(
+                "char_filter",
+                reference,
+                definitions,
+                (type, options) ->
+                    new ChainAnalyzer.Stage<>(
+                        getComponentName(reference),
+                        type,
+                        CharFilters.createCharFilter(type, options),
+                        !type.equals("html_strip"))));
+      }
+      boolean alwaysIndexable =
+          readerStages.isEmpty()
+              && Tokenizers.emitsShortTokens(settings.resolveDefinition("tokenizer", tokenizer));
+      ChainAnalyzer chain =
+          new ChainAnalyzer(
+              readerStages,
+              createComponent(
+                  "tokenizer",
+                  tokenizer,
+                  definitions,
+                  (type, options) -> Tokenizers.createTokenizer(type, options, settings)),
+              List.of());
+      List<ChainAnalyzer.Stage<TokenStream>> tokenStages = new ArrayList<>();
+      for (JsonNode reference : tokenFilters) {
+        ChainAnalyzer precedingChain = chain.withTokenFilters(tokenStages);
+        ChainAnalyzer.Stage<TokenStream> stage =
+            createComponent(
+                "filter",
+                reference,
+                definitions,
+                (type, options) ->
+                    new ChainAnalyzer.Stage<>(
+                        getComponentName(reference),
+                        type,
+                        TokenFilters.createTokenFilter(type, options, settings, precedingChain),
+                        TokenFilters.NORMALIZING_TYPES.contains(type)));
+        alwaysIndexable &=
+            stage.normalizing() || TokenFilters.OFFSET_PRESERVING_TYPES.contains(stage.type());
+        tokenStages.add(stage);
+      }
+      ChainAnalyzer analyzer = chain.withTokenFilters(tokenStages);
+      // Lucene's constructors check their arguments, and run only when a stream is created.
+      analyzer.tokenStream("", "").close();
+      return new NamedAnalyzer(
+          name, analyzer, definitions, alwaysIndexable, DEFAULT_POSITION_INCREMENT_GAP);
+    } catch (IllegalArgumentException | IOException exception) {
+      throw WulanException.illegalArgument(
+          "failed to build [" + name + "]: " + exception.getMessage());
+    }
+  }
+
+  private <T> T createComponent(
+      String kind,
+      JsonNode reference,
+      ArrayNode definitions,
+      BiFunction<String, ComponentOptions, T> factory) {
+    JsonNode definition = settings.resolveDefinition(kind, reference);
+    definitions.add(definition);
+    ComponentOptions options =
+        new ComponentOptions(kind + " [" + getComponentName(reference) + "]", definition);
+    T component = factory.apply(options.getRequiredString("type"), options);
+    options.checkFullyRead();
+    return component;
+  }
+
+  static String getComponentName(JsonNode reference) {
+    return reference.isObject()
+        ? "__anonymous__" + reference.path("type").asText()
+        : reference.asText();
+  }
+
+  private static List<JsonNode> toReferences(List<String> names) {
+    return names.stream().<JsonNode>map(TextNode::valueOf).toList();
+  }
+}

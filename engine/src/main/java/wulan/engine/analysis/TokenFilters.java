@@ -1,0 +1,409 @@
+package wulan.engine.analysis;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.text.ParseException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.FilteringTokenFilter;
+import org.apache.lucene.analysis.StopFilter;
+import org.apache.lucene.analysis.TokenFilterFactory;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.fr.FrenchAnalyzer;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.miscellaneous.KeepWordFilter;
+import org.apache.lucene.analysis.miscellaneous.LengthFilter;
+import org.apache.lucene.analysis.miscellaneous.LimitTokenCountFilter;
+import org.apache.lucene.analysis.miscellaneous.PatternKeywordMarkerFilter;
+import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
+import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
+import org.apache.lucene.analysis.miscellaneous.StemmerOverrideFilter;
+import org.apache.lucene.analysis.miscellaneous.WordDelimiterFilter;
+import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
+import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
+import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
+import org.apache.lucene.analysis.ngram.NGramTokenFilter;
+import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
+import org.apache.lucene.analysis.snowball.SnowballFilter;
+import org.apache.lucene.analysis.synonym.SolrSynonymParser;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
+import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.util.ElisionFilter;
+import org.apache.lucene.util.CharsRef;
+import org.apache.lucene.util.CharsRefBuilder;
+import wulan.state.IndexSettings;
+
+/** Lucene's token filters under OpenSearch's names. */
+final class TokenFilters {
+  /** The types that map one token to one token, character by character. */
+  static final Set<String> NORMALIZING_TYPES =
+      Set.of(
+          "lowercase",
+          "uppercase",
+          "asciifolding",
+          "trim",
+          "decimal_digit",
+          "cjk_width",
+          "elision",
+          "arabic_normalization",
+          "german_normalization");
+
+  /** The other types that keep offsets and positions, and never lengthen a term much. */
+  static final Set<String> OFFSET_PRESERVING_TYPES =
+      Set.of(
+          "stop",
+          "stemmer",
+          "snowball",
+          "porter_stem",
+          "kstem",
+          "keyword_marker",
+          "edge_ngram",
+          "ngram",
+          "length",
+          "truncate",
+          "unique",
+          "reverse",
+          "apostrophe",
+          "classic",
+          "keep",
+          "limit",
+          "remove_duplicates");
+
+  private static final Set<String> SYNONYM_TYPES = Set.of("synonym", "synonym_graph");
+
+  private static final Map<String, String> LUCENE_NAMES =
+      Map.ofEntries(
+          Map.entry("lowercase", "lowercase"),
+          Map.entry("uppercase", "uppercase"),
+          Map.entry("trim", "trim"),
+          Map.entry("decimal_digit", "decimalDigit"),
+          Map.entry("cjk_width", "cjkWidth"),
+          Map.entry("arabic_normalization", "arabicNormalization"),
+          Map.entry("german_normalization", "germanNormalization"),
+          Map.entry("porter_stem", "porterStem"),
+          Map.entry("kstem", "kStem"),
+          Map.entry("reverse", "reverseString"),
+          Map.entry("apostrophe", "apostrophe"),
+          Map.entry("classic", "classic"),
+          Map.entry("keyword_repeat", "keywordRepeat"),
+          Map.entry("remove_duplicates", "removeDuplicates"),
+          Map.entry("flatten_graph", "flattenGraph"));
+
+  private TokenFilters() {}
+
+  /** {@code precedingChain} is the analyzer so far, with which synonym rules are analyzed. */
+  @SuppressWarnings("deprecation") // The types synonym and word_delimiter name deprecated filters.
+  static UnaryOperator<TokenStream> createTokenFilter(
+      String type,
+      ComponentOptions options,
+      AnalysisSettings settings,
+      ChainAnalyzer precedingChain) {
+    return switch (type) {
+      case "asciifolding" -> {
+        boolean preserveOriginal = options.getBoolean("preserve_original", false);
+        yield input -> new ASCIIFoldingFilter(input, preserveOriginal);
+      }
+      case "stop" -> {
+        CharArraySet words =
+            options.getStopWords(
+                "stopwords",
+                Language.ENGLISH.getStopWords(),
+                options.getBoolean("ignore_case", false));
+        yield input -> new StopFilter(input, words);
+      }
+      case "stemmer" ->
+          createStemmer(
+              options.getString("language", options.getString("name", "porter")), options);
+      case "snowball" ->
+          createSnowballStemmer(
+              options.getString("language", options.getString("name", "english")), options);
+      case "keyword_marker" -> {
+        if (options.hasOption("keywords_pattern")) {
+          Pattern pattern = Pattern.compile(options.getRequiredString("keywords_pattern"));
+          yield input -> new PatternKeywordMarkerFilter(input, pattern);
+        }
+        CharArraySet keywords =
+            new CharArraySet(
+                options.getRequiredRules("keywords"), options.getBoolean("ignore_case", false));
+        yield input -> new SetKeywordMarkerFilter(input, keywords);
+      }
+      case "stemmer_override" -> createStemmerOverride(options);
+      case "synonym", "synonym_graph" -> {
+        SynonymMap synonyms = parseSynonyms(options, precedingChain);
+        yield input ->
+            synonyms.fst == null
+                ? input
+                : type.equals("synonym")
+                    ? new org.apache.lucene.analysis.synonym.SynonymFilter(input, synonyms, false)
+                    : new SynonymGraphFilter(input, synonyms, false);
+      }
+      case "edge_ngram", "ngram" -> {
+        int minimum = options.getInt("min_gram", 1);
+        int maximum = options.getInt("max_gram", 2);
+        boolean preserveOriginal = options.getBoolean("preserve_original", false);
+        if (type.equals("edge_ngram")) {
+          yield input -> new EdgeNGramTokenFilter(input, minimum, maximum, preserveOriginal);
+        }
+        options.checkDifference(
+            minimum,
+            maximum,
+            settings.maxNgramDifference(),
+            IndexSettings.MAX_NGRAM_DIFFERENCE.key());
+        yield input -> new NGramTokenFilter(input, minimum, maximum, preserveOriginal);
+      }
+      case "shingle" -> createShingleFilter(options, settings);
+      case "word_delimiter", "word_delimiter_graph" -> {
+        int flags = parseDelimiterFlags(options);
+        CharArraySet protectedWords = new CharArraySet(options.getList("protected_words"), false);
+        if (type.equals("word_delimiter")) {
+          yield input -> new WordDelimiterFilter(input, flags, protectedWords);
+        }
+        boolean adjustOffsets = options.getBoolean("adjust_offsets", true);
+        yield input ->
+            new WordDelimiterGraphFilter(
+                input,
+                adjustOffsets,
+                WordDelimiterIterator.DEFAULT_WORD_DELIM_TABLE,
+                flags,
+                protectedWords);
+      }
+      case "length" -> {
+        int minimum = options.getInt("min", 0);
+        int maximum = options.getInt("max", Integer.MAX_VALUE);
+        yield input -> new LengthFilter(input, minimum, maximum);
+      }
+      case "truncate" ->
+          loadFactory(
+              "truncate", Map.of("prefixLength", Integer.toString(options.getInt("length", 10))));
+      case "limit" -> {
+        int maximum = options.getInt("max_token_count", 1);
+        boolean consumeAll = options.getBoolean("consume_all_tokens", false);
+        yield input -> new LimitTokenCountFilter(input, maximum, consumeAll);
+      }
+      case "unique" ->
+          options.getBoolean("only_on_same_position", false)
+              ? RemoveDuplicatesTokenFilter::new
+              : UniqueFilter::new;
+      case "keep" -> {
+        CharArraySet words =
+            new CharArraySet(
+                options.getRequiredRules("keep_words"),
+                options.getBoolean("keep_words_case", false));
+        yield input -> new KeepWordFilter(input, words);
+      }
+      case "elision" -> {
+        CharArraySet articles =
+            options.getStopWords(
+                "articles",
+                FrenchAnalyzer.DEFAULT_ARTICLES,
+                options.getBoolean("articles_case", !options.hasOption("articles")));
+        yield input -> new ElisionFilter(input, articles);
+      }
+      case "pattern_replace" -> {
+        Pattern pattern = options.getPattern(null);
+        String replacement = options.getString("replacement", "");
+        boolean replaceAll = options.getBoolean("all", true);
+        yield input -> new PatternReplaceFilter(input, pattern, replacement, replaceAll);
+      }
+      default -> {
+        String luceneName = LUCENE_NAMES.get(type);
+        if (luceneName == null) {
+          throw options.createError("unknown type [" + type + "]");
+        }
+        yield loadFactory(luceneName, Map.of());
+      }
+    };
+  }
+
+  private static UnaryOperator<TokenStream> loadFactory(
+      String luceneName, Map<String, String> arguments) {
+    return TokenFilterFactory.forName(luceneName, new HashMap<>(arguments))::create;
+  }
+
+  private static UnaryOperator<TokenStream> createStemmer(
+      String language, ComponentOptions options) {
+    String name = language.toLowerCase(Locale.ROOT);
+    return switch (name) {
+      case "english", "porter" -> loadFactory("porterStem", Map.of());
+      case "light_english", "kstem" -> loadFactory("kStem", Map.of());
+      case "minimal_english" -> loadFactory("englishMinimalStem", Map.of());
+      case "possessive_english" -> loadFactory("englishPossessive", Map.of());
+      case "porter2" -> createSnowballStemmer("english", options);
+      case "indonesian", "arabic", "hindi" -> loadFactory(name + "Stem", Map.of());
+      case "light_french",
+          "light_german",
+          "light_italian",
+          "light_portuguese",
+          "light_russian",
+          "light_spanish" ->
+          loadFactory(name.substring("light_".length()) + "LightStem", Map.of());
+      default -> createSnowballStemmer(name, options);
+    };
+  }
+
+  private static UnaryOperator<TokenStream> createSnowballStemmer(
+      String language, ComponentOptions options) {
+    if (!language.matches("[A-Za-z]+")) {
+      throw options.createError("unknown stemmer language [" + language + "]");
+    }
+    String stemmerName =
+        language.substring(0, 1).toUpperCase(Locale.ROOT)
+            + language.substring(1).toLowerCase(Locale.ROOT);
+    return input -> new SnowballFilter(input, stemmerName);
+  }
+
+  private static UnaryOperator<TokenStream> createStemmerOverride(ComponentOptions options) {
+    StemmerOverrideFilter.Builder builder = new StemmerOverrideFilter.Builder(false);
+    for (String rule : options.getRequiredRules("rules")) {
+      String[] sides = rule.split("=>", -1);
+      if (sides.length != 2 || sides[0].isBlank() || sides[1].isBlank() || sides[1].contains(",")) {
+        throw options.createError("Invalid keyword override rule: [" + rule + "]");
+      }
+      for (String word : sides[0].split(",")) {
+        builder.add(word.strip(), sides[1].strip());
+      }
+    }
+    try {
+      StemmerOverrideFilter.StemmerOverrideMap overrides = builder.build();
+      return input -> new StemmerOverrideFilter(input, overrides);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static UnaryOperator<TokenStream> createShingleFilter(
+      ComponentOptions options, AnalysisSettings settings) {
+    int minimum = options.getInt("min_shingle_size", 2);
+    int maximum = options.getInt("max_shingle_size", 2);
+    boolean outputUnigrams = options.getBoolean("output_unigrams", true);
+    options.checkDifference(
+        minimum - (outputUnigrams ? 1 : 0),
+        maximum,
+        settings.maxShingleDifference(),
+        IndexSettings.MAX_SHINGLE_DIFFERENCE.key());
+    return loadFactory(
+        "shingle",
+        Map.of(
+            "minShingleSize",
+            Integer.toString(minimum),
+            "maxShingleSize",
+            Integer.toString(maximum),
+            "outputUnigrams",
+            Boolean.toString(outputUnigrams),
+            "outputUnigramsIfNoShingles",
+            Boolean.toString(options.getBoolean("output_unigrams_if_no_shingles", false)),
+            "tokenSeparator",
+            options.getString("token_separator", " "),
+            "fillerToken",
+            options.getString("filler_token", "_")));
+  }
+
+  private static int parseDelimiterFlags(ComponentOptions options) {
+    return (options.getBoolean("generate_word_parts", true)
+            ? WordDelimiterGraphFilter.GENERATE_WORD_PARTS
+            : 0)
+        | (options.getBoolean("generate_number_parts", true)
+            ? WordDelimiterGraphFilter.GENERATE_NUMBER_PARTS
+            : 0)
+        | (options.getBoolean("catenate_words", false)
+            ? WordDelimiterGraphFilter.CATENATE_WORDS
+            : 0)
+        | (options.getBoolean("catenate_numbers", false)
+            ? WordDelimiterGraphFilter.CATENATE_NUMBERS
+            : 0)
+        | (options.getBoolean("catenate_all", false) ? WordDelimiterGraphFilter.CATENATE_ALL : 0)
+        | (options.getBoolean("split_on_case_change", true)
+            ? WordDelimiterGraphFilter.SPLIT_ON_CASE_CHANGE
+            : 0)
+        | (options.getBoolean("preserve_original", false)
+            ? WordDelimiterGraphFilter.PRESERVE_ORIGINAL
+            : 0)
+        | (options.getBoolean("split_on_numerics", true)
+            ? WordDelimiterGraphFilter.SPLIT_ON_NUMERICS
+            : 0)
+        | (options.getBoolean("stem_english_possessive", true)
+            ? WordDelimiterGraphFilter.STEM_ENGLISH_POSSESSIVE
+            : 0);
+  }
+
+  private static SynonymMap parseSynonyms(ComponentOptions options, ChainAnalyzer precedingChain) {
+    // Every synonym filter of a search analyzer can be updated, so the option is only checked.
+    options.getBoolean("updateable", false);
+    String rules = String.join("\n", options.getRequiredRules("synonyms"));
+    try (Analyzer ruleAnalyzer =
+        precedingChain.withTokenFilters(
+            precedingChain.getTokenFilters().stream()
+                .filter(stage -> !SYNONYM_TYPES.contains(stage.type()))
+                .toList())) {
+      SynonymRuleParser parser =
+          new SynonymRuleParser(
+              options.getBoolean("expand", true),
+              options.getBoolean("lenient", false),
+              ruleAnalyzer);
+      parser.parse(new StringReader(rules));
+      return parser.build();
+    } catch (IOException | ParseException exception) {
+      throw options.createError(
+          "Failed to build synonyms: " + exception.getMessage() + ": " + exception.getCause());
+    }
+  }
+
+  /** Parses Solr's rule format; if lenient, it skips the terms that analysis eliminates. */
+  private static final class SynonymRuleParser extends SolrSynonymParser {
+    private final boolean lenient;
+
+    SynonymRuleParser(boolean expand, boolean lenient, Analyzer analyzer) {
+      super(true, expand, analyzer);
+      this.lenient = lenient;
+    }
+
+    @Override
+    public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
+      try {
+        return super.analyze(text, reuse);
+      } catch (IllegalArgumentException exception) {
+        if (!lenient) {
+          throw exception;
+        }
+        return new CharsRef("");
+      }
+    }
+
+    @Override
+    public void add(CharsRef input, CharsRef output, boolean includeOriginal) {
+      if (input.length > 0 && output.length > 0) {
+        super.add(input, output, includeOriginal);
+      }
+    }
+  }
+
+  /** Drops each token whose term has already occurred in the stream. */
+  private static final class UniqueFilter extends FilteringTokenFilter {
+    private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+    private final Set<String> seenTerms = new HashSet<>();
+
+    UniqueFilter(TokenStream input) {
+      super(input);
+    }
+
+    @Override
+    protected boolean accept() {
+      return seenTerms.add(term.toString());
+    }
+
+    @Override
+    public void reset() throws IOException {
+      super.reset();
+      seenTerms.clear();
+    }
+  }
+}

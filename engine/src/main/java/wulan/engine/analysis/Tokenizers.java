@@ -1,0 +1,163 @@
+package wulan.engine.analysis;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.TokenizerFactory;
+import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.apache.lucene.analysis.core.LetterTokenizer;
+import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
+import org.apache.lucene.analysis.ngram.NGramTokenizer;
+import org.apache.lucene.analysis.pattern.PatternTokenizer;
+import org.apache.lucene.analysis.util.CharTokenizer;
+import wulan.state.IndexSettings;
+
+/** Lucene's tokenizers under OpenSearch's names. */
+final class Tokenizers {
+  private static final int DEFAULT_MAX_TOKEN_LENGTH = 255;
+  private static final Set<String> SHORT_TOKEN_TYPES =
+      Set.of("standard", "classic", "uax_url_email", "whitespace", "letter");
+
+  private Tokenizers() {}
+
+  /** Returns whether tokens have at most 255 characters and do not overlap. */
+  static boolean emitsShortTokens(JsonNode definition) {
+    return SHORT_TOKEN_TYPES.contains(definition.path("type").asText())
+        && !definition.has("max_token_length");
+  }
+
+  static Supplier<Tokenizer> createTokenizer(
+      String type, ComponentOptions options, AnalysisSettings settings) {
+    return switch (type) {
+      case "standard", "classic" -> createLimited(type, "maxTokenLength", options);
+      case "uax_url_email" -> createLimited("uax29UrlEmail", "maxTokenLength", options);
+      case "whitespace" -> createLimited(type, "maxTokenLen", options);
+      case "letter" -> LetterTokenizer::new;
+      case "keyword" -> KeywordTokenizer::new;
+      case "pattern" -> {
+        Pattern pattern = options.getPattern("\\W+");
+        int group = options.getInt("group", -1);
+        yield () -> new PatternTokenizer(pattern, group);
+      }
+      case "path_hierarchy" -> {
+        String delimiter = options.getString("delimiter", "/");
+        yield loadFactory(
+            "pathHierarchy",
+            Map.of(
+                "delimiter",
+                delimiter,
+                "replace",
+                options.getString("replacement", delimiter),
+                "skip",
+                Integer.toString(options.getInt("skip", 0)),
+                "reverse",
+                Boolean.toString(options.getBoolean("reverse", false))));
+      }
+      case "char_group" -> {
+        IntPredicate separators =
+            parseCharacterClasses(options.getRequiredRules("tokenize_on_chars"), options);
+        yield () -> CharTokenizer.fromSeparatorCharPredicate(separators);
+      }
+      case "ngram", "edge_ngram" ->
+          createNgramTokenizer(type.equals("edge_ngram"), options, settings);
+      default -> throw options.createError("unknown type [" + type + "]");
+    };
+  }
+
+  private static Supplier<Tokenizer> createLimited(
+      String luceneName, String lengthKey, ComponentOptions options) {
+    return loadFactory(
+        luceneName,
+        Map.of(
+            lengthKey,
+            Integer.toString(options.getInt("max_token_length", DEFAULT_MAX_TOKEN_LENGTH))));
+  }
+
+  private static Supplier<Tokenizer> loadFactory(String luceneName, Map<String, String> arguments) {
+    return TokenizerFactory.forName(luceneName, new HashMap<>(arguments))::create;
+  }
+
+  private static Supplier<Tokenizer> createNgramTokenizer(
+      boolean edgesOnly, ComponentOptions options, AnalysisSettings settings) {
+    int minimum = options.getInt("min_gram", 1);
+    int maximum = options.getInt("max_gram", 2);
+    if (maximum > 1024) {
+      throw options.createError(
+          "option [max_gram] must be at most 1024, but was [" + maximum + "]");
+    }
+    List<String> classNames = options.getList("token_chars");
+    IntPredicate tokenCharacters =
+        classNames.isEmpty() ? _ -> true : parseCharacterClasses(classNames, options);
+    if (edgesOnly) {
+      return () ->
+          new EdgeNGramTokenizer(minimum, maximum) {
+            @Override
+            protected boolean isTokenChar(int codePoint) {
+              return tokenCharacters.test(codePoint);
+            }
+          };
+    }
+    options.checkDifference(
+        minimum, maximum, settings.maxNgramDifference(), IndexSettings.MAX_NGRAM_DIFFERENCE.key());
+    return () ->
+        new NGramTokenizer(minimum, maximum) {
+          @Override
+          protected boolean isTokenChar(int codePoint) {
+            return tokenCharacters.test(codePoint);
+          }
+        };
+  }
+
+  private static IntPredicate parseCharacterClasses(List<String> names, ComponentOptions options) {
+    IntPredicate union = _ -> false;
+    for (String name : names) {
+      union =
+          union.or(
+              switch (name) {
+                case "letter" -> Character::isLetter;
+                case "digit" -> Character::isDigit;
+                case "whitespace" -> Character::isWhitespace;
+                case "punctuation" ->
+                    matchCategories(
+                        Character.START_PUNCTUATION,
+                        Character.END_PUNCTUATION,
+                        Character.OTHER_PUNCTUATION,
+                        Character.CONNECTOR_PUNCTUATION,
+                        Character.DASH_PUNCTUATION,
+                        Character.INITIAL_QUOTE_PUNCTUATION,
+                        Character.FINAL_QUOTE_PUNCTUATION);
+                case "symbol" ->
+                    matchCategories(
+                        Character.CURRENCY_SYMBOL,
+                        Character.MATH_SYMBOL,
+                        Character.OTHER_SYMBOL,
+                        Character.MODIFIER_SYMBOL);
+                case "custom" -> matchCharacters(options.getRequiredString("custom_token_chars"));
+                default -> {
+                  String character = CharFilters.unescapeText(name);
+                  if (character.length() != 1) {
+                    throw options.createError("unknown character class [" + name + "]");
+                  }
+                  yield matchCharacters(character);
+                }
+              });
+    }
+    return union;
+  }
+
+  private static IntPredicate matchCharacters(String characters) {
+    return codePoint -> characters.indexOf(codePoint) >= 0;
+  }
+
+  private static IntPredicate matchCategories(int... categories) {
+    int mask = IntStream.of(categories).map(category -> 1 << category).sum();
+    return codePoint -> (mask & (1 << Character.getType(codePoint))) != 0;
+  }
+}

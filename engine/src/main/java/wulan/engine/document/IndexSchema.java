@@ -1,0 +1,162 @@
+package wulan.engine.document;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.search.Sort;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.analysis.IndexAnalyzers;
+import wulan.engine.analysis.NamedAnalyzer;
+import wulan.runtime.Wildcards;
+import wulan.state.IndexSettings;
+import wulan.state.Settings;
+import wulan.state.mapping.FieldMapping;
+import wulan.state.mapping.FieldType;
+import wulan.state.mapping.Mapping;
+
+/** One version of an index's mapping and settings, compiled for Lucene. Thread-safe. */
+public final class IndexSchema {
+  /** The field in which each nested document has the path of its nested object as a term. */
+  public static final String NESTED_PATH_FIELD = "_nested_path";
+
+  /** The field that lists a document's fields that have neither doc values nor norms. */
+  static final String FIELD_NAMES_FIELD = "_field_names";
+
+  private final Mapping mapping;
+  private final Settings settings;
+  private final IndexAnalyzers analyzers;
+  private final SchemaField root;
+  private final Map<String, SchemaField> fields = new HashMap<>();
+  private final boolean nestedFields;
+  private final int maxNestedObjectCount;
+  private final @Nullable Sort indexSort;
+  private final Analyzer indexAnalyzer = new PerFieldAnalyzer(SchemaField::getIndexAnalyzer);
+  private final Analyzer searchAnalyzer = new PerFieldAnalyzer(SchemaField::getSearchAnalyzer);
+  private final Analyzer searchQuoteAnalyzer =
+      new PerFieldAnalyzer(SchemaField::getSearchQuoteAnalyzer);
+
+  /** The schema of the last older mapping version that an operation has needed. */
+  private volatile @Nullable IndexSchema earlierSchema;
+
+  IndexSchema(Mapping mapping, Settings settings, IndexAnalyzers analyzers) {
+    this.mapping = mapping;
+    this.settings = settings;
+    this.analyzers = analyzers;
+    root = new SchemaField(mapping.root(), null, settings, analyzers);
+    for (FieldMapping definition : mapping.fields().values()) {
+      SchemaField parent = fields.getOrDefault(definition.getParentPath(), root);
+      SchemaField field = new SchemaField(definition, parent, settings, analyzers);
+      parent.addChild(field);
+      fields.put(definition.path(), field);
+    }
+    nestedFields = mapping.hasNestedFields();
+    maxNestedObjectCount = IndexSettings.MAX_NESTED_OBJECT_COUNT.get(settings);
+    indexSort = IndexSorts.createSort(mapping, settings);
+  }
+
+  public Mapping getMapping() {
+    return mapping;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public IndexAnalyzers getAnalyzers() {
+    return analyzers;
+  }
+
+  /** Returns the field or object at {@code path}, or the target of an alias; null if unmapped. */
+  public @Nullable SchemaField findField(String path) {
+    SchemaField field = fields.get(path);
+    return field != null && field.getType() == FieldType.ALIAS
+        ? fields.get(field.getMapping().findString("path"))
+        : field;
+  }
+
+  /**
+   * Returns the distinct fields, without objects, whose paths match {@code pattern}, in path order.
+   */
+  public List<SchemaField> findFields(String pattern) {
+    return mapping.fields().keySet().stream()
+        .filter(path -> Wildcards.matches(pattern, path))
+        .map(path -> requireNonNull(findField(path)))
+        .filter(field -> !field.getType().isContainer())
+        .distinct()
+        .toList();
+  }
+
+  public boolean hasNestedFields() {
+    return nestedFields;
+  }
+
+  /** Returns the analyzer of each field at index time; for a keyword field, its normalizer. */
+  public Analyzer getIndexAnalyzer() {
+    return indexAnalyzer;
+  }
+
+  public Analyzer getSearchAnalyzer() {
+    return searchAnalyzer;
+  }
+
+  public Analyzer getSearchQuoteAnalyzer() {
+    return searchQuoteAnalyzer;
+  }
+
+  /** Returns a configured or built-in analyzer, or throws a 400. */
+  public Analyzer getAnalyzer(String name) {
+    return analyzers.getAnalyzer(name).analyzer();
+  }
+
+  /** Returns the sort of {@code index.sort.*}, or null. */
+  public @Nullable Sort getIndexSort() {
+    return indexSort;
+  }
+
+  /**
+   * Converts a source that was validated against {@code mappingVersion} into a block of Lucene
+   * documents with only that version's fields: nested documents first, the root last. Text is
+   * analyzed later, by {@link #getIndexAnalyzer}.
+   */
+  public List<Document> parseDocument(byte[] source, long mappingVersion) {
+    IndexSchema schema = mappingVersion >= mapping.version() ? this : earlierSchema;
+    if (schema == null || (schema != this && schema.mapping.version() != mappingVersion)) {
+      schema = new IndexSchema(mapping.getAtVersion(mappingVersion), settings, analyzers);
+      earlierSchema = schema;
+    }
+    return SourceParser.parseDocuments(schema, source);
+  }
+
+  SchemaField getRoot() {
+    return root;
+  }
+
+  int getMaxNestedObjectCount() {
+    return maxNestedObjectCount;
+  }
+
+  private final class PerFieldAnalyzer extends DelegatingAnalyzerWrapper {
+    private final Function<SchemaField, NamedAnalyzer> selector;
+
+    PerFieldAnalyzer(Function<SchemaField, NamedAnalyzer> selector) {
+      super(PER_FIELD_REUSE_STRATEGY);
+      this.selector = selector;
+    }
+
+    @Override
+    protected Analyzer getWrappedAnalyzer(String fieldName) {
+      return selector.apply(fields.getOrDefault(fieldName, root)).analyzer();
+    }
+
+    @Override
+    public int getPositionIncrementGap(String fieldName) {
+      return fields.getOrDefault(fieldName, root).getPositionIncrementGap();
+    }
+  }
+}

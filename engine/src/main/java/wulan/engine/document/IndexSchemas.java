@@ -1,0 +1,29 @@
+package wulan.engine.document;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import wulan.engine.analysis.AnalysisSettings;
+import wulan.engine.analysis.IndexAnalyzers;
+import wulan.state.IndexMetadata;
+
+/**
+ * The schemas of a node's indices. Thread-safe. An entry lives as long as its metadata instance.
+ */
+public final class IndexSchemas {
+  private final LoadingCache<AnalysisSettings, IndexAnalyzers> analyzers =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build(IndexAnalyzers::new);
+  private final LoadingCache<IndexMetadata, IndexSchema> schemas =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(this::createSchema);
+
+  /**
+   * Returns the schema of {@code index}. Throws a 400 only for metadata that was never validated.
+   */
+  public IndexSchema getSchema(IndexMetadata index) {
+    return schemas.get(index);
+  }
+
+  private IndexSchema createSchema(IndexMetadata index) {
+    return new IndexSchema(
+        index.mapping(), index.settings(), analyzers.get(AnalysisSettings.of(index.settings())));
+  }
+}

@@ -1,0 +1,97 @@
+package wulan.engine.document;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.document.DoublePoint;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.FloatPoint;
+import org.apache.lucene.document.InetAddressPoint;
+import org.apache.lucene.document.IntPoint;
+import org.apache.lucene.document.KeywordField;
+import org.apache.lucene.document.LatLonDocValuesField;
+import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.document.SortedSetDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+import wulan.state.mapping.FieldType;
+import wulan.state.mapping.GeoPoint;
+
+/**
+ * Adds converted values to a Lucene document, in the structures that the field's mapping enables.
+ */
+final class LuceneFields {
+  private static final BytesRef TRUE_TERM = new BytesRef("T");
+  private static final BytesRef FALSE_TERM = new BytesRef("F");
+
+  private LuceneFields() {}
+
+  static void addNumber(Document document, SchemaField field, long sortableLong) {
+    String name = field.getPath();
+    if (field.isIndexed()) {
+      document.add(
+          switch (field.getType()) {
+            case BOOLEAN ->
+                new Field(name, sortableLong == 0 ? FALSE_TERM : TRUE_TERM, field.postingsType);
+            case INTEGER, SHORT, BYTE -> new IntPoint(name, (int) sortableLong);
+            case FLOAT, HALF_FLOAT ->
+                new FloatPoint(name, NumericUtils.sortableIntToFloat((int) sortableLong));
+            case DOUBLE -> new DoublePoint(name, NumericUtils.sortableLongToDouble(sortableLong));
+            default -> new LongPoint(name, sortableLong);
+          });
+    }
+    if (field.hasDocValues()) {
+      document.add(new SortedNumericDocValuesField(name, sortableLong));
+    }
+  }
+
+  /** Adds a keyword or an encoded ip address. */
+  static void addTerm(Document document, SchemaField field, BytesRef term) {
+    String name = field.getPath();
+    if (field.isIndexed() && field.getType() == FieldType.IP) {
+      document.add(new InetAddressPoint(name, InetAddressPoint.decode(term.bytes)));
+    } else if (field.isIndexed()
+        && field.hasDocValues()
+        && field.postingsType.omitNorms()
+        && field.postingsType.indexOptions() == IndexOptions.DOCS) {
+      document.add(new KeywordField(name, term, Field.Store.NO));
+      return;
+    } else if (field.isIndexed()) {
+      document.add(new Field(name, term, field.postingsType));
+    }
+    if (field.hasDocValues()) {
+      document.add(new SortedSetDocValuesField(name, term));
+    }
+  }
+
+  static void addText(Document document, SchemaField field, String text) {
+    if (field.hasDocValues()) {
+      List<BytesRef> terms = new ArrayList<>();
+      TokenChecker.checkTokens(field, text, term -> terms.add(BytesRef.deepCopyOf(term)));
+      if (terms.isEmpty()) {
+        return; // Lucene refuses a document that has a field's postings without its doc values.
+      }
+      terms.forEach(term -> document.add(new SortedSetDocValuesField(field.getPath(), term)));
+    }
+    if (field.isIndexed()) {
+      document.add(new Field(field.getPath(), text, field.postingsType));
+    }
+  }
+
+  static void addPoint(Document document, SchemaField field, GeoPoint point) {
+    if (field.isIndexed()) {
+      document.add(new LatLonPoint(field.getPath(), point.lat(), point.lon()));
+    }
+    if (field.hasDocValues()) {
+      document.add(new LatLonDocValuesField(field.getPath(), point.lat(), point.lon()));
+    }
+  }
+
+  static void addMarker(Document document, String markerField, String path) {
+    document.add(new StringField(markerField, path, Field.Store.NO));
+  }
+}

@@ -1,0 +1,81 @@
+package wulan.engine.document;
+
+import java.math.BigDecimal;
+import org.apache.lucene.util.NumericUtils;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldType;
+
+/** Converts numbers to the sortable longs of their field types. Invalid values are a 400. */
+final class Numbers {
+  private static final int MAX_TEXT_LENGTH = 1000;
+
+  private Numbers() {}
+
+  /** {@code truncate} allows a fraction in a value of an integral type, and drops it. */
+  static long parseSortableLong(FieldType type, String text, boolean truncate) {
+    try {
+      if (text.length() > MAX_TEXT_LENGTH) {
+        throw WulanException.illegalArgument(
+            "a number must have at most "
+                + MAX_TEXT_LENGTH
+                + " characters, but had "
+                + text.length());
+      }
+      return switch (type) {
+        case DOUBLE -> encodeFloatingPoint(type, Double.parseDouble(text));
+        case FLOAT, HALF_FLOAT -> encodeFloatingPoint(type, Float.parseFloat(text));
+        default -> checkRange(type, parseIntegral(type, text, truncate));
+      };
+    } catch (NumberFormatException _) {
+      throw WulanException.illegalArgument("For input string: \"" + text + "\"");
+    }
+  }
+
+  static long checkRange(FieldType type, long value) {
+    long narrowed =
+        switch (type) {
+          case INTEGER -> (int) value;
+          case SHORT -> (short) value;
+          case BYTE -> (byte) value;
+          default -> value;
+        };
+    if (narrowed != value) {
+      throw createRangeError(type, Long.toString(value));
+    }
+    return value;
+  }
+
+  static long encodeFloatingPoint(FieldType type, double value) {
+    double rounded =
+        switch (type) {
+          case FLOAT -> (float) value;
+          case HALF_FLOAT -> Float.float16ToFloat(Float.floatToFloat16((float) value));
+          default -> value;
+        };
+    if (!Double.isFinite(rounded)) {
+      throw WulanException.illegalArgument(
+          "[" + type.getTypeName() + "] supports only finite values, but got [" + value + "]");
+    }
+    return type == FieldType.DOUBLE
+        ? NumericUtils.doubleToSortableLong(rounded)
+        : NumericUtils.floatToSortableInt((float) rounded);
+  }
+
+  private static long parseIntegral(FieldType type, String text, boolean truncate) {
+    BigDecimal value = new BigDecimal(text.strip());
+    // The digit count is checked first, because an extreme exponent makes rounding very slow.
+    long integerDigits = value.signum() == 0 ? 0 : (long) value.precision() - value.scale();
+    if (integerDigits > 19 || (integerDigits == 19 && value.toBigInteger().bitLength() > 63)) {
+      throw createRangeError(type, text);
+    }
+    if (!truncate && value.stripTrailingZeros().scale() > 0) {
+      throw WulanException.illegalArgument("Value [" + text + "] has a decimal part");
+    }
+    return integerDigits <= 0 ? 0 : value.longValue();
+  }
+
+  private static WulanException createRangeError(FieldType type, String text) {
+    return WulanException.illegalArgument(
+        "Value [" + text + "] is out of range for type [" + type.getTypeName() + "]");
+  }
+}

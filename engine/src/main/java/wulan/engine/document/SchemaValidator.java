@@ -1,0 +1,52 @@
+package wulan.engine.document;
+
+import java.io.IOException;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.state.DocumentRouting;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexValidator;
+import wulan.state.mapping.FieldType;
+import wulan.state.mapping.MappingErrors;
+
+/** Refuses index metadata whose mapping, analysis or index sort cannot be compiled. Thread-safe. */
+public final class SchemaValidator implements IndexValidator {
+  private final IndexSchemas schemas;
+
+  public SchemaValidator(IndexSchemas schemas) {
+    this.schemas = schemas;
+  }
+
+  @Override
+  public void validateIndex(IndexMetadata index) {
+    int routingShardCount = DocumentRouting.getRoutingShardCount(index);
+    if (routingShardCount % index.shardCount() != 0) {
+      throw WulanException.illegalArgument(
+          "[index.number_of_routing_shards] must be a multiple of the "
+              + index.shardCount()
+              + " shards, but was ["
+              + routingShardCount
+              + "]");
+    }
+    MappingLimits.checkLimits(index.mapping(), index.settings());
+    schemas.getSchema(index).findFields("*").forEach(SchemaValidator::checkField);
+  }
+
+  private static void checkField(SchemaField field) {
+    if (field.getType() == FieldType.GEO_POINT
+        && !(field.multiFields.isEmpty() && field.copyToPaths.isEmpty())) {
+      throw MappingErrors.createParsingError(
+          "[fields] and [copy_to] are not supported on the geo_point field ["
+              + field.getPath()
+              + "]");
+    }
+    try {
+      new ValueParser().parseNullValue(field, null);
+    } catch (WulanException cause) {
+      throw MappingErrors.createParsingError(
+          "Error parsing [null_value] on field [" + field.getPath() + "]", cause);
+    } catch (IOException exception) {
+      throw Json.toParseFailure(exception);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package wulan.engine.document;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import java.io.IOException;
+import wulan.runtime.Json;
+import wulan.state.mapping.MappingErrors;
+
+/**
+ * Reads sources. A source is returned to clients byte for byte, inside responses, so it must be one
+ * object of standard JSON in UTF-8: no comments, byte order mark or trailing content.
+ */
+final class SourceJson {
+  private static final ObjectReader READER =
+      Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private SourceJson() {}
+
+  /** Reads the members of an object, up to and including its closing brace. */
+  @FunctionalInterface
+  interface ObjectConsumer {
+    void readObject(JsonParser parser) throws IOException;
+  }
+
+  /** Passes the top-level object to {@code consumer}. Malformed JSON is a 400. */
+  static void readSource(byte[] source, ObjectConsumer consumer) {
+    // Jackson would detect another encoding from a byte order mark or from a zero byte.
+    if (source.length < 2 || source[0] <= 0 || source[1] == 0) {
+      throw MappingErrors.createParsingError(
+          "failed to parse: a document must be a JSON object in UTF-8");
+    }
+    try (JsonParser parser = Json.MAPPER.getFactory().createParser(source)) {
+      parser.disable(JsonReadFeature.ALLOW_JAVA_COMMENTS.mappedFeature());
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw MappingErrors.createParsingError("failed to parse: a document must be a JSON object");
+      }
+      consumer.readObject(parser);
+      if (parser.nextToken() != null) {
+        throw MappingErrors.createParsingError(
+            "failed to parse: found extra content after the end of the document");
+      }
+    } catch (IOException exception) {
+      throw MappingErrors.createParsingError("failed to parse", Json.toParseFailure(exception));
+    }
+  }
+
+  /** Reads the value that starts at the current token. */
+  static JsonNode readTree(JsonParser parser) throws IOException {
+    return READER.readTree(parser);
+  }
+}

@@ -1,0 +1,289 @@
+package wulan.engine.document;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.document.Document;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.WulanException;
+import wulan.state.IndexSettings;
+import wulan.state.mapping.FieldNames;
+import wulan.state.mapping.FieldType;
+import wulan.state.mapping.MappingErrors;
+
+/**
+ * Walks one source along a schema. Validation and indexing share this walk, so what the primary
+ * accepts can be indexed by every copy. Single use.
+ */
+final class SourceParser {
+  private static final int MAX_PREVIEW_LENGTH = 200;
+
+  /** The Lucene document of the root or of one nested object; null while validating. */
+  private record Scope(
+      @Nullable String nestedPath, @Nullable Document document, @Nullable Scope parent) {}
+
+  private final IndexSchema schema;
+  private final String id;
+  private final JsonParser parser;
+
+  /** Collects unmapped fields while validating; null while indexing, which skips them. */
+  private final @Nullable DynamicFields dynamicFields;
+
+  private final List<Document> documents;
+  private final ValueParser valueParser = new ValueParser();
+  private int nestedObjectCount;
+
+  private SourceParser(
+      IndexSchema schema,
+      String id,
+      JsonParser parser,
+      @Nullable DynamicFields dynamicFields,
+      List<Document> documents) {
+    this.schema = schema;
+    this.id = id;
+    this.parser = parser;
+    this.dynamicFields = dynamicFields;
+    this.documents = documents;
+  }
+
+  /**
+   * Returns a mapping patch with the new fields, or null if there are none. Throws a 400 if
+   * invalid.
+   */
+  static @Nullable JsonNode validateSource(IndexSchema schema, String id, byte[] source) {
+    DynamicFields dynamicFields = new DynamicFields(schema);
+    SourceJson.readSource(
+        source,
+        parser ->
+            new SourceParser(schema, id, parser, dynamicFields, List.of())
+                .parseObject(schema.getRoot(), new Scope(null, null, null)));
+    return dynamicFields.createPatch();
+  }
+
+  static List<Document> parseDocuments(IndexSchema schema, byte[] source) {
+    List<Document> documents = new ArrayList<>(1);
+    Document root = new Document();
+    SourceJson.readSource(
+        source,
+        parser ->
+            new SourceParser(schema, "", parser, null, documents)
+                .parseObject(schema.getRoot(), new Scope(null, root, null)));
+    documents.add(root);
+    return documents;
+  }
+
+  private void parseObject(SchemaField object, Scope scope) throws IOException {
+    if (!object.enabled) {
+      parser.skipChildren();
+      return;
+    }
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      SchemaField field = object.properties.get(name);
+      if (field != null) {
+        parseField(field, scope);
+      } else {
+        parseUnresolved(object, FieldNames.splitName(name), scope);
+      }
+    }
+  }
+
+  /**
+   * Parses a member whose name is dotted or unmapped; {@code segments} is the path below {@code
+   * object}.
+   */
+  private void parseUnresolved(SchemaField object, List<String> segments, Scope scope)
+      throws IOException {
+    SchemaField parent = resolveParent(object, segments, false);
+    String name = segments.getLast();
+    SchemaField field = parent == null ? null : findProperty(parent, name);
+    if (field != null) {
+      parseField(field, scope);
+    } else if (parent == null || !acceptsNewField(parent, name)) {
+      parser.skipChildren();
+    } else if (parser.currentToken() == JsonToken.START_ARRAY) {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        parseUnresolved(parent, List.of(name), scope);
+      }
+    } else if (parser.currentToken() != JsonToken.VALUE_NULL) {
+      parseField(requireNonNull(dynamicFields).addField(parent, name, parser), scope);
+    }
+  }
+
+  /** Returns the object that holds the last segment, or null if the value is not to be indexed. */
+  private @Nullable SchemaField resolveParent(
+      SchemaField object, List<String> segments, boolean allowNested) {
+    SchemaField parent = object;
+    for (String segment : segments.subList(0, segments.size() - 1)) {
+      SchemaField child = findProperty(parent, segment);
+      if (child == null) {
+        if (!acceptsNewField(parent, segment)) {
+          return null;
+        }
+        child = requireNonNull(dynamicFields).addObject(parent, segment);
+      }
+      if (child.getType() != FieldType.OBJECT
+          && !(allowNested && child.getType() == FieldType.NESTED)) {
+        throw MappingErrors.createParsingError(
+            "Could not dynamically add mapping for field ["
+                + String.join(".", segments)
+                + "]. Existing mapping for ["
+                + child.getPath()
+                + "] must be of type object but found ["
+                + child.getType().getTypeName()
+                + "].");
+      }
+      if (!child.enabled) {
+        return null;
+      }
+      parent = child;
+    }
+    return parent;
+  }
+
+  private @Nullable SchemaField findProperty(SchemaField object, String name) {
+    SchemaField field = object.properties.get(name);
+    return field != null || dynamicFields == null ? field : dynamicFields.findField(object, name);
+  }
+
+  private boolean acceptsNewField(SchemaField object, String name) {
+    if (dynamicFields == null) {
+      return false;
+    }
+    if (FieldNames.isMetadataField(FieldNames.joinPath(object.getPath(), name))) {
+      throw MappingErrors.createParsingError(
+          "Field ["
+              + name
+              + "] is a metadata field and cannot be added inside a document. Use the index API request parameters.");
+    }
+    if (object.dynamic.equals("strict")) {
+      throw new WulanException(
+          400,
+          "strict_dynamic_mapping_exception",
+          "mapping set to strict, dynamic introduction of ["
+              + name
+              + "] within ["
+              + (object.getPath().isEmpty() ? "_doc" : object.getPath())
+              + "] is not allowed");
+    }
+    return object.dynamic.equals("true");
+  }
+
+  private void parseField(SchemaField field, Scope scope) throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.START_ARRAY && field.getType() != FieldType.GEO_POINT) {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        parseField(field, scope);
+      }
+    } else if (!field.getType().isContainer()) {
+      parseLeaf(field, scope);
+      for (String targetPath : field.copyToPaths) {
+        copyValue(targetPath, scope);
+      }
+    } else if (token == JsonToken.START_OBJECT) {
+      if (field.getType() == FieldType.NESTED && field.enabled) {
+        parseNestedObject(field, scope);
+      } else {
+        parseObject(field, scope);
+      }
+    } else if (token != JsonToken.VALUE_NULL && field.enabled) {
+      throw MappingErrors.createParsingError(
+          "object mapping for ["
+              + field.getPath()
+              + "] tried to parse field ["
+              + field.getMapping().getName()
+              + "] as object, but found a concrete value");
+    }
+  }
+
+  private void parseNestedObject(SchemaField field, Scope parentScope) throws IOException {
+    if (dynamicFields != null && ++nestedObjectCount > schema.getMaxNestedObjectCount()) {
+      throw MappingErrors.createParsingError(
+          "The number of nested documents has exceeded the allowed limit of ["
+              + schema.getMaxNestedObjectCount()
+              + "]. This limit can be set by changing the ["
+              + IndexSettings.MAX_NESTED_OBJECT_COUNT.key()
+              + "] index level setting.");
+    }
+    Document document = parentScope.document() == null ? null : new Document();
+    parseObject(field, new Scope(field.getPath(), document, parentScope));
+    if (document != null) {
+      LuceneFields.addMarker(document, IndexSchema.NESTED_PATH_FIELD, field.getPath());
+      documents.add(document);
+    }
+  }
+
+  private void parseLeaf(SchemaField field, Scope scope) throws IOException {
+    if (field.getType() == FieldType.ALIAS) {
+      throw MappingErrors.createParsingError(
+          "Cannot write to a field alias [" + field.getPath() + "].");
+    }
+    boolean scalar = parser.currentToken().isScalarValue();
+    try {
+      valueParser.parseValue(parser, field, scope.document());
+    } catch (WulanException cause) {
+      if (!field.ignoreMalformed || !(scalar || field.getType() == FieldType.GEO_POINT)) {
+        String preview = scalar ? parser.getText() : "{...}";
+        throw MappingErrors.createParsingError(
+            "failed to parse field ["
+                + field.getPath()
+                + "] of type ["
+                + field.getType().getTypeName()
+                + "] in document with id '"
+                + id
+                + "'. Preview of field's value: '"
+                + (preview.length() > MAX_PREVIEW_LENGTH
+                    ? preview.substring(0, MAX_PREVIEW_LENGTH) + "..."
+                    : preview)
+                + "'",
+            cause);
+      }
+    }
+    for (int i = 0; scalar && i < field.multiFields.size(); i++) {
+      parseLeaf(field.multiFields.get(i), scope);
+    }
+  }
+
+  /**
+   * Indexes the current scalar in a {@code copy_to} target, in the document that the target belongs
+   * to.
+   */
+  private void copyValue(String targetPath, Scope scope) throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token == null || !token.isScalarValue()) {
+      return;
+    }
+    SchemaField target = schema.findField(targetPath);
+    if (target == null) {
+      List<String> segments = FieldNames.splitName(targetPath);
+      SchemaField parent = resolveParent(schema.getRoot(), segments, true);
+      target = parent == null ? null : findProperty(parent, segments.getLast());
+      if (target == null) {
+        if (parent == null
+            || token == JsonToken.VALUE_NULL
+            || !acceptsNewField(parent, segments.getLast())) {
+          return;
+        }
+        target = requireNonNull(dynamicFields).addField(parent, segments.getLast(), parser);
+      }
+    }
+    Scope targetScope = scope;
+    while (targetScope != null
+        && !Objects.equals(targetScope.nestedPath(), target.getNestedPath())) {
+      targetScope = targetScope.parent();
+    }
+    if (targetScope == null || target.getType().isContainer()) {
+      throw MappingErrors.createParsingError(
+          "[copy_to] target ["
+              + targetPath
+              + "] must be a field of the same or an enclosing document");
+    }
+    parseLeaf(target, targetScope);
+  }
+}
