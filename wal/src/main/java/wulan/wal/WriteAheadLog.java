@@ -138,6 +138,11 @@ public final class WriteAheadLog {
     return Positions.of(firstRetainedSegment, 0);
   }
 
+  /** Returns the end of the oldest segment that has not been released. */
+  public long getOldestSegmentEnd() {
+    return Positions.of(firstRetainedSegment + 1, 0);
+  }
+
   /** Returns the number of segments that have not been released, including the current one. */
   public int getSegmentCount() {
     return (int) (Positions.getSegment(nextGroupPosition) - firstRetainedSegment + 1);

@@ -1,0 +1,66 @@
+package wulan.master.shard;
+
+import java.util.List;
+import wulan.runtime.Invariants;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+
+/** Pure changes of a shard's in-sync set and primary. Each increments the epoch. */
+final class RoutingChanges {
+  private RoutingChanges() {}
+
+  /** Sets the in-sync boot ID of one copy; 0 removes it from the in-sync set. */
+  static ShardRouting setInSyncBootId(ShardRouting routing, long allocationId, long bootId) {
+    return replaceCopies(
+        routing,
+        routing.copies().stream()
+            .map(
+                copy ->
+                    copy.allocationId() == allocationId
+                        ? new ShardCopy(
+                            allocationId, copy.nodeId(), bootId, copy.replacedAllocationId())
+                        : copy)
+            .toList());
+  }
+
+  /** Drops one copy, and ends any relocation away from it. */
+  static ShardRouting dropCopy(ShardRouting routing, long allocationId) {
+    return replaceCopies(
+        routing,
+        routing.copies().stream()
+            .filter(copy -> copy.allocationId() != allocationId)
+            .map(
+                copy ->
+                    copy.replacedAllocationId() == allocationId
+                        ? new ShardCopy(copy.allocationId(), copy.nodeId(), copy.inSyncBootId(), 0)
+                        : copy)
+            .toList());
+  }
+
+  /** Starts a new term with an in-sync copy as the primary. */
+  static ShardRouting promoteCopy(ShardRouting routing, long allocationId) {
+    ShardCopy copy = routing.findAllocation(allocationId);
+    Invariants.check(
+        copy != null && copy.isInSync(), "copy %s is not in sync in %s", allocationId, routing);
+    return new ShardRouting(
+        routing.primaryTerm() + 1,
+        routing.epoch() + 1,
+        allocationId,
+        routing.historyId(),
+        routing.copies());
+  }
+
+  /** Replaces the copies. A primary that is no longer in sync loses its role. */
+  static ShardRouting replaceCopies(ShardRouting routing, List<ShardCopy> copies) {
+    boolean keepsPrimary =
+        copies.stream()
+            .anyMatch(
+                copy -> copy.allocationId() == routing.primaryAllocationId() && copy.isInSync());
+    return new ShardRouting(
+        routing.primaryTerm(),
+        routing.epoch() + 1,
+        keepsPrimary ? routing.primaryAllocationId() : 0,
+        routing.historyId(),
+        copies);
+  }
+}

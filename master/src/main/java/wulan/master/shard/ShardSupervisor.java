@@ -1,0 +1,437 @@
+package wulan.master.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.master.MasterComponent;
+import wulan.master.MasterContext;
+import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexState;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.ChangeInSyncRequest;
+import wulan.state.shard.HandOverRequest;
+import wulan.state.shard.ReportCopiesRequest;
+import wulan.state.shard.ReportCopiesRequest.Report;
+import wulan.state.shard.ShardRequest;
+
+/** Makes every change of a primary term or an in-sync set, on the elected master (P1, P2). */
+public final class ShardSupervisor implements MasterComponent {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardSupervisor.class);
+  private static final long ELECTION_CHECK_NANOS = Nanos.ofSeconds(1);
+
+  private final MasterContext context;
+  private final ShardLocations locations = new ShardLocations();
+  private final Map<ShardId, RestartElection> elections = new TreeMap<>();
+  private final Set<ShardId> dirtyShards = new TreeSet<>();
+  private @Nullable StateBuilder examinedBuilder;
+  private int examinedChangeCount;
+  private long nextElectionCheckNanos;
+
+  /** The addresses of online nodes; computed on demand, and dropped when a node changes. */
+  private @Nullable Set<NodeAddress> onlineAddresses;
+
+  public ShardSupervisor(MasterContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Drops a surplus copy. Returns {@code routing} itself if that is unsafe now: the copy is the
+   * primary, or it is in sync and the shard has no active primary.
+   */
+  public static ShardRouting retireCopy(
+      ClusterState state, ShardRouting routing, long allocationId) {
+    ShardCopy copy = routing.findAllocation(allocationId);
+    if (copy == null
+        || allocationId == routing.primaryAllocationId()
+        || (copy.isInSync() && routing.findActivePrimary(state) == null)) {
+      return routing;
+    }
+    return RoutingChanges.dropCopy(routing, allocationId);
+  }
+
+  /** Returns what a shard without an active primary waits for. */
+  public static String explainMissingPrimary(ClusterState state, ShardId shardId) {
+    ShardRouting routing = state.getShard(shardId);
+    if (routing == null || routing.primaryTerm() == 0) {
+      return "the shard is new and waits for a data node to be allocated";
+    }
+    List<String> waits = new ArrayList<>();
+    for (ShardCopy copy : routing.copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (copy.isInSync() && node != null) {
+        waits.add(
+            "node ["
+                + node.name()
+                + "] ("
+                + node.id()
+                + ")"
+                + (node.online() ? " to open and report its copy" : " to return"));
+      }
+    }
+    String override = "Promoting any other copy needs _cluster/reroute with accept_data_loss.";
+    if (waits.isEmpty()) {
+      return "no in-sync copy remains: each was damaged, on an old disk or on a forgotten node. "
+          + override;
+    }
+    return "the shard waits for an in-sync copy: for "
+        + String.join(", or for ", waits)
+        + ". A restarted copy waits up to "
+        + Nanos.toMillis(RestartElection.ABSENT_COPY_TIMEOUT_NANOS) / 1000
+        + " s for the other in-sync copies. "
+        + override;
+  }
+
+  @Override
+  public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    if (!(request instanceof ShardRequest shardRequest)) {
+      return false;
+    }
+    switch (shardRequest) {
+      case ChangeInSyncRequest change -> changeInSync(builder, sender, change);
+      case HandOverRequest handOver -> handOver(builder, sender, handOver);
+      case ReportCopiesRequest(List<Report> reports) ->
+          reports.forEach(report -> handleReport(builder, sender, report));
+      case AcceptDataLossRequest override -> acceptDataLoss(builder, override);
+    }
+    return true;
+  }
+
+  @Override
+  public void reconcile(StateBuilder builder) {
+    collectChanges(builder);
+    long nowNanos = context.getScheduler().getNanos();
+    if (nowNanos >= nextElectionCheckNanos) {
+      nextElectionCheckNanos = nowNanos + ELECTION_CHECK_NANOS;
+      dirtyShards.addAll(elections.keySet());
+    }
+    ClusterState state = builder.getState();
+    for (ShardId shardId : dirtyShards) {
+      ShardRouting routing = state.getShard(shardId);
+      if (routing == null) {
+        elections.remove(shardId);
+        continue;
+      }
+      locations.addShard(shardId, routing);
+      ShardRouting updated = dropLostCopies(state, shardId, routing);
+      updated = retireRelocatedCopies(state, ensurePrimary(state, shardId, updated));
+      if (updated != routing) {
+        builder.apply(new StateChange.PutShard(shardId, updated));
+      }
+    }
+    dirtyShards.clear();
+    examinedChangeCount = builder.getChanges().size();
+  }
+
+  private void collectChanges(StateBuilder builder) {
+    ClusterState state = builder.getState();
+    if (examinedBuilder == null) {
+      for (IndexState index : state.indices().values()) {
+        for (int number = 0; number < index.shards().size(); number++) {
+          dirtyShards.add(new ShardId(index.metadata().uuid(), number));
+        }
+      }
+    }
+    List<StateChange> changes = builder.getChanges();
+    int start = builder == examinedBuilder ? examinedChangeCount : 0;
+    examinedBuilder = builder;
+    for (StateChange change : changes.subList(start, changes.size())) {
+      switch (change) {
+        case StateChange.PutShard putShard -> dirtyShards.add(putShard.shardId());
+        case StateChange.PutNode(NodeInfo node) -> markNodeChanged(state, node.id());
+        case StateChange.RemoveNode(NodeId nodeId) -> markNodeChanged(state, nodeId);
+        case StateChange.RemoveIndex(IndexUuid index) -> locations.removeIndex(index);
+        default -> {}
+      }
+    }
+  }
+
+  private void markNodeChanged(ClusterState state, NodeId nodeId) {
+    dirtyShards.addAll(locations.listShards(state, nodeId));
+    onlineAddresses = null;
+  }
+
+  /** Drops the copies on forgotten nodes, and takes those on old disks out of the in-sync set. */
+  private static ShardRouting dropLostCopies(
+      ClusterState state, ShardId shardId, ShardRouting routing) {
+    ShardRouting updated = routing;
+    for (ShardCopy copy : routing.copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (node == null) {
+        updated = RoutingChanges.dropCopy(updated, copy.allocationId());
+      } else if (isOnOldDisk(copy, node)) {
+        LOG.warn(
+            "shard {}: node {} returned with an old disk, so its copy is stale",
+            shardId,
+            node.name());
+        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
+      }
+    }
+    return updated;
+  }
+
+  private static boolean isOnOldDisk(ShardCopy copy, NodeInfo node) {
+    return node.oldDisk() && copy.isInSync() && copy.inSyncBootId() != node.identity().bootId();
+  }
+
+  private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRouting routing) {
+    if (routing.findActivePrimary(state) != null) {
+      elections.remove(shardId);
+      return routing;
+    }
+    if (routing.primaryTerm() == 0) {
+      return startShard(state, routing);
+    }
+    ShardCopy successor = findSuccessor(state, routing, 0);
+    RestartElection election = elections.get(shardId);
+    ShardRouting updated = routing;
+    if (successor != null) {
+      updated = RoutingChanges.promoteCopy(routing, successor.allocationId());
+    } else if (election != null && election.getPrimaryTerm() == routing.primaryTerm()) {
+      updated =
+          election.electPrimary(
+              state, routing, node -> isDiskGone(state, node), context.getScheduler().getNanos());
+    }
+    if (updated != routing) {
+      elections.remove(shardId);
+      LOG.info(
+          "shard {}: promoted {} copy on node {} in term {}, because the primary is offline, restarted or failed",
+          shardId,
+          successor != null ? "the in-sync" : "the most recent restarted",
+          requireNonNull(updated.findAllocation(updated.primaryAllocationId())).nodeId(),
+          updated.primaryTerm());
+    }
+    return updated;
+  }
+
+  /** A shard that never had a primary is empty, so all its copies on online nodes are in sync. */
+  private static ShardRouting startShard(ClusterState state, ShardRouting routing) {
+    ShardRouting updated = routing;
+    for (ShardCopy copy : routing.copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (node != null && node.online()) {
+        updated =
+            RoutingChanges.setInSyncBootId(updated, copy.allocationId(), node.identity().bootId());
+      }
+    }
+    ShardCopy primary = findSuccessor(state, updated, 0);
+    return primary == null ? routing : RoutingChanges.promoteCopy(updated, primary.allocationId());
+  }
+
+  /** Returns the first active copy, if possible on a node that is not shutting down. */
+  private static @Nullable ShardCopy findSuccessor(
+      ClusterState state, ShardRouting routing, long excludedAllocationId) {
+    return routing.listActiveCopies(state).stream()
+        .filter(copy -> copy.allocationId() != excludedAllocationId)
+        .min(
+            Comparator.comparing(
+                copy -> requireNonNull(state.getNode(copy.nodeId())).shuttingDown()))
+        .orElse(null);
+  }
+
+  private static ShardRouting retireRelocatedCopies(ClusterState state, ShardRouting routing) {
+    ShardRouting updated = routing;
+    for (ShardCopy copy : routing.copies()) {
+      if (copy.replacedAllocationId() != 0 && copy.isActive(state)) {
+        updated = retireCopy(state, updated, copy.replacedAllocationId());
+      }
+    }
+    return updated;
+  }
+
+  /** A node's disk is gone if a node with another ID has joined from its address. */
+  private boolean isDiskGone(ClusterState state, NodeInfo node) {
+    if (onlineAddresses == null) {
+      onlineAddresses =
+          state.nodes().values().stream()
+              .filter(NodeInfo::online)
+              .map(NodeInfo::address)
+              .collect(Collectors.toSet());
+    }
+    return !node.online() && onlineAddresses.contains(node.address());
+  }
+
+  private void changeInSync(
+      StateBuilder builder, NodeIdentity sender, ChangeInSyncRequest request) {
+    ClusterState state = builder.getState();
+    ShardRouting routing = requirePrimary(state, sender, request.shardId(), request.primaryTerm());
+    if (routing.epoch() != request.expectedEpoch()) {
+      return;
+    }
+    ShardRouting updated = RoutingChanges.replaceCopies(routing, routing.copies());
+    for (ChangeInSyncRequest.Removal removal : request.removals()) {
+      ShardCopy copy = routing.findAllocation(removal.allocationId());
+      if (copy != null && copy.isInSync() && copy.allocationId() != routing.primaryAllocationId()) {
+        LOG.info(
+            "shard {}: the copy on node {} leaves the in-sync set, because it holds up requests",
+            request.shardId(),
+            copy.nodeId());
+        if (removal.unreachable() && copy.isActive(state)) {
+          context.reportUnreachablePeer(sender.id(), copy.nodeId());
+        }
+        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
+      }
+    }
+    for (ChangeInSyncRequest.Addition addition : request.additions()) {
+      ShardCopy copy = routing.findAllocation(addition.allocationId());
+      if (copy != null && isOnline(state, copy.nodeId(), addition.bootId())) {
+        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), addition.bootId());
+      }
+    }
+    builder.apply(new StateChange.PutShard(request.shardId(), updated));
+  }
+
+  private static void handOver(StateBuilder builder, NodeIdentity sender, HandOverRequest request) {
+    ClusterState state = builder.getState();
+    ShardRouting routing = requirePrimary(state, sender, request.shardId(), request.primaryTerm());
+    ShardCopy target = routing.findAllocation(request.targetAllocationId());
+    if (target != null && target.isActive(state)) {
+      LOG.info(
+          "shard {}: node {} hands over the primary to node {}",
+          request.shardId(),
+          sender.id(),
+          target.nodeId());
+      builder.apply(
+          new StateChange.PutShard(
+              request.shardId(), RoutingChanges.promoteCopy(routing, target.allocationId())));
+    }
+  }
+
+  private void handleReport(StateBuilder builder, NodeIdentity sender, Report report) {
+    ClusterState state = builder.getState();
+    ShardRouting routing = state.getShard(report.shardId());
+    ShardCopy copy = routing == null ? null : routing.findAllocation(report.allocationId());
+    if (routing == null
+        || copy == null
+        || routing.primaryTerm() != report.primaryTerm()
+        || !isOnline(state, copy.nodeId(), sender.bootId())) {
+      return;
+    }
+    ShardRouting updated =
+        switch (report.status()) {
+          case INTACT -> {
+            addCandidate(report, sender.bootId());
+            yield routing;
+          }
+          case FAILED -> failCopy(state, routing, copy);
+          // A copy that entered the in-sync set in this boot has been repaired since the report.
+          case DAMAGED ->
+              copy.isInSync() && !copy.isActive(state)
+                  ? RoutingChanges.setInSyncBootId(routing, copy.allocationId(), 0)
+                  : routing;
+        };
+    if (updated != routing) {
+      LOG.warn(
+          "shard {}: node {} reports its copy as {}",
+          report.shardId(),
+          sender.id(),
+          report.status());
+      builder.apply(new StateChange.PutShard(report.shardId(), updated));
+    }
+  }
+
+  private void addCandidate(Report report, long bootId) {
+    RestartElection election = elections.get(report.shardId());
+    if (election == null || election.getPrimaryTerm() != report.primaryTerm()) {
+      election = new RestartElection(report.primaryTerm(), context.getScheduler().getNanos());
+      elections.put(report.shardId(), election);
+    }
+    election.addReport(report, bootId);
+    dirtyShards.add(report.shardId());
+  }
+
+  /** The last active copy is never dropped. As the primary, it starts again in a new term. */
+  private static ShardRouting failCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
+    if (findSuccessor(state, routing, copy.allocationId()) != null) {
+      return RoutingChanges.dropCopy(routing, copy.allocationId());
+    }
+    return copy.isActive(state)
+        ? RoutingChanges.promoteCopy(routing, copy.allocationId())
+        : routing;
+  }
+
+  private void acceptDataLoss(StateBuilder builder, AcceptDataLossRequest request) {
+    ClusterState state = builder.getState();
+    ShardRouting routing = state.getShard(request.shardId());
+    NodeInfo node = state.getNode(request.nodeId());
+    if (routing == null) {
+      throw WulanException.illegalArgument("shard [" + request.shardId() + "] does not exist");
+    }
+    if (node == null || !node.online() || !node.dataNode()) {
+      throw WulanException.illegalArgument(
+          "node [" + request.nodeId() + "] is not an online data node");
+    }
+    ShardCopy primary = routing.findActivePrimary(state);
+    if (primary != null) {
+      if (primary.nodeId().equals(node.id()) && routing.historyId() == routing.primaryTerm()) {
+        return; // A repeated request.
+      }
+      throw WulanException.illegalArgument(
+          "shard ["
+              + request.shardId()
+              + "] already has a primary on node ["
+              + primary.nodeId()
+              + "]");
+    }
+    LOG.warn(
+        "shard {}: an operator accepted data loss and promoted node {}",
+        request.shardId(),
+        node.name());
+    long term = routing.primaryTerm() + 1;
+    long allocationId = Ids.generateId(context.getScheduler().getRandom());
+    ShardCopy copy = new ShardCopy(allocationId, node.id(), node.identity().bootId(), 0);
+    builder.apply(
+        new StateChange.PutShard(
+            request.shardId(),
+            new ShardRouting(term, routing.epoch() + 1, allocationId, term, List.of(copy))));
+  }
+
+  private static ShardRouting requirePrimary(
+      ClusterState state, NodeIdentity sender, ShardId shardId, long primaryTerm) {
+    ShardRouting routing = state.getShard(shardId);
+    ShardCopy primary = routing == null ? null : routing.findActivePrimary(state);
+    if (routing == null
+        || primary == null
+        || routing.primaryTerm() != primaryTerm
+        || primary.inSyncBootId() != sender.bootId()) {
+      throw new WulanException(
+          409,
+          "no_longer_primary_shard_exception",
+          "node ["
+              + sender.id()
+              + "] is not the active primary of ["
+              + shardId
+              + "] in term "
+              + primaryTerm);
+    }
+    return routing;
+  }
+
+  private static boolean isOnline(ClusterState state, NodeId nodeId, long bootId) {
+    NodeInfo node = state.getNode(nodeId);
+    return node != null && node.online() && node.identity().bootId() == bootId;
+  }
+}

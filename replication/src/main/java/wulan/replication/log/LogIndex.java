@@ -1,0 +1,69 @@
+package wulan.replication.log;
+
+import java.util.List;
+
+/**
+ * The in-memory description of the entries of one shard in the WAL: their positions, terms and
+ * request IDs. Replay and live appends change it through the same methods.
+ */
+final class LogIndex {
+  final LongWindow positions = new LongWindow();
+  final RequestTable requests = new RequestTable();
+  TermHistory terms = TermHistory.EMPTY;
+  long commitPoint = -1;
+  long flushedSeqNo = -1;
+
+  /** Whether the log may lack entries that were durable. */
+  boolean damaged;
+
+  long getLastSeqNo() {
+    return positions.getEnd() - 1;
+  }
+
+  void addEntries(List<LogEntry> entries, long position, long nowNanos) {
+    for (LogEntry entry : entries) {
+      long seqNo = entry.operation().seqNo();
+      if (seqNo <= getLastSeqNo()) {
+        positions.set(seqNo, position);
+      } else {
+        positions.add(position);
+        terms = terms.extend(entry.operation().primaryTerm(), seqNo);
+        requests.add(entry, nowNanos);
+      }
+    }
+    requests.evictExpired(nowNanos);
+  }
+
+  void truncateAfter(long lastSeqNo) {
+    positions.removeFrom(lastSeqNo + 1);
+    requests.truncateAfter(getLastSeqNo());
+    terms = terms.truncateAfter(lastSeqNo);
+    commitPoint = Math.min(commitPoint, lastSeqNo);
+  }
+
+  /** Forgets all entries; the next one has {@code seqNo}. */
+  void restartAt(long seqNo, long nowNanos) {
+    positions.restartAt(seqNo);
+    requests.restartAt(seqNo, nowNanos);
+    terms = TermHistory.EMPTY;
+    commitPoint = -1;
+  }
+
+  /** Joins the entries to the commit of the store; a gap between the two is damage. */
+  void attachCommit(long commitSeqNo, TermHistory commitTerms, long nowNanos) {
+    boolean gap = positions.getStart() > commitSeqNo + 1;
+    damaged |= gap || (commitSeqNo < flushedSeqNo && getLastSeqNo() < flushedSeqNo);
+    if (gap || getLastSeqNo() < commitSeqNo) {
+      restartAt(commitSeqNo + 1, nowNanos);
+    }
+    TermHistory joinedTerms = commitTerms.truncateAfter(commitSeqNo);
+    for (long seqNo = commitSeqNo + 1;
+        seqNo <= getLastSeqNo();
+        seqNo = terms.findTermEnd(seqNo, getLastSeqNo()) + 1) {
+      joinedTerms = joinedTerms.extend(terms.getTerm(seqNo), seqNo);
+    }
+    terms = joinedTerms;
+    commitPoint = Math.max(commitPoint, commitSeqNo);
+    flushedSeqNo = commitSeqNo;
+  }
+}

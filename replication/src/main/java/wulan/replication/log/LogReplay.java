@@ -1,0 +1,94 @@
+package wulan.replication.log;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.replication.Operation;
+import wulan.runtime.ShardId;
+import wulan.wal.WriteAheadLog;
+
+/** Rebuilds the index of each shard's log from the records of the WAL at startup. */
+final class LogReplay implements WriteAheadLog.Visitor {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReplay.class);
+
+  private final SortedMap<ShardId, LogIndex> indexes = new TreeMap<>();
+  private final long nowNanos;
+  private boolean corrupt;
+
+  LogReplay(long nowNanos) {
+    this.nowNanos = nowNanos;
+  }
+
+  SortedMap<ShardId, LogIndex> getIndexes() {
+    return indexes;
+  }
+
+  /** Returns a shard's index. After corruption, a shard without records may have lost them all. */
+  LogIndex getIndex(ShardId shardId) {
+    return indexes.computeIfAbsent(
+        shardId,
+        _ -> {
+          LogIndex index = new LogIndex();
+          index.damaged = corrupt;
+          return index;
+        });
+  }
+
+  @Override
+  public void onRecord(long position, byte[] record) throws IOException {
+    switch (NodeLog.decodeRecord(record)) {
+      case WalRecord.Entries entries -> replayEntries(entries, position);
+      case WalRecord.Truncation(ShardId shardId, long lastSeqNo) ->
+          getIndex(shardId).truncateAfter(lastSeqNo);
+      case WalRecord.Repair(ShardId shardId, long lastSeqNo) -> {
+        LogIndex index = getIndex(shardId);
+        index.truncateAfter(lastSeqNo);
+        index.flushedSeqNo = -1;
+        index.damaged = false;
+      }
+      case WalRecord.Reset(ShardId shardId) -> indexes.put(shardId, new LogIndex());
+      case WalRecord.Checkpoint(List<WalRecord.Summary> logs) -> logs.forEach(this::replaySummary);
+    }
+  }
+
+  @Override
+  public void onCorruption(long start, long end) {
+    LOG.error("the WAL is corrupt from position {} to {}", start, end);
+    corrupt = true;
+    indexes.values().forEach(index -> index.damaged = true);
+  }
+
+  /**
+   * A damaged log accepts no entries, so entries after a corrupt range prove the tail complete. The
+   * part before the range is kept only if it connects; otherwise the store must cover the gap.
+   */
+  private void replayEntries(WalRecord.Entries record, long position) {
+    LogIndex index = getIndex(record.shardId());
+    Operation first = record.entries().getFirst().operation();
+    long nextSeqNo = index.getLastSeqNo() + 1;
+    boolean connected =
+        index.damaged
+            ? first.seqNo() == nextSeqNo && index.terms.getTerm(nextSeqNo) == first.primaryTerm()
+            : first.seqNo() >= index.positions.getStart() && first.seqNo() <= nextSeqNo;
+    if (!connected) {
+      index.restartAt(first.seqNo(), nowNanos);
+    }
+    index.damaged = false;
+    index.addEntries(record.entries(), position, nowNanos);
+    index.commitPoint = Math.max(index.commitPoint, record.commitPoint());
+  }
+
+  private void replaySummary(WalRecord.Summary summary) {
+    LogIndex index = getIndex(summary.shardId());
+    index.flushedSeqNo = summary.flushedSeqNo();
+    if (summary.damaged()) {
+      index.damaged = true;
+    } else if (index.damaged && summary.flushedSeqNo() == summary.lastSeqNo()) {
+      index.restartAt(summary.lastSeqNo() + 1, nowNanos);
+      index.damaged = false;
+    }
+  }
+}

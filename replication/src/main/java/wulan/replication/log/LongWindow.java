@@ -1,0 +1,67 @@
+package wulan.replication.log;
+
+import java.util.Objects;
+
+/** A sliding window of {@code long} values, indexed by sequence number. */
+final class LongWindow {
+  private static final int MIN_CAPACITY = 16;
+
+  private long[] values = new long[MIN_CAPACITY];
+  private long start;
+  private long end;
+
+  long getStart() {
+    return start;
+  }
+
+  /** Returns the index after the last value. */
+  long getEnd() {
+    return end;
+  }
+
+  long get(long index) {
+    return values[toSlot(index)];
+  }
+
+  void set(long index, long value) {
+    values[toSlot(index)] = value;
+  }
+
+  void add(long value) {
+    if (end - start == values.length) {
+      resize(values.length * 2);
+    }
+    set(end++, value);
+  }
+
+  void removeBefore(long index) {
+    start = Math.clamp(index, start, end);
+    if (values.length > MIN_CAPACITY && end - start < values.length / 8) {
+      resize(values.length / 2);
+    }
+  }
+
+  /** Removes the values from {@code index} on, so that the next one is added there. */
+  void removeFrom(long index) {
+    end = Math.min(end, index);
+    start = Math.min(start, end);
+  }
+
+  void restartAt(long index) {
+    start = index;
+    end = index;
+  }
+
+  private int toSlot(long index) {
+    Objects.checkIndex(index - start, end - start);
+    return (int) (index & (values.length - 1));
+  }
+
+  private void resize(int capacity) {
+    long[] resized = new long[capacity];
+    for (long index = start; index < end; index++) {
+      resized[(int) (index & (capacity - 1))] = get(index);
+    }
+    values = resized;
+  }
+}

@@ -1,0 +1,109 @@
+package wulan.replication.log;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+import wulan.runtime.codec.BinaryReader;
+import wulan.runtime.codec.BinaryWriter;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.RecordCodec;
+import wulan.wal.WriteAheadLog;
+
+/** The logs of all shards of a node, multiplexed into one {@link WriteAheadLog}. Data loop only. */
+public final class NodeLog {
+  private static final int FORMAT_VERSION = 1;
+  private static final Codec<WalRecord> RECORD_CODEC = RecordCodec.of(WalRecord.class);
+  private static final int MAX_RETAINED_WRITER_BYTES = 1 << 20;
+
+  private final Scheduler scheduler;
+  private final LogReplay replay;
+  private final WriteAheadLog wal;
+  private final Map<ShardId, ShardLog> logs = new TreeMap<>();
+  private BinaryWriter writer = new BinaryWriter();
+  private long cachedBytes;
+  private boolean releasing;
+
+  /** Replays the WAL. Blocks. */
+  public NodeLog(NodeRuntime runtime, int segmentBytes) throws IOException {
+    scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    replay = new LogReplay(scheduler.getNanos());
+    wal = new WriteAheadLog(runtime, segmentBytes, replay);
+  }
+
+  public WriteAheadLog getWal() {
+    return wal;
+  }
+
+  /** Returns the shards that have records in the WAL or an open log. */
+  public List<ShardId> listShards() {
+    return List.copyOf(replay.getIndexes().keySet());
+  }
+
+  public ShardLog getLog(ShardId shardId) {
+    return logs.computeIfAbsent(
+        shardId, _ -> new ShardLog(shardId, this, replay.getIndex(shardId)));
+  }
+
+  /** Forgets a log that has been reset. */
+  public void removeLog(ShardId shardId) {
+    logs.remove(shardId);
+    replay.getIndexes().remove(shardId);
+  }
+
+  /** Returns the heap bytes of the entries that all logs keep in memory. */
+  public long getCachedBytes() {
+    return cachedBytes;
+  }
+
+  /** Releases the oldest segment, which no copy may need for its own restart. */
+  public void releaseOldestSegment() {
+    if (releasing) {
+      return;
+    }
+    releasing = true;
+    long position = wal.getOldestSegmentEnd();
+    logs.values().forEach(log -> log.forgetBefore(position));
+    appendRecord(
+        new WalRecord.Checkpoint(logs.values().stream().map(ShardLog::summarize).toList()));
+    wal.awaitDurable(
+        () -> {
+          releasing = false;
+          wal.releaseBefore(position);
+        });
+  }
+
+  long appendRecord(WalRecord record) {
+    writer.truncate(0);
+    writer.writeLong(FORMAT_VERSION);
+    RECORD_CODEC.write(writer, record);
+    long position = wal.append(writer.toByteArray());
+    if (writer.getSize() > MAX_RETAINED_WRITER_BYTES) {
+      writer = new BinaryWriter();
+    }
+    return position;
+  }
+
+  void addCachedBytes(long bytes) {
+    cachedBytes += bytes;
+  }
+
+  long getNanos() {
+    return scheduler.getNanos();
+  }
+
+  static WalRecord decodeRecord(byte[] bytes) throws CorruptDataException {
+    BinaryReader reader = new BinaryReader(bytes);
+    int version = reader.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new CorruptDataException(
+          "a WAL record has format version " + version + ", but expected " + FORMAT_VERSION);
+    }
+    return RECORD_CODEC.read(reader);
+  }
+}

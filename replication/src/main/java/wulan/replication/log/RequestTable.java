@@ -1,0 +1,104 @@
+package wulan.replication.log;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import wulan.runtime.Nanos;
+
+/**
+ * The request IDs of a log's latest operations, by which a primary recognizes a retry. Every copy
+ * keeps one, so that it survives a failover. It holds 40 bytes for each operation.
+ */
+public final class RequestTable {
+  static final int MIN_SIZE = 256;
+  static final int MAX_SIZE = 16_384;
+  private static final long RETENTION_NANOS = Nanos.ofSeconds(60);
+  private static final int BUCKET_BITS = 8;
+
+  /** An operation that a request has already caused. */
+  public record Match(long seqNo, int itemIndex, boolean existed, long version) {}
+
+  private final LongWindow requestIds = new LongWindow();
+  private final LongWindow items = new LongWindow();
+  private final LongWindow versions = new LongWindow();
+  private final LongWindow arrivalNanos = new LongWindow();
+
+  /** Hash chains: each operation names the previous one of its bucket. */
+  private final LongWindow previousSeqNos = new LongWindow();
+
+  private final long[] latestSeqNos = new long[1 << BUCKET_BITS];
+  private final List<LongWindow> columns =
+      List.of(requestIds, items, versions, arrivalNanos, previousSeqNos);
+  private long horizonNanos;
+
+  RequestTable() {
+    restartAt(0, 0);
+  }
+
+  /** Returns the last sequence number that is not remembered, or -1. */
+  public long getHorizon() {
+    return requestIds.getStart() - 1;
+  }
+
+  /** Returns a local time by which the operation at the horizon had been assigned. */
+  public long getHorizonNanos() {
+    return horizonNanos;
+  }
+
+  /** Returns the operations of {@code requestId}, latest first. */
+  public List<Match> findMatches(long requestId) {
+    List<Match> matches = new ArrayList<>();
+    for (long seqNo = latestSeqNos[computeBucket(requestId)];
+        seqNo > getHorizon();
+        seqNo = previousSeqNos.get(seqNo)) {
+      if (requestIds.get(seqNo) == requestId) {
+        long item = items.get(seqNo);
+        matches.add(new Match(seqNo, (int) (item >> 1), (item & 1) != 0, versions.get(seqNo)));
+      }
+    }
+    return matches;
+  }
+
+  void add(LogEntry entry, long nowNanos) {
+    int bucket = computeBucket(entry.requestId());
+    previousSeqNos.add(latestSeqNos[bucket]);
+    latestSeqNos[bucket] = entry.operation().seqNo();
+    requestIds.add(entry.requestId());
+    items.add(((long) entry.itemIndex() << 1) | (entry.existed() ? 1 : 0));
+    versions.add(entry.operation().version());
+    arrivalNanos.add(nowNanos);
+  }
+
+  void evictExpired(long nowNanos) {
+    long start = requestIds.getStart();
+    long end = requestIds.getEnd();
+    while (end - start > MAX_SIZE
+        || (end - start > MIN_SIZE && nowNanos - arrivalNanos.get(start) > RETENTION_NANOS)) {
+      horizonNanos = arrivalNanos.get(start++);
+    }
+    for (LongWindow column : columns) {
+      column.removeBefore(start);
+    }
+  }
+
+  void truncateAfter(long lastSeqNo) {
+    if (lastSeqNo <= getHorizon()) {
+      restartAt(lastSeqNo + 1, horizonNanos);
+      return;
+    }
+    for (long seqNo = requestIds.getEnd() - 1; seqNo > lastSeqNo; seqNo--) {
+      latestSeqNos[computeBucket(requestIds.get(seqNo))] = previousSeqNos.get(seqNo);
+    }
+    columns.forEach(column -> column.removeFrom(lastSeqNo + 1));
+  }
+
+  void restartAt(long seqNo, long nowNanos) {
+    columns.forEach(column -> column.restartAt(seqNo));
+    Arrays.fill(latestSeqNos, -1);
+    horizonNanos = nowNanos;
+  }
+
+  private static int computeBucket(long requestId) {
+    return (int) ((requestId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - BUCKET_BITS));
+  }
+}

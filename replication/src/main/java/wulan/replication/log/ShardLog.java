@@ -1,0 +1,334 @@
+package wulan.replication.log;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Invariants;
+import wulan.runtime.ShardId;
+
+/**
+ * One copy's operations in the node's WAL. The latest entries are also cached in memory, always
+ * including those that are not yet durable. Data loop only.
+ */
+public final class ShardLog {
+  /** The size at which a WAL record, a replication message or a batch for the store is cut. */
+  public static final int BATCH_BYTES = 1 << 20;
+
+  private static final int MAX_READ_ENTRY_COUNT = 4096;
+
+  private final ShardId shardId;
+  private final NodeLog nodeLog;
+  private final LogIndex index;
+  private final List<LogEntry> cachedEntries = new ArrayList<>();
+  private long cachedBytes;
+  private long durableSeqNo;
+
+  /** Incremented when entries are discarded, which voids the fsync callbacks in flight. */
+  private long generation;
+
+  private boolean rewriting;
+
+  ShardLog(ShardId shardId, NodeLog nodeLog, LogIndex index) {
+    this.shardId = shardId;
+    this.nodeLog = nodeLog;
+    this.index = index;
+    this.durableSeqNo = index.getLastSeqNo();
+  }
+
+  /** Joins the log to the commit at which its store has opened. Call it before any append. */
+  public void attachCommit(long commitSeqNo, TermHistory commitTerms) {
+    long previousLastSeqNo = getLastSeqNo();
+    index.attachCommit(commitSeqNo, commitTerms, nodeLog.getNanos());
+    if (getLastSeqNo() != previousLastSeqNo) {
+      discardCache();
+    }
+  }
+
+  /** Returns the first sequence number that can be read. */
+  public long getFirstSeqNo() {
+    return index.positions.getStart();
+  }
+
+  public long getLastSeqNo() {
+    return index.getLastSeqNo();
+  }
+
+  public long getDurableSeqNo() {
+    return durableSeqNo;
+  }
+
+  /** Returns the highest sequence number known to be committed. It is durable here. */
+  public long getCommitPoint() {
+    return index.commitPoint;
+  }
+
+  /** Returns the sequence number of the store's last commit. */
+  public long getFlushedSeqNo() {
+    return index.flushedSeqNo;
+  }
+
+  public TermHistory getTerms() {
+    return index.terms;
+  }
+
+  public RequestTable getRequests() {
+    return index.requests;
+  }
+
+  public long getCachedBytes() {
+    return cachedBytes;
+  }
+
+  /** Returns whether the copy may have lost durable entries. */
+  public boolean isDamaged() {
+    return index.damaged;
+  }
+
+  /** Raises the commit point, up to the durable end; returns whether it rose. */
+  public boolean advanceCommitPoint(long seqNo) {
+    long previous = index.commitPoint;
+    index.commitPoint = Math.max(previous, Math.min(seqNo, durableSeqNo));
+    return index.commitPoint > previous;
+  }
+
+  public void recordFlush(long seqNo) {
+    index.flushedSeqNo = Math.max(index.flushedSeqNo, seqNo);
+  }
+
+  /** Appends the next entries, and runs {@code onDurable} after their fsync. */
+  public void append(List<LogEntry> entries, Runnable onDurable) {
+    long firstSeqNo = entries.getFirst().operation().seqNo();
+    Invariants.check(
+        firstSeqNo == getLastSeqNo() + 1 && !index.damaged,
+        "shard %s cannot append seqNo %s to a log that ends at %s (damaged: %s)",
+        shardId,
+        firstSeqNo,
+        getLastSeqNo(),
+        index.damaged);
+    for (int start = 0; start < entries.size(); ) {
+      List<LogEntry> batch = cutBatch(entries.subList(start, entries.size()));
+      long position = nodeLog.appendRecord(new WalRecord.Entries(shardId, getCommitPoint(), batch));
+      index.addEntries(batch, position, nodeLog.getNanos());
+      start += batch.size();
+    }
+    cachedEntries.addAll(entries);
+    addCachedBytes(sumBytes(entries));
+    awaitDurable(onDurable);
+  }
+
+  /** Runs {@code action} once all changes of this log so far are durable. */
+  public void awaitDurable(Runnable action) {
+    long seqNo = getLastSeqNo();
+    long expectedGeneration = generation;
+    nodeLog
+        .getWal()
+        .awaitDurable(
+            () -> {
+              if (generation == expectedGeneration) {
+                durableSeqNo = Math.max(durableSeqNo, seqNo);
+              }
+              action.run();
+            });
+  }
+
+  /** Discards the uncommitted entries after {@code seqNo}; follow it with {@link #awaitDurable}. */
+  public void truncateAfter(long seqNo) {
+    Invariants.check(
+        seqNo >= getCommitPoint(),
+        "shard %s cannot truncate to seqNo %s, below its commit point %s",
+        shardId,
+        seqNo,
+        getCommitPoint());
+    if (seqNo >= getLastSeqNo()) {
+      return;
+    }
+    removeCached(toCacheIndex(seqNo + 1), cachedEntries.size());
+    nodeLog.appendRecord(new WalRecord.Truncation(shardId, seqNo));
+    index.truncateAfter(seqNo);
+    durableSeqNo = Math.min(durableSeqNo, seqNo);
+    generation++;
+  }
+
+  /** Accepts a damaged log as it is. The copy must no longer count as holding what it lost. */
+  public void repair() {
+    nodeLog.appendRecord(new WalRecord.Repair(shardId, getLastSeqNo()));
+    index.damaged = false;
+  }
+
+  /** Discards the whole log. The store can be deleted or replaced once {@code onDurable} runs. */
+  public void reset(Runnable onDurable) {
+    nodeLog.appendRecord(new WalRecord.Reset(shardId));
+    index.restartAt(0, nodeLog.getNanos());
+    index.flushedSeqNo = -1;
+    index.damaged = false;
+    discardCache();
+    awaitDurable(onDurable);
+  }
+
+  /** Drops the durable entries up to {@code seqNo} from memory. */
+  public void evictThrough(long seqNo) {
+    removeCached(0, toCacheIndex(Math.min(seqNo, durableSeqNo) + 1));
+  }
+
+  public boolean isCached(long seqNo) {
+    return seqNo > getLastSeqNo() - cachedEntries.size();
+  }
+
+  /** Returns one batch of cached entries that starts at {@code firstSeqNo}. */
+  public List<LogEntry> readCached(long firstSeqNo, long lastSeqNo) {
+    return List.copyOf(
+        cutBatch(cachedEntries.subList(toCacheIndex(firstSeqNo), toCacheIndex(lastSeqNo + 1))));
+  }
+
+  /** Returns a blocking task that reads one batch, from memory or from the WAL. */
+  public BlockingExecutor.Task<List<LogEntry>> prepareRead(long firstSeqNo, long lastSeqNo) {
+    if (isCached(firstSeqNo)) {
+      List<LogEntry> entries = readCached(firstSeqNo, lastSeqNo);
+      return () -> entries;
+    }
+    long endSeqNo = Math.min(lastSeqNo, getLastSeqNo() - cachedEntries.size()) + 1;
+    long[] positions = new long[(int) Math.min(MAX_READ_ENTRY_COUNT, endSeqNo - firstSeqNo)];
+    Arrays.setAll(positions, offset -> index.positions.get(firstSeqNo + offset));
+    return () -> readFromWal(firstSeqNo, positions);
+  }
+
+  /** Returns whether an entry that the store has not flushed lies before {@code position}. */
+  public boolean isUnflushedBefore(long position) {
+    long seqNo = Math.max(getFirstSeqNo(), index.flushedSeqNo + 1);
+    return seqNo <= getLastSeqNo() && index.positions.get(seqNo) < position;
+  }
+
+  /**
+   * Writes the unflushed entries again at the head of the WAL, so that a shard which cannot commit
+   * does not pin a segment.
+   */
+  public void rewriteUnflushed(BlockingExecutor executor) {
+    if (rewriting || index.damaged || index.flushedSeqNo >= getLastSeqNo()) {
+      return;
+    }
+    rewriting = true;
+    long firstSeqNo = index.flushedSeqNo + 1;
+    long expectedGeneration = generation;
+    executor.submit(
+        prepareRead(firstSeqNo, getLastSeqNo()),
+        Callback.of(
+            entries -> rewriteFrom(new ArrayList<>(entries), expectedGeneration, executor),
+            _ -> rewriting = false));
+  }
+
+  /** Collects the rest of the log, then writes one record, so that positions stay ascending. */
+  private void rewriteFrom(
+      List<LogEntry> entries, long expectedGeneration, BlockingExecutor executor) {
+    long firstSeqNo = entries.getFirst().operation().seqNo();
+    if (generation != expectedGeneration || firstSeqNo < getFirstSeqNo()) {
+      rewriting = false;
+      return;
+    }
+    long nextSeqNo = firstSeqNo + entries.size();
+    if (!isCached(nextSeqNo)) {
+      executor.submit(
+          prepareRead(nextSeqNo, getLastSeqNo()),
+          Callback.of(
+              batch -> {
+                entries.addAll(batch);
+                rewriteFrom(entries, expectedGeneration, executor);
+              },
+              _ -> rewriting = false));
+      return;
+    }
+    entries.addAll(cachedEntries.subList(toCacheIndex(nextSeqNo), cachedEntries.size()));
+    long position = nodeLog.appendRecord(new WalRecord.Entries(shardId, getCommitPoint(), entries));
+    awaitDurable(
+        () -> {
+          rewriting = false;
+          if (generation == expectedGeneration && firstSeqNo >= getFirstSeqNo()) {
+            index.addEntries(entries, position, nodeLog.getNanos());
+          }
+        });
+  }
+
+  void forgetBefore(long position) {
+    long seqNo = getFirstSeqNo();
+    while (seqNo <= getLastSeqNo() && index.positions.get(seqNo) < position) {
+      seqNo++;
+    }
+    index.positions.removeBefore(seqNo);
+    evictThrough(seqNo - 1);
+    // The entries before seqNo survive only if the store has them.
+    index.flushedSeqNo = Math.max(index.flushedSeqNo, seqNo - 1);
+  }
+
+  WalRecord.Summary summarize() {
+    return new WalRecord.Summary(shardId, index.flushedSeqNo, getLastSeqNo(), index.damaged);
+  }
+
+  private List<LogEntry> readFromWal(long firstSeqNo, long[] positions) throws IOException {
+    List<LogEntry> entries = new ArrayList<>();
+    long bytes = 0;
+    while (entries.size() < positions.length && bytes < BATCH_BYTES) {
+      int previousSize = entries.size();
+      long position = positions[previousSize];
+      if (NodeLog.decodeRecord(nodeLog.getWal().readRecord(position))
+              instanceof WalRecord.Entries record
+          && record.shardId().equals(shardId)) {
+        for (LogEntry entry : record.entries()) {
+          // A record can end with entries that were truncated later, and have another position.
+          if (entries.size() < positions.length
+              && positions[entries.size()] == position
+              && entry.operation().seqNo() == firstSeqNo + entries.size()) {
+            entries.add(entry);
+            bytes += entry.estimateBytes();
+          }
+        }
+      }
+      if (entries.size() == previousSize) {
+        throw new CorruptDataException(
+            "WAL position %d lacks seqNo %d of shard %s"
+                .formatted(position, firstSeqNo + previousSize, shardId));
+      }
+    }
+    return entries;
+  }
+
+  private int toCacheIndex(long seqNo) {
+    return Math.clamp(seqNo - (getLastSeqNo() + 1 - cachedEntries.size()), 0, cachedEntries.size());
+  }
+
+  private void discardCache() {
+    removeCached(0, cachedEntries.size());
+    durableSeqNo = getLastSeqNo();
+    generation++;
+  }
+
+  private void removeCached(int fromIndex, int toIndex) {
+    List<LogEntry> removed = cachedEntries.subList(fromIndex, toIndex);
+    addCachedBytes(-sumBytes(removed));
+    removed.clear();
+  }
+
+  private void addCachedBytes(long bytes) {
+    cachedBytes += bytes;
+    nodeLog.addCachedBytes(bytes);
+  }
+
+  private static List<LogEntry> cutBatch(List<LogEntry> entries) {
+    int count = 0;
+    for (long bytes = 0; count < entries.size() && bytes < BATCH_BYTES; count++) {
+      bytes += entries.get(count).estimateBytes();
+    }
+    return entries.subList(0, count);
+  }
+
+  /** Returns the approximate heap size of {@code entries}. */
+  public static long sumBytes(List<LogEntry> entries) {
+    long bytes = 0;
+    for (LogEntry entry : entries) {
+      bytes += entry.estimateBytes();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,25 @@
+package wulan.replication.log;
+
+import java.util.List;
+import wulan.runtime.ShardId;
+
+/** The content of one record of the node's WAL. */
+sealed interface WalRecord {
+  /** Contiguous entries. Entries that the log already has are only moved to this position. */
+  record Entries(ShardId shardId, long commitPoint, List<LogEntry> entries) implements WalRecord {}
+
+  /** Discards the entries after {@code lastSeqNo}. */
+  record Truncation(ShardId shardId, long lastSeqNo) implements WalRecord {}
+
+  /** Declares that a damaged log continues from {@code lastSeqNo}. */
+  record Repair(ShardId shardId, long lastSeqNo) implements WalRecord {}
+
+  /** Discards the whole log, before the store is deleted or replaced. */
+  record Reset(ShardId shardId) implements WalRecord {}
+
+  /** Preserves what must be known of each log after older segments are released. */
+  record Checkpoint(List<Summary> logs) implements WalRecord {}
+
+  /** A store that opens below {@code flushedSeqNo} has lost data. */
+  record Summary(ShardId shardId, long flushedSeqNo, long lastSeqNo, boolean damaged) {}
+}

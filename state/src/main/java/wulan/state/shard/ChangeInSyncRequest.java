@@ -1,0 +1,23 @@
+package wulan.state.shard;
+
+import java.util.List;
+import wulan.runtime.ShardId;
+
+/**
+ * A primary's compare-and-set of the in-sync set. Refused unless the sender is the primary of
+ * {@code primaryTerm}. Does nothing unless the epoch is {@code expectedEpoch}; otherwise increments
+ * the epoch, and makes those of the changes that are still valid.
+ */
+public record ChangeInSyncRequest(
+    ShardId shardId,
+    long primaryTerm,
+    long expectedEpoch,
+    List<Addition> additions,
+    List<Removal> removals)
+    implements ShardRequest {
+  /** A copy that holds every committed operation, in the process with {@code bootId}. */
+  public record Addition(long allocationId, long bootId) {}
+
+  /** A copy that holds up requests; {@code unreachable} if it does not answer the primary. */
+  public record Removal(long allocationId, boolean unreachable) {}
+}

@@ -1,0 +1,26 @@
+package wulan.state.shard;
+
+import java.util.List;
+import wulan.runtime.ShardId;
+
+/** Tells the master about copies on the sender. Repeated for as long as the condition lasts. */
+public record ReportCopiesRequest(List<Report> reports) implements ShardRequest {
+  /** The condition of a copy. */
+  public enum Status {
+    /** The copy has restarted with its log, and the shard has no primary. */
+    INTACT,
+    /** The store has failed, but the log is complete and opening is retried. */
+    FAILED,
+    /** The copy may have lost acknowledged writes. */
+    DAMAGED
+  }
+
+  /** Ignored unless the shard's term is still {@code primaryTerm}. The log ends at the last two. */
+  public record Report(
+      ShardId shardId,
+      long allocationId,
+      long primaryTerm,
+      Status status,
+      long lastTerm,
+      long lastSeqNo) {}
+}

@@ -1,0 +1,7 @@
+package wulan.state.shard;
+
+import wulan.state.MasterRequest;
+
+/** A request to the master that concerns primary terms or in-sync sets. */
+public sealed interface ShardRequest extends MasterRequest
+    permits ChangeInSyncRequest, HandOverRequest, ReportCopiesRequest, AcceptDataLossRequest {}
