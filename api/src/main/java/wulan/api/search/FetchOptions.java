@@ -1,0 +1,27 @@
+package wulan.api.search;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
+import wulan.api.query.Highlight;
+
+/**
+ * What each returned hit contains.
+ *
+ * @param includeId false for {@code stored_fields: _none_}
+ */
+public record FetchOptions(
+    SourceFilter source,
+    boolean includeId,
+    boolean includeVersion,
+    boolean includeSeqNo,
+    boolean explain,
+    List<DocValueField> docValueFields,
+    @Nullable Highlight highlight) {
+  public static final FetchOptions DEFAULT =
+      new FetchOptions(
+          new SourceFilter(true, List.of(), List.of()), true, false, false, false, List.of(), null);
+
+  /** The doc values of the fields that match {@code pattern}, with a date or decimal format. */
+  public record DocValueField(String pattern, @Nullable String format) {}
+}

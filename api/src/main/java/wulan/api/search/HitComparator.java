@@ -1,0 +1,62 @@
+package wulan.api.search;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.WulanException;
+
+/** The total order of hits: the sort keys or the score, then shard, then sequence number. */
+public final class HitComparator implements Comparator<Hit> {
+  private final List<SortKey> sort;
+
+  public HitComparator(List<SortKey> sort) {
+    this.sort = sort;
+  }
+
+  /** Throws a 400 if two indices give one sort key values of incomparable types. */
+  @Override
+  public int compare(Hit left, Hit right) {
+    int order = sort.isEmpty() ? Float.compare(right.score(), left.score()) : 0;
+    for (int i = 0; order == 0 && i < sort.size(); i++) {
+      order = compareByKey(sort.get(i), left.sortValues().get(i), right.sortValues().get(i));
+    }
+    if (order == 0) {
+      order = Integer.compare(left.shardOrdinal(), right.shardOrdinal());
+    }
+    return order != 0 ? order : Long.compare(left.seqNo(), right.seqNo());
+  }
+
+  /** Returns a negative number if {@code left} ranks before {@code right} under {@code key}. */
+  public static int compareByKey(SortKey key, @Nullable Object left, @Nullable Object right) {
+    if (left == null || right == null) {
+      int order = Boolean.compare(left == null, right == null);
+      return key instanceof SortKey.Field field && field.missing().equals(SortKey.MISSING_FIRST)
+          ? -order
+          : order;
+    }
+    return key.descending() ? compareValues(right, left) : compareValues(left, right);
+  }
+
+  private static int compareValues(Object left, Object right) {
+    if (left instanceof Long leftLong && right instanceof Long rightLong) {
+      return Long.compare(leftLong, rightLong);
+    } else if (left instanceof Number leftNumber && right instanceof Number rightNumber) {
+      return Double.compare(leftNumber.doubleValue(), rightNumber.doubleValue());
+    } else if (left instanceof String leftText && right instanceof String rightText) {
+      return compareCodePoints(leftText, rightText);
+    }
+    throw WulanException.illegalArgument(
+        "cannot sort on a field that is numeric in one index and a keyword in another");
+  }
+
+  /** Compares in code point order, which is Lucene's UTF-8 byte order. */
+  private static int compareCodePoints(String left, String right) {
+    int commonLength = Math.min(left.length(), right.length());
+    for (int i = 0; i < commonLength; i++) {
+      if (left.charAt(i) != right.charAt(i)) {
+        return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+      }
+    }
+    return Integer.compare(left.length(), right.length());
+  }
+}

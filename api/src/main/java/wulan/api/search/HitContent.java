@@ -1,0 +1,21 @@
+package wulan.api.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fetched parts of a hit.
+ *
+ * @param source the filtered source, or null if it was not requested
+ * @param extras the further JSON fields of the hit ({@code fields}, {@code highlight}, {@code
+ *     matched_queries}, {@code _explanation}, and {@code sort} if the sort values need formatting),
+ *     or null if there are none; not to be modified
+ */
+public record HitContent(
+    String index,
+    String id,
+    @Nullable String routing,
+    long version,
+    long primaryTerm,
+    byte @Nullable [] source,
+    @Nullable JsonNode extras) {}

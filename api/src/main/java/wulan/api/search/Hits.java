@@ -1,0 +1,56 @@
+package wulan.api.search;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The best hits of a set of shards, in rank order.
+ *
+ * @param totalCount the number of matches: exact up to the request's tracking limit, and otherwise
+ *     any number above that limit
+ * @param maxScore NaN if there is no hit or the request does not report it
+ */
+public record Hits(long totalCount, float maxScore, List<Hit> hits) {
+  public static final Hits EMPTY = new Hits(0, Float.NaN, List.of());
+
+  /** Merges the results of disjoint sets of shards and keeps the best {@code limit} hits. */
+  public static Hits merge(List<Hits> parts, List<SortKey> sort, int limit) {
+    return merge(parts, sort, limit, false);
+  }
+
+  /** With {@code collapse}, keeps only the best hit of each collapse key. */
+  public static Hits merge(List<Hits> parts, List<SortKey> sort, int limit, boolean collapse) {
+    if (parts.size() == 1 && parts.getFirst().hits.size() <= limit) {
+      return parts.getFirst();
+    }
+    long totalCount = 0;
+    float maxScore = Float.NaN;
+    List<Hit> candidates = new ArrayList<>();
+    for (Hits part : parts) {
+      totalCount += part.totalCount;
+      if (Float.isNaN(maxScore) || part.maxScore > maxScore) {
+        maxScore = part.maxScore;
+      }
+      candidates.addAll(part.hits);
+    }
+    candidates.sort(new HitComparator(sort));
+    if (collapse) {
+      Set<@Nullable Object> seenKeys = new HashSet<>();
+      candidates = candidates.stream().filter(hit -> seenKeys.add(hit.collapseKey())).toList();
+    }
+    return new Hits(totalCount, maxScore, candidates).slice(0, limit);
+  }
+
+  /** Returns at most {@code size} hits, starting at rank {@code from}. */
+  public Hits slice(int from, int size) {
+    int start = Math.min(from, hits.size());
+    return withHits(List.copyOf(hits.subList(start, start + Math.min(size, hits.size() - start))));
+  }
+
+  public Hits withHits(List<Hit> newHits) {
+    return new Hits(totalCount, maxScore, newHits);
+  }
+}

@@ -1,0 +1,33 @@
+package wulan.api.search;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position in the order of hits, after which a page starts.
+ *
+ * @param sortValues one value for each sort key, or the score if there is no sort
+ * @param shardOrdinal with {@code seqNo}, the position among the hits that tie on every key
+ */
+public record SearchAfter(List<@Nullable Object> sortValues, int shardOrdinal, long seqNo) {
+  /** Returns the position after all hits with these values. */
+  public static SearchAfter ofValues(List<@Nullable Object> sortValues) {
+    return new SearchAfter(sortValues, Integer.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Returns the position directly after {@code hit}. */
+  public static SearchAfter ofHit(Hit hit) {
+    return new SearchAfter(
+        hit.sortValues().isEmpty() ? List.of(hit.score()) : hit.sortValues(),
+        hit.shardOrdinal(),
+        hit.seqNo());
+  }
+
+  /** Returns the highest sequence number that is skipped among the tied hits of a shard. */
+  public long getLastSkippedSeqNo(int ordinal) {
+    if (ordinal == shardOrdinal) {
+      return seqNo;
+    }
+    return ordinal < shardOrdinal ? Long.MAX_VALUE : -1;
+  }
+}

@@ -1,0 +1,73 @@
+package wulan.api.search;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.query.Query;
+
+/**
+ * What a search asks of each shard.
+ *
+ * @param postFilter restricts the hits and their count, but not the aggregations
+ * @param totalHitsLimit the count up to which matches are counted exactly, or {@link #COUNT_NONE}
+ * @param terminateAfter the most matches to collect on each shard, or 0 for all
+ */
+public record SearchBody(
+    Query query,
+    @Nullable Query postFilter,
+    @Nullable Float minScore,
+    HitsRequest hits,
+    @Nullable SearchAfter searchAfter,
+    @Nullable Collapse collapse,
+    int totalHitsLimit,
+    int terminateAfter,
+    List<Aggregation> aggregations) {
+  public static final int COUNT_NONE = -1;
+  public static final int COUNT_ALL = Integer.MAX_VALUE;
+
+  /** Returns a search for {@code hits} of {@code query}, with an exact count. */
+  public static SearchBody of(Query query, HitsRequest hits) {
+    return new SearchBody(query, null, null, hits, null, null, COUNT_ALL, 0, List.of());
+  }
+
+  /** Returns a search for only {@code newAggregations} over the same matches. */
+  public SearchBody toAggregationsOnly(List<Aggregation> newAggregations) {
+    return new SearchBody(
+        query,
+        null,
+        minScore,
+        HitsRequest.NONE,
+        null,
+        null,
+        COUNT_NONE,
+        terminateAfter,
+        newAggregations);
+  }
+
+  /** Returns a search for the page after {@code position}, without count and aggregations. */
+  public SearchBody toNextPage(SearchAfter position) {
+    return new SearchBody(
+        query,
+        postFilter,
+        minScore,
+        hits,
+        position,
+        collapse,
+        COUNT_NONE,
+        terminateAfter,
+        List.of());
+  }
+
+  /** Returns a search for {@code innerHits} among the matches of {@code groupFilter}. */
+  public SearchBody toGroupSearch(Query groupFilter, HitsRequest innerHits) {
+    Query groupQuery =
+        new Query.Bool(List.of(query), List.of(groupFilter), List.of(), List.of(), null);
+    return new SearchBody(
+        groupQuery, postFilter, minScore, innerHits, null, null, COUNT_ALL, 0, List.of());
+  }
+
+  /** Merges the hits of disjoint sets of shards. */
+  public Hits mergeHits(List<Hits> parts) {
+    return Hits.merge(parts, hits.sort(), hits.getLimit(), collapse != null);
+  }
+}

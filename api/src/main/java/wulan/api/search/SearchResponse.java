@@ -1,0 +1,47 @@
+package wulan.api.search;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.AggregationResult;
+import wulan.runtime.Message;
+
+/**
+ * The answer to a search. Every shard is either fully included or listed in {@code failures}.
+ *
+ * @param body the search that was run, which says how the result is to be read
+ * @param hits the requested page, every hit with its content
+ * @param innerHits parallel to the hits of a collapse with inner hits, and otherwise empty
+ * @param aggregations finished results, parallel to the body's; empty if no shard answered
+ * @param contextId the ID of the scroll or point in time
+ */
+public record SearchResponse(
+    SearchBody body,
+    long tookMillis,
+    boolean timedOut,
+    boolean terminatedEarly,
+    int shardCount,
+    List<ShardFailure> failures,
+    Hits hits,
+    List<Map<String, Hits>> innerHits,
+    List<AggregationResult> aggregations,
+    @Nullable String contextId)
+    implements Message {
+  public SearchResponse withContextId(String newContextId) {
+    return withPage(body, hits, newContextId);
+  }
+
+  public SearchResponse withPage(SearchBody newBody, Hits newHits, String newContextId) {
+    return new SearchResponse(
+        newBody,
+        tookMillis,
+        timedOut,
+        terminatedEarly,
+        shardCount,
+        failures,
+        newHits,
+        innerHits,
+        aggregations,
+        newContextId);
+  }
+}

@@ -1,0 +1,66 @@
+package wulan.api.search;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One key of a sort. Hits that tie on every key are ordered by shard and sequence number. */
+public sealed interface SortKey {
+  String MISSING_FIRST = "_first";
+  String MISSING_LAST = "_last";
+
+  boolean descending();
+
+  /** How the values of a multi-valued field become one. */
+  enum Mode {
+    MIN,
+    MAX,
+    SUM,
+    AVG,
+    MEDIAN
+  }
+
+  record Score(boolean descending) implements SortKey {}
+
+  /** {@code _doc}: the sequence number, which unlike a Lucene doc ID is equal on every copy. */
+  record Doc(boolean descending) implements SortKey {}
+
+  /**
+   * {@code _shard_doc}: the shard ordinal above the low 40 bits, and the sequence number in them.
+   */
+  record ShardDoc(boolean descending) implements SortKey {}
+
+  /**
+   * The doc values of a field.
+   *
+   * @param missing {@link #MISSING_FIRST}, {@link #MISSING_LAST}, or a value to sort by instead
+   * @param unmappedType the type to assume in an index that does not map the field
+   * @param numericType {@code long} or {@code double}, to convert the values to
+   */
+  record Field(
+      String field,
+      boolean descending,
+      Mode mode,
+      String missing,
+      @Nullable String unmappedType,
+      @Nullable String numericType)
+      implements SortKey {
+    /** Returns the key with default options. */
+    public static Field of(String field, boolean descending) {
+      return new Field(
+          field, descending, descending ? Mode.MAX : Mode.MIN, MISSING_LAST, null, null);
+    }
+  }
+
+  record Point(double latitude, double longitude) {}
+
+  /** The distance from {@code origins} in a unit; {@code planar} selects a flat approximation. */
+  record GeoDistance(
+      String field,
+      boolean descending,
+      Mode mode,
+      List<Point> origins,
+      double metersPerUnit,
+      boolean planar,
+      boolean ignoreUnmapped)
+      implements SortKey {}
+}
