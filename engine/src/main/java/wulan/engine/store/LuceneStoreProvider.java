@@ -1,0 +1,109 @@
+package wulan.engine.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.document.IndexSchemas;
+import wulan.replication.ShardStore;
+import wulan.replication.ShardStoreProvider;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Invariants;
+import wulan.runtime.ShardId;
+import wulan.state.IndexMetadata;
+
+/** The shard stores under one directory, each in a subdirectory of its own. Thread-safe. */
+public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnapshots, Closeable {
+  private static final Pattern SHARD_DIRECTORY_NAME = Pattern.compile("([0-9a-f]{16})-(\\d+)");
+
+  private final Path directory;
+  private final IndexSchemas schemas;
+  private final Map<ShardId, LuceneShardStore> openStores = new ConcurrentHashMap<>();
+
+  /** Creates {@code directory} if it is missing. */
+  public LuceneStoreProvider(Path directory, IndexSchemas schemas) throws IOException {
+    this.directory = Files.createDirectories(directory).toRealPath();
+    this.schemas = schemas;
+    IOUtils.fsync(requireNonNull(this.directory.getParent()), true);
+    for (Path path : listDirectory()) {
+      if (ShardDirectory.isDeleted(path)) {
+        IOUtils.rm(path);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable ShardSnapshot acquireSnapshot(ShardId shardId) {
+    LuceneShardStore store = openStores.get(shardId);
+    return store == null ? null : store.acquireSnapshot();
+  }
+
+  @Override
+  public List<ShardId> listShards() throws IOException {
+    List<ShardId> shardIds = new ArrayList<>();
+    for (Path path : listDirectory()) {
+      Matcher name = SHARD_DIRECTORY_NAME.matcher(String.valueOf(path.getFileName()));
+      if (name.matches()) {
+        IndexUuid index = new IndexUuid(HexFormat.fromHexDigitsToLong(name.group(1)));
+        shardIds.add(new ShardId(index, Integer.parseInt(name.group(2))));
+      }
+    }
+    Collections.sort(shardIds);
+    return shardIds;
+  }
+
+  @Override
+  public ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException {
+    ShardDirectory shardDirectory = resolveClosedShard(shardId);
+    shardDirectory.prepareIndex();
+    LuceneShardStore store =
+        new LuceneShardStore(
+            shardDirectory.getIndexPath(),
+            index,
+            schemas,
+            closed -> openStores.remove(shardId, closed));
+    openStores.put(shardId, store);
+    return store;
+  }
+
+  @Override
+  public FileReceiver openFileReceiver(ShardId shardId) throws IOException {
+    return new CommitReceiver(resolveClosedShard(shardId));
+  }
+
+  @Override
+  public void deleteStore(ShardId shardId) throws IOException {
+    resolveClosedShard(shardId).deleteAll();
+  }
+
+  /** Closes the open stores without committing them. */
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(List.copyOf(openStores.values()));
+  }
+
+  private ShardDirectory resolveClosedShard(ShardId shardId) {
+    Invariants.check(!openStores.containsKey(shardId), "the store of shard %s is open", shardId);
+    String indexName = HexFormat.of().toHexDigits(shardId.index().value());
+    return new ShardDirectory(directory.resolve(indexName + "-" + shardId.number()));
+  }
+
+  private List<Path> listDirectory() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList();
+    }
+  }
+}

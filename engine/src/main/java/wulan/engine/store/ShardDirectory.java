@@ -1,0 +1,63 @@
+package wulan.engine.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * The directories of one shard. {@code index} is the store. {@code incoming} collects received
+ * files, which are linked into {@code staging}; renaming that to {@code installed} is the atomic
+ * step that replaces the store.
+ */
+record ShardDirectory(Path root) {
+  private static final String DELETED_SUFFIX = ".deleted";
+
+  Path getIndexPath() {
+    return root.resolve("index");
+  }
+
+  Path getIncomingPath() {
+    return root.resolve("incoming");
+  }
+
+  Path getStagingPath() {
+    return root.resolve("staging");
+  }
+
+  Path getInstalledPath() {
+    return root.resolve("installed");
+  }
+
+  /** Durably creates the store's directory and completes an interrupted installation. */
+  void prepareIndex() throws IOException {
+    if (Files.exists(getInstalledPath())) {
+      IOUtils.rm(getIndexPath());
+      Files.move(getInstalledPath(), getIndexPath(), StandardCopyOption.ATOMIC_MOVE);
+      IOUtils.fsync(root, true);
+    } else if (!Files.exists(getIndexPath())) {
+      Files.createDirectories(getIndexPath());
+      IOUtils.fsync(root, true);
+      IOUtils.fsync(requireNonNull(root.getParent()), true);
+    }
+  }
+
+  /** Deletes the shard atomically: a crash leaves all of it, or a directory that is ignored. */
+  void deleteAll() throws IOException {
+    Path deleted = root.resolveSibling(root.getFileName() + DELETED_SUFFIX);
+    IOUtils.rm(deleted);
+    if (Files.exists(root)) {
+      Files.move(root, deleted, StandardCopyOption.ATOMIC_MOVE);
+      IOUtils.fsync(requireNonNull(root.getParent()), true);
+      IOUtils.rm(deleted);
+    }
+  }
+
+  /** Returns whether {@code path} is the remainder of an interrupted {@link #deleteAll}. */
+  static boolean isDeleted(Path path) {
+    return path.toString().endsWith(DELETED_SUFFIX);
+  }
+}

@@ -1,0 +1,232 @@
+package wulan.engine.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.engine.store.TestIndices.SHARD_ID;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.engine.document.IndexSchemas;
+import wulan.replication.ShardStore;
+import wulan.replication.ShardStore.PinnedCommit;
+import wulan.replication.ShardStore.StoreFile;
+import wulan.replication.ShardStoreProvider.FileReceiver;
+import wulan.replication.StoredDocument;
+import wulan.runtime.CorruptDataException;
+import wulan.state.IndexMetadata;
+
+class LuceneStoreProviderTest {
+  private static final String PROPERTIES =
+      """
+      {"title": {"type": "text"}, "price": {"type": "long"},
+       "offers": {"type": "nested", "properties": {"amount": {"type": "long"}}}}""";
+
+  @TempDir Path directory;
+  private IndexMetadata index = TestIndices.createIndex(PROPERTIES);
+  private LuceneStoreProvider provider;
+  private LuceneStoreProvider target;
+  private ShardStore store;
+  private long nextSeqNo;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    provider = new LuceneStoreProvider(directory.resolve("source"), new IndexSchemas());
+    target = new LuceneStoreProvider(directory.resolve("target"), new IndexSchemas());
+    store = provider.openStore(SHARD_ID, index);
+  }
+
+  @AfterEach
+  void closeProviders() throws IOException {
+    provider.close();
+    target.close();
+  }
+
+  @Test
+  void getsUnrefreshedWritesButSearchesOnlyRefreshedOnes() throws IOException {
+    write("a7", "{\"price\":1}");
+    assertThat(store.getDocument("a7", true))
+        .usingRecursiveComparison()
+        .isEqualTo(
+            new StoredDocument(2, 0, 10, false, "seller-a7", "{\"price\":1}".getBytes(UTF_8)));
+    store.commit(new byte[0]);
+    assertThat(listVisibleIds(provider)).isEmpty();
+    store.refresh();
+    assertThat(listVisibleIds(provider)).containsExactly("a7");
+    assertThat(store.getDocument("a7", false))
+        .isEqualTo(new StoredDocument(2, 0, 10, false, "seller-a7", null));
+    assertThat(store.getDocument("b", true)).isNull();
+  }
+
+  @Test
+  void keepsDocumentsInSeqNoOrderThroughMerges() throws IOException {
+    Set<String> expectedIds = new LinkedHashSet<>();
+    Random random = new Random(1);
+    for (int step = 0; step < 300; step++) {
+      String id = "id" + random.nextInt(80);
+      write(id, "{\"offers\":[{\"amount\":1},{\"amount\":2}]}");
+      expectedIds.remove(id);
+      expectedIds.add(id);
+      store.refresh();
+      if (step % 50 == 0) {
+        store.commit(new byte[0]);
+      }
+    }
+    assertThat(listVisibleIds(provider)).containsExactlyElementsOf(expectedIds);
+    store.forceMerge(1);
+    assertThat(listVisibleIds(provider)).containsExactlyElementsOf(expectedIds);
+    assertThat(store.getStats().documentCount()).isEqualTo(expectedIds.size());
+    assertThat(store.getStats().deletedCount()).isZero();
+  }
+
+  @Test
+  void snapshotIsUnchangedByLaterWritesAndByDeletingTheStore() throws IOException {
+    write("a", "{\"price\":1}");
+    store.commit(new byte[0]);
+    store.refresh();
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      write("a", null);
+      store.refresh();
+      store.close();
+      provider.deleteStore(SHARD_ID);
+      assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
+      assertThat(provider.listShards()).isEmpty();
+      assertThat(snapshot.getVisibleSeqNo()).isZero();
+      assertThat(
+              new IndexSearcher(snapshot.getReader())
+                  .count(ShardSnapshot.createIdsQuery(List.of("a"))))
+          .isEqualTo(1);
+      assertThat(snapshot.getSource(snapshot.getReader().leaves().getFirst(), 0))
+          .asString(UTF_8)
+          .isEqualTo("{\"price\":1}");
+    }
+  }
+
+  @Test
+  void reopensAtTheLastCommit() throws IOException {
+    write("a", "{}");
+    store.commit(new byte[] {4, 2});
+    write("a", null);
+    write("b", "{}");
+    store.refresh();
+    reopenStore();
+    assertThat(provider.listShards()).containsExactly(SHARD_ID);
+    assertThat(store.getLastCommit().seqNo()).isZero();
+    assertThat(store.getLastCommit().metadata()).containsExactly(4, 2);
+    assertThat(listVisibleIds(provider)).containsExactly("a");
+  }
+
+  @Test
+  void keepsHiddenTombstonesThroughMergeAndRestart() throws IOException {
+    write("a", "{\"title\":\"motor\"}");
+    store.commit(new byte[0]);
+    write("a", null);
+    store.forceMerge(1);
+    store.commit(new byte[0]);
+    reopenStore();
+    assertThat(store.getDocument("a", true))
+        .isEqualTo(new StoredDocument(2, 1, 11, true, null, null));
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      assertThat(new IndexSearcher(snapshot.getReader()).count(MatchAllDocsQuery.INSTANCE))
+          .isZero();
+      assertThat(snapshot.getReader().getDocCount("title")).isZero();
+    }
+  }
+
+  @Test
+  void dropsTombstonesAfterGcDeletes() throws IOException {
+    index = TestIndices.createIndex(PROPERTIES, "index.gc_deletes", "2s");
+    for (String id : List.of("a", "b", "c", "d")) {
+      write(id, null);
+    }
+    store.commit(new byte[0]);
+    store.forceMerge(1);
+    store.commit(new byte[0]);
+    reopenStore();
+    assertThat(store.getDocument("a", false)).isNull();
+    assertThat(store.getDocument("b", false).deleted()).isTrue();
+  }
+
+  @Test
+  void copiesAPinnedCommitWithItsTombstonesAndResumes() throws IOException {
+    write("a", "{\"title\":\"motor\"}");
+    write("b", null);
+    store.commit(new byte[] {1});
+    try (PinnedCommit pinned = store.pinLastCommit()) {
+      write("a", null);
+      store.forceMerge(1);
+      store.commit(new byte[] {2});
+      StoreFile first = pinned.listFiles().getFirst();
+      try (FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
+        receiver.writeChunk(first, 0, pinned.readFile(first.name(), 0, 10));
+      }
+      try (FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
+        assertThat(receiver.getReceivedLength(first)).isEqualTo(10);
+        copyFiles(pinned, receiver);
+        receiver.installCommit(pinned.listFiles());
+      }
+      try (FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
+        for (StoreFile file : pinned.listFiles()) {
+          assertThat(receiver.getReceivedLength(file)).isEqualTo(file.length());
+        }
+      }
+    }
+    ShardStore copy = target.openStore(SHARD_ID, index);
+    assertThat(copy.getLastCommit().metadata()).containsExactly(1);
+    assertThat(copy.getDocument("b", false).deleted()).isTrue();
+    assertThat(listVisibleIds(target)).containsExactly("a");
+  }
+
+  @Test
+  void dropsACorruptReceivedFileAndRefusesToInstallWithoutIt() throws IOException {
+    write("a", "{}");
+    store.commit(new byte[0]);
+    try (PinnedCommit pinned = store.pinLastCommit();
+        FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
+      StoreFile file = pinned.listFiles().getFirst();
+      byte[] content = pinned.readFile(file.name(), 0, (int) file.length());
+      content[20] ^= 1;
+      assertThatThrownBy(() -> receiver.writeChunk(file, 0, content))
+          .isInstanceOf(CorruptDataException.class);
+      assertThat(receiver.getReceivedLength(file)).isZero();
+      assertThatThrownBy(() -> receiver.installCommit(pinned.listFiles()))
+          .hasMessageContaining("incomplete");
+      assertThatThrownBy(() -> receiver.getReceivedLength(new StoreFile("../x", 1, 1)))
+          .hasMessageContaining("invalid store file name");
+    }
+  }
+
+  private static void copyFiles(PinnedCommit pinned, FileReceiver receiver) throws IOException {
+    for (StoreFile file : pinned.listFiles()) {
+      for (long offset = receiver.getReceivedLength(file); offset < file.length(); offset += 100) {
+        receiver.writeChunk(file, offset, pinned.readFile(file.name(), offset, 100));
+      }
+    }
+  }
+
+  private void write(String id, String source) throws IOException {
+    store.applyOperations(
+        index, List.of(TestIndices.createOperation(index, nextSeqNo++, id, source)));
+  }
+
+  private void reopenStore() throws IOException {
+    store.close();
+    store = provider.openStore(SHARD_ID, index);
+  }
+
+  private static List<String> listVisibleIds(LuceneStoreProvider provider) throws IOException {
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      return TestIndices.listVisibleIds(snapshot);
+    }
+  }
+}
