@@ -23,6 +23,7 @@ import wulan.server.launcher.NodeProcess;
 /** Runs the demo scenario on a temporary local cluster. */
 @Command(
     name = "demo",
+    showDefaultValues = true,
     description =
         "Starts 3 masters and 3 data nodes, loads listings, searches under edits, kills a node and shows that nothing was lost.")
 final class DemoCommand implements Callable<Integer> {

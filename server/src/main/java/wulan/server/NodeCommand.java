@@ -11,6 +11,7 @@ import picocli.CommandLine.Mixin;
     name = "node",
     defaultValueProvider = OptionDefaults.class,
     sortOptions = false,
+    showDefaultValues = true,
     description =
         "Runs one node in the foreground; with no options, a one-node cluster on 127.0.0.1:9200. An option such as --data-dir can also come from WULAN_DATA_DIR or from the --config file.")
 final class NodeCommand implements Callable<Integer> {

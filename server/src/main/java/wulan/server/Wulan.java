@@ -18,7 +18,6 @@ import wulan.server.launcher.ClusterCommand;
     version = "Wulan Search 0.1.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    showDefaultValues = true,
     usageHelpAutoWidth = true,
     subcommands = {
       DemoCommand.class,

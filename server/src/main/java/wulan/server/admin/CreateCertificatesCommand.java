@@ -14,6 +14,7 @@ import wulan.server.security.CertificateAuthority;
 /** Creates a cluster's certificates, or renews the node certificate. */
 @Command(
     name = "create-certificates",
+    showDefaultValues = true,
     description =
         "Creates a CA, a node certificate and the admin secret. Run again to renew the node certificate or change its hosts.")
 final class CreateCertificatesCommand implements Callable<Integer> {

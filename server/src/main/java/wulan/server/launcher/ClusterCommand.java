@@ -16,6 +16,7 @@ public final class ClusterCommand {
   @Command(
       name = "start",
       sortOptions = false,
+      showDefaultValues = true,
       description =
           "Starts one process for each node, waits until all have joined, and writes DIR/cluster.json.")
   void startCluster(@Mixin ClusterOptions options) throws IOException, InterruptedException {
