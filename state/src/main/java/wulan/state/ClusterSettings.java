@@ -16,6 +16,13 @@ public final class ClusterSettings {
   public static final Setting<Integer> MAX_SHARDS_PER_NODE =
       REGISTRY.register(ofInt("cluster.max_shards_per_node", 1000, 1));
 
+  /**
+   * {@code true}, {@code false}, or patterns with an optional sign of which the first match
+   * decides.
+   */
+  public static final Setting<List<String>> AUTO_CREATE_INDEX =
+      REGISTRY.register(ofList("action.auto_create_index", "true"));
+
   // Placement.
   public static final Setting<String> LAYOUT =
       REGISTRY.register(

@@ -109,7 +109,7 @@ public final class IndexResolver {
     throw WulanException.illegalArgument(
         "no write index is defined for alias ["
             + name
-            + "]. Set is_write_index=true on exactly one of its indices");
+            + "]. The write index may be explicitly disabled using is_write_index=false or the alias points to multiple indices without one being designated as a write index");
   }
 
   /** Returns the index of a get. A missing name is a 404, an alias of several indices a 400. */

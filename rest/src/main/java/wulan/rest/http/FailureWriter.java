@@ -12,11 +12,18 @@ public final class FailureWriter {
   /** Writes {@code {"error": {"root_cause": [...], ...}, "status": N}}. */
   public static void writeErrorResponse(JsonGenerator generator, Failure failure)
       throws IOException {
+    generator.writeStartObject();
+    writeErrorField(generator, failure);
+    generator.writeNumberField("status", failure.status());
+    generator.writeEndObject();
+  }
+
+  /** Writes the member {@code "error": {"root_cause": [...], ...}}. */
+  public static void writeErrorField(JsonGenerator generator, Failure failure) throws IOException {
     Failure rootCause = failure;
     if (failure.type().equals("search_phase_execution_exception") && failure.cause() != null) {
       rootCause = failure.cause();
     }
-    generator.writeStartObject();
     generator.writeObjectFieldStart("error");
     generator.writeArrayFieldStart("root_cause");
     writeFailure(
@@ -25,8 +32,6 @@ public final class FailureWriter {
             rootCause.status(), rootCause.type(), rootCause.reason(), rootCause.details(), null));
     generator.writeEndArray();
     writeFields(generator, failure);
-    generator.writeEndObject();
-    generator.writeNumberField("status", failure.status());
     generator.writeEndObject();
   }
 

@@ -1,0 +1,13 @@
+package wulan.coordinator.document;
+
+import java.util.Set;
+import wulan.runtime.Rpc;
+import wulan.runtime.Scheduler;
+import wulan.state.ClusterView;
+
+/** What the dispatches of one node share. {@code activeDispatches} are told of each new state. */
+record DispatchContext(
+    Scheduler scheduler,
+    Rpc rpc,
+    ClusterView clusterView,
+    Set<PrimaryDispatch<?, ?>> activeDispatches) {}

@@ -1,0 +1,145 @@
+package wulan.coordinator.document;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.DocumentRead;
+import wulan.api.document.DocumentWrite;
+import wulan.api.document.WriteOptions;
+import wulan.api.document.WriteOutcome;
+import wulan.api.write.WriteItem;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+
+/**
+ * Routes writes and gets to their primaries, and retries them across failovers. Data loop only.
+ *
+ * <p>A callback fails only if the request as a whole was refused, and then nothing was written.
+ * Otherwise it gets one outcome for each item, in order.
+ */
+public final class DocumentCoordinator {
+  private static final long DEFAULT_MAX_IN_FLIGHT_BYTES = 256L << 20;
+  private static final long READ_TIMEOUT_NANOS = Nanos.ofSeconds(15);
+
+  /** An estimate of the heap that an item holds, besides its source, while it is in flight. */
+  private static final int ITEM_OVERHEAD_BYTES = 512;
+
+  private final ClusterView clusterView;
+  private final DispatchContext context;
+  private final IndexAutoCreator autoCreator;
+  private final long maxInFlightBytes;
+  private long inFlightBytes;
+
+  public DocumentCoordinator(
+      NodeRuntime runtime, ClusterView clusterView, MasterClient masterClient) {
+    this(runtime, clusterView, masterClient, DEFAULT_MAX_IN_FLIGHT_BYTES);
+  }
+
+  /** A request that would exceed {@code maxInFlightBytes} is a 429, unless it is the only one. */
+  public DocumentCoordinator(
+      NodeRuntime runtime,
+      ClusterView clusterView,
+      MasterClient masterClient,
+      long maxInFlightBytes) {
+    Lane lane = runtime.getLane(Lane.Kind.DATA);
+    this.clusterView = clusterView;
+    this.maxInFlightBytes = maxInFlightBytes;
+    context = new DispatchContext(lane.scheduler(), lane.rpc(), clusterView, new LinkedHashSet<>());
+    autoCreator = new IndexAutoCreator(lane.scheduler(), masterClient);
+    clusterView.addListener(
+        (_, _, _) ->
+            List.copyOf(context.activeDispatches()).forEach(PrimaryDispatch::handleNewState));
+  }
+
+  /**
+   * Executes {@code writes}; those of one document in the given order. Each applies at most once.
+   */
+  public void writeDocuments(
+      List<DocumentWrite> writes, WriteOptions options, Callback<List<WriteOutcome>> callback) {
+    long byteCount = 0;
+    for (DocumentWrite write : writes) {
+      byteCount += ITEM_OVERHEAD_BYTES + countSourceBytes(write.action());
+    }
+    Callback<List<WriteOutcome>> admitted = admitRequest(byteCount, callback);
+    if (admitted == null) {
+      return;
+    }
+    long startNanos = context.scheduler().getNanos();
+    long deadlineNanos = startNanos + options.timeoutNanos();
+    clusterView.awaitLease(
+        options.timeoutNanos(),
+        admitted.onResult(
+            state ->
+                autoCreator.createMissingIndices(
+                    state,
+                    writes,
+                    deadlineNanos,
+                    creationFailures ->
+                        new WriteDispatch(context, deadlineNanos, options, admitted)
+                            .start(writes, creationFailures))));
+  }
+
+  /** Reads the latest acknowledged value of each document. */
+  public void readDocuments(List<DocumentRead> reads, Callback<List<ReadOutcome>> callback) {
+    Callback<List<ReadOutcome>> admitted =
+        admitRequest((long) reads.size() * ITEM_OVERHEAD_BYTES, callback);
+    if (admitted != null) {
+      long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
+      clusterView.awaitLease(
+          READ_TIMEOUT_NANOS,
+          admitted.onResult(_ -> new ReadDispatch(context, deadlineNanos, admitted).start(reads)));
+    }
+  }
+
+  /** Refreshes the shards of {@code reads}, skipping those that cannot be resolved. */
+  public void refreshShards(List<DocumentRead> reads, Callback<Unit> callback) {
+    long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
+    clusterView.awaitLease(
+        READ_TIMEOUT_NANOS,
+        callback.onResult(_ -> new RefreshDispatch(context, deadlineNanos, callback).start(reads)));
+  }
+
+  /**
+   * Returns a callback that releases the bytes, or null after failing {@code callback} with a 429.
+   */
+  private <T> @Nullable Callback<T> admitRequest(long byteCount, Callback<T> callback) {
+    if (inFlightBytes > 0 && inFlightBytes + byteCount > maxInFlightBytes) {
+      callback.onFailure(
+          WulanException.rejected(
+              "rejected execution of coordinating operation [in_flight_bytes="
+                  + inFlightBytes
+                  + ", operation_bytes="
+                  + byteCount
+                  + ", max_in_flight_bytes="
+                  + maxInFlightBytes
+                  + "]"));
+      return null;
+    }
+    inFlightBytes += byteCount;
+    return Callback.of(
+        result -> {
+          inFlightBytes -= byteCount;
+          callback.onSuccess(result);
+        },
+        failure -> {
+          inFlightBytes -= byteCount;
+          callback.onFailure(failure);
+        });
+  }
+
+  private static long countSourceBytes(WriteItem.Action action) {
+    return switch (action) {
+      case WriteItem.Index index -> index.source().length;
+      case WriteItem.Create create -> create.source().length;
+      case WriteItem.Update update ->
+          update.partial().length + (update.upsert() == null ? 0L : update.upsert().length);
+      case WriteItem.Delete _ -> 0;
+    };
+  }
+}

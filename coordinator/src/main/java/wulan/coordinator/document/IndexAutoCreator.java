@@ -1,0 +1,141 @@
+package wulan.coordinator.document;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import wulan.api.document.DocumentWrite;
+import wulan.api.write.WriteItem;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+import wulan.state.CreateIndexRequest;
+import wulan.state.IndexNames;
+import wulan.state.IndexResolver;
+import wulan.state.MasterClient;
+import wulan.state.Settings;
+
+/** Creates the missing indices that writes address, with one master request for each name. */
+final class IndexAutoCreator {
+  private static final long MIN_TIMEOUT_NANOS = Nanos.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final MasterClient masterClient;
+
+  IndexAutoCreator(Scheduler scheduler, MasterClient masterClient) {
+    this.scheduler = scheduler;
+    this.masterClient = masterClient;
+  }
+
+  /**
+   * Calls {@code next}, inline if nothing is missing, with the failure of each name that was not
+   * created.
+   */
+  void createMissingIndices(
+      ClusterState state,
+      List<DocumentWrite> writes,
+      long deadlineNanos,
+      Consumer<Map<String, Failure>> next) {
+    Set<String> missingNames = null;
+    for (DocumentWrite write : writes) {
+      if (state.getIndex(write.index()) == null
+          && createsIndex(write)
+          && state.getAliasedIndices(write.index()).isEmpty()) {
+        missingNames = missingNames == null ? new LinkedHashSet<>() : missingNames;
+        missingNames.add(write.index());
+      }
+    }
+    if (missingNames == null) {
+      next.accept(Map.of());
+      return;
+    }
+    Map<String, Failure> failures = new HashMap<>();
+    Set<String> pendingNames = new HashSet<>(missingNames);
+    for (String name : missingNames) {
+      Runnable markDone =
+          () -> {
+            pendingNames.remove(name);
+            if (pendingNames.isEmpty()) {
+              next.accept(failures);
+            }
+          };
+      createIndex(
+          state,
+          name,
+          deadlineNanos,
+          Callback.of(
+              _ -> markDone.run(),
+              failure -> {
+                failures.put(name, failure.getFailure());
+                markDone.run();
+              }));
+    }
+  }
+
+  /** A delete creates an index only to keep the tombstone of an external version. */
+  private static boolean createsIndex(DocumentWrite write) {
+    return !write.requireAlias()
+        && (!(write.action() instanceof WriteItem.Delete)
+            || write.condition() instanceof WriteItem.ExternalVersion);
+  }
+
+  private void createIndex(
+      ClusterState state, String name, long deadlineNanos, Callback<ClusterState> callback) {
+    try {
+      IndexNames.validateIndexName(name);
+      checkCreationAllowed(state, name);
+    } catch (WulanException failure) {
+      callback.onFailure(failure);
+      return;
+    }
+    CreateIndexRequest request =
+        new CreateIndexRequest(
+            new IndexUuid(Ids.generateId(scheduler.getRandom())),
+            name,
+            Settings.EMPTY,
+            Json.createObject(),
+            List.of());
+    // Once the write is acknowledged, a get through any other node must find the index.
+    masterClient.submit(
+        request,
+        MasterClient.Completion.ACKNOWLEDGED,
+        Math.max(MIN_TIMEOUT_NANOS, deadlineNanos - scheduler.getNanos()),
+        callback);
+  }
+
+  private static void checkCreationAllowed(ClusterState state, String name) {
+    List<String> rules = ClusterSettings.AUTO_CREATE_INDEX.get(state);
+    for (String rule : rules) {
+      if (rule.equals("true")
+          || Wildcards.matches(rule.startsWith("+") ? rule.substring(1) : rule, name)) {
+        return;
+      }
+      if (rule.equals("false")
+          || (rule.startsWith("-") && Wildcards.matches(rule.substring(1), name))) {
+        break;
+      }
+    }
+    throw new Failure(
+            404,
+            IndexResolver.INDEX_NOT_FOUND,
+            "no such index ["
+                + name
+                + "] and ["
+                + ClusterSettings.AUTO_CREATE_INDEX.key()
+                + "] is "
+                + rules)
+        .withDetail("index", name)
+        .toException();
+  }
+}

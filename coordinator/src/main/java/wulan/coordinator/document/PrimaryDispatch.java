@@ -1,0 +1,288 @@
+package wulan.coordinator.document;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.protocol.ShardFailures;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Failure;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.Request;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.DocumentRouting;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexResolver;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+
+/**
+ * Delivers the items of one client request to their primaries, with one call for each node, until
+ * every shard has an outcome or the deadline passes. A shard is retried after a backoff, or at once
+ * when a state names another primary, even while its call is unanswered. Data loop only.
+ *
+ * @param <I> the type of an item
+ * @param <R> the response of a node
+ */
+abstract class PrimaryDispatch<I, R extends Message> {
+  private static final long MIN_BACKOFF_NANOS = Nanos.ofMillis(10);
+  private static final long MAX_BACKOFF_NANOS = Nanos.ofMillis(500);
+
+  /** A short client timeout limits the wait for a primary; it does not cut off a healthy one. */
+  private static final long MIN_EXECUTION_NANOS = Nanos.ofSeconds(1);
+
+  /** The time for a node's own timeout response, which is more exact than ours, to arrive. */
+  private static final long RESPONSE_MARGIN_NANOS = Nanos.ofMillis(500);
+
+  /** An unanswered call, which is cancelled when no shard waits for it any more. */
+  static final class Call {
+    private Cancellable handle = () -> {};
+    private int batchCount;
+  }
+
+  protected final DispatchContext context;
+  private final long deadlineNanos;
+  private final Map<ShardId, ShardBatch<I>> batches = new LinkedHashMap<>();
+  private int finishedCount;
+  private boolean completed;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private @Nullable Cancellable retryTimer;
+
+  PrimaryDispatch(DispatchContext context, long deadlineNanos) {
+    this.context = context;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  protected abstract Request<R> createRequest(
+      long stateVersion, long timeoutNanos, List<ShardBatch<I>> nodeBatches);
+
+  /** Handles the outcome at {@code outcomeIndex}. A batch that it leaves unfinished is retried. */
+  protected abstract void handleOutcome(ShardBatch<I> batch, R response, int outcomeIndex);
+
+  /** Gives every item of {@code batch} the outcome {@code failure}. */
+  protected abstract void recordFailure(ShardBatch<I> batch, Failure failure);
+
+  /** Reports the outcomes to the client. Called once. */
+  protected abstract void completeRequest();
+
+  /** Returns why a shard with an active primary cannot be sent to yet, or null. */
+  protected @Nullable String findObstacle(
+      ShardBatch<I> batch, ShardRouting shard, ClusterState state) {
+    return null;
+  }
+
+  /** Returns how much longer than its timeout a healthy node can take to answer. */
+  protected long getExtraWaitNanos() {
+    return 0;
+  }
+
+  /** Adds an item to its shard's batch. Throws a 400 if the index requires a routing value. */
+  protected final void addItem(
+      IndexResolver.DocumentTarget target, String id, int itemIndex, I item) {
+    IndexMetadata index = target.index().metadata();
+    if (target.routing() == null && index.mapping().isRoutingRequired()) {
+      throw new Failure(
+              400,
+              "routing_missing_exception",
+              "routing is required for [" + index.name() + "]/[" + id + "]")
+          .withDetail("index", index.name())
+          .toException();
+    }
+    ShardId shardId =
+        new ShardId(
+            index.uuid(),
+            DocumentRouting.computeShardNumber(
+                index, target.routing() == null ? id : target.routing()));
+    ShardBatch<I> batch = batches.computeIfAbsent(shardId, _ -> new ShardBatch<>(shardId, index));
+    batch.items.add(item);
+    batch.itemIndices.add(itemIndex);
+  }
+
+  /** Starts the delivery, after all items have been added. */
+  protected final void startDelivery() {
+    context.activeDispatches().add(this);
+    sendWaitingBatches();
+  }
+
+  protected final void finishBatch(ShardBatch<I> batch) {
+    batch.finished = true;
+    finishedCount++;
+  }
+
+  protected final void failBatch(ShardBatch<I> batch, Failure failure) {
+    recordFailure(batch, failure);
+    finishBatch(batch);
+  }
+
+  /** Leaves the batch for a retry if the node was not its primary, and fails it otherwise. */
+  protected final void handleRefusal(ShardBatch<I> batch, Failure failure) {
+    if (failure.type().equals(ShardFailures.NOT_PRIMARY)) {
+      batch.lastProblem = failure.reason();
+    } else {
+      failBatch(batch, failure);
+    }
+  }
+
+  /** Abandons the attempts whose primary has been replaced, and retries every waiting shard. */
+  final void handleNewState() {
+    ClusterState state = context.clusterView().getState();
+    boolean anyWaiting = false;
+    for (ShardBatch<I> batch : batches.values()) {
+      Call call = batch.call;
+      if (call != null) {
+        ShardRouting shard = state.getShard(batch.shardId);
+        if (shard == null || shard.primaryTerm() != batch.primaryTerm) {
+          markAttemptLost(batch, "the primary was replaced before it answered");
+          if (--call.batchCount == 0) {
+            call.handle.cancel();
+          }
+        }
+      }
+      anyWaiting |= isWaiting(batch);
+    }
+    if (anyWaiting) {
+      backoffNanos = MIN_BACKOFF_NANOS;
+      sendWaitingBatches();
+    }
+  }
+
+  private void sendWaitingBatches() {
+    ClusterState state = context.clusterView().getState();
+    long remainingNanos = deadlineNanos - context.scheduler().getNanos();
+    Map<NodeId, List<ShardBatch<I>>> batchesByNode = new LinkedHashMap<>();
+    for (ShardBatch<I> batch : batches.values()) {
+      NodeId nodeId = isWaiting(batch) ? selectPrimary(batch, state, remainingNanos <= 0) : null;
+      if (nodeId != null) {
+        batchesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>(1)).add(batch);
+      }
+    }
+    batchesByNode.forEach(
+        (nodeId, nodeBatches) ->
+            sendCall(state, nodeId, nodeBatches, Math.max(remainingNanos, MIN_EXECUTION_NANOS)));
+    completeOrScheduleRetry();
+  }
+
+  /** Returns the node to send {@code batch} to, or null if it has to wait or has now failed. */
+  private @Nullable NodeId selectPrimary(ShardBatch<I> batch, ClusterState state, boolean expired) {
+    ShardRouting shard = state.getShard(batch.shardId);
+    if (shard == null) {
+      failBatch(batch, IndexResolver.createIndexNotFound(batch.index.name()).getFailure());
+      return null;
+    }
+    ShardCopy primary = shard.findActivePrimary(state);
+    String obstacle =
+        primary == null ? "primary shard is not active" : findObstacle(batch, shard, state);
+    if (primary != null && obstacle == null && (!expired || batch.primaryTerm == 0)) {
+      batch.primaryTerm = shard.primaryTerm();
+      return primary.nodeId();
+    }
+    if (expired) {
+      failBatch(
+          batch,
+          new Failure(
+                  503,
+                  ShardFailures.NOT_PRIMARY,
+                  batch.describeShard()
+                      + " "
+                      + Objects.requireNonNullElse(obstacle, batch.lastProblem)
+                      + ", and the timeout has elapsed")
+              .withDetail("index", batch.index.name()));
+    }
+    return null;
+  }
+
+  private void sendCall(
+      ClusterState state, NodeId nodeId, List<ShardBatch<I>> nodeBatches, long timeoutNanos) {
+    Call call = new Call();
+    call.batchCount = nodeBatches.size();
+    nodeBatches.forEach(batch -> batch.call = call);
+    call.handle =
+        context
+            .rpc()
+            .call(
+                requireNonNull(state.getNode(nodeId)).address(),
+                createRequest(state.version(), timeoutNanos, nodeBatches),
+                timeoutNanos + RESPONSE_MARGIN_NANOS + getExtraWaitNanos(),
+                Callback.of(
+                    response -> handleResponse(call, nodeBatches, response),
+                    failure -> handleCallFailure(call, nodeBatches, failure)));
+  }
+
+  private void handleResponse(Call call, List<ShardBatch<I>> nodeBatches, R response) {
+    for (int i = 0; i < nodeBatches.size(); i++) {
+      ShardBatch<I> batch = nodeBatches.get(i);
+      if (batch.call == call) {
+        batch.call = null;
+        handleOutcome(batch, response, i);
+      }
+    }
+    completeOrScheduleRetry();
+  }
+
+  private void handleCallFailure(
+      Call call, List<ShardBatch<I>> nodeBatches, WulanException exception) {
+    Failure failure = exception.getFailure();
+    for (ShardBatch<I> batch : nodeBatches) {
+      if (batch.call == call && failure.status() < 500) {
+        batch.call = null;
+        failBatch(batch, failure);
+      } else if (batch.call == call) {
+        markAttemptLost(batch, failure.reason());
+      }
+    }
+    completeOrScheduleRetry();
+  }
+
+  protected final void markAttemptLost(ShardBatch<I> batch, String problem) {
+    batch.call = null;
+    batch.possiblyExecuted = true;
+    batch.lastProblem = problem;
+  }
+
+  private void completeOrScheduleRetry() {
+    if (completed) {
+      return;
+    }
+    if (finishedCount == batches.size()) {
+      completed = true;
+      context.activeDispatches().remove(this);
+      if (retryTimer != null) {
+        retryTimer.cancel();
+      }
+      completeRequest();
+    } else if (retryTimer == null && hasWaitingBatch()) {
+      retryTimer =
+          context
+              .scheduler()
+              .schedule(
+                  Math.clamp(deadlineNanos - context.scheduler().getNanos(), 0, backoffNanos),
+                  () -> {
+                    retryTimer = null;
+                    sendWaitingBatches();
+                  });
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    }
+  }
+
+  private boolean hasWaitingBatch() {
+    for (ShardBatch<I> batch : batches.values()) {
+      if (isWaiting(batch)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isWaiting(ShardBatch<?> batch) {
+    return !batch.finished && batch.call == null;
+  }
+}

@@ -1,0 +1,94 @@
+package wulan.coordinator.document;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import wulan.api.document.DocumentRead;
+import wulan.replication.protocol.GetRequest;
+import wulan.replication.protocol.GetResponse;
+import wulan.replication.protocol.ShardFailures;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexResolver;
+
+/** Delivers the gets of one request. They are safe to repeat. */
+final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
+  private final Callback<List<ReadOutcome>> callback;
+  private ReadOutcome[] outcomes = {};
+
+  ReadDispatch(DispatchContext context, long deadlineNanos, Callback<List<ReadOutcome>> callback) {
+    super(context, deadlineNanos);
+    this.callback = callback;
+  }
+
+  void start(List<DocumentRead> reads) {
+    ClusterState state = context.clusterView().getState();
+    outcomes = new ReadOutcome[reads.size()];
+    for (int i = 0; i < outcomes.length; i++) {
+      DocumentRead read = reads.get(i);
+      try {
+        addItem(
+            IndexResolver.resolveReadTarget(state, read.index(), read.routing()),
+            read.id(),
+            i,
+            read);
+      } catch (WulanException failure) {
+        outcomes[i] = new ReadOutcome(null, null, failure.getFailure());
+      }
+    }
+    startDelivery();
+  }
+
+  @Override
+  protected GetRequest createRequest(
+      long stateVersion, long timeoutNanos, List<ShardBatch<DocumentRead>> nodeBatches) {
+    List<GetRequest.Shard> shards = new ArrayList<>(nodeBatches.size());
+    for (ShardBatch<DocumentRead> batch : nodeBatches) {
+      List<String> ids = new ArrayList<>(batch.items.size());
+      boolean includeSource = false;
+      for (DocumentRead read : batch.items) {
+        ids.add(read.id());
+        includeSource |= read.includeSource();
+      }
+      shards.add(new GetRequest.Shard(batch.shardId, ids, includeSource));
+    }
+    return new GetRequest(stateVersion, timeoutNanos, shards);
+  }
+
+  @Override
+  protected void handleOutcome(
+      ShardBatch<DocumentRead> batch, GetResponse response, int outcomeIndex) {
+    switch (response.shards().get(outcomeIndex)) {
+      case GetResponse.Completed completed -> {
+        for (int i = 0; i < batch.items.size(); i++) {
+          outcomes[batch.itemIndices.get(i)] =
+              new ReadOutcome(batch.index, completed.documents().get(i), null);
+        }
+        finishBatch(batch);
+      }
+      case GetResponse.Failed(Failure failure) -> handleRefusal(batch, failure);
+    }
+  }
+
+  @Override
+  protected void recordFailure(ShardBatch<DocumentRead> batch, Failure failure) {
+    Failure reported =
+        failure.type().equals(ShardFailures.NOT_PRIMARY)
+            ? new Failure(
+                failure.status(),
+                "no_shard_available_action_exception",
+                failure.reason(),
+                failure.details(),
+                null)
+            : failure;
+    batch.itemIndices.forEach(
+        itemIndex -> outcomes[itemIndex] = new ReadOutcome(batch.index, null, reported));
+  }
+
+  @Override
+  protected void completeRequest() {
+    callback.onSuccess(Arrays.asList(outcomes));
+  }
+}

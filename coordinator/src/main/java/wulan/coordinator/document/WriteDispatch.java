@@ -1,0 +1,202 @@
+package wulan.coordinator.document;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.DocumentWrite;
+import wulan.api.document.WriteOptions;
+import wulan.api.document.WriteOutcome;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.replication.protocol.ShardFailures;
+import wulan.replication.protocol.WriteRequest;
+import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexResolver;
+import wulan.state.ShardRouting;
+
+/**
+ * Delivers the writes of one request. Every attempt carries the same request ID and the same items,
+ * by which a primary recognizes a retry. After an attempt that may have been executed, a failure is
+ * reported as an unknown outcome.
+ */
+final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
+  private static final int GENERATED_ID_BYTES = 15;
+  private static final long MAX_REFRESH_WAIT_NANOS = Nanos.ofSeconds(300);
+
+  private final WriteOptions options;
+  private final Callback<List<WriteOutcome>> callback;
+  private final long requestId;
+  private final long startNanos;
+  private WriteOutcome[] outcomes = {};
+
+  WriteDispatch(
+      DispatchContext context,
+      long deadlineNanos,
+      WriteOptions options,
+      Callback<List<WriteOutcome>> callback) {
+    super(context, deadlineNanos);
+    this.options = options;
+    this.callback = callback;
+    requestId = context.scheduler().getRandom().nextLong() | 1;
+    startNanos = context.scheduler().getNanos();
+  }
+
+  /** {@code creationFailures} tells why each index that is still missing was not created. */
+  void start(List<DocumentWrite> writes, Map<String, Failure> creationFailures) {
+    ClusterState state = context.clusterView().getState();
+    outcomes = new WriteOutcome[writes.size()];
+    for (int i = 0; i < outcomes.length; i++) {
+      DocumentWrite write = writes.get(i);
+      try {
+        IndexResolver.DocumentTarget target = resolveTarget(state, write, creationFailures);
+        String id = write.id() != null ? write.id() : generateId();
+        addItem(
+            target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));
+      } catch (WulanException failure) {
+        outcomes[i] =
+            new WriteOutcome(
+                write.index(), write.id(), new WriteResult.Failed(failure.getFailure()));
+      }
+    }
+    startDelivery();
+  }
+
+  private static IndexResolver.DocumentTarget resolveTarget(
+      ClusterState state, DocumentWrite write, Map<String, Failure> creationFailures) {
+    String name = write.index();
+    if (write.requireAlias() && state.getAliasedIndices(name).isEmpty()) {
+      throw new Failure(
+              404,
+              IndexResolver.INDEX_NOT_FOUND,
+              "no such index ["
+                  + name
+                  + "] and [require_alias] request flag is [true] and ["
+                  + name
+                  + "] is not an alias")
+          .withDetail("index", name)
+          .toException();
+    }
+    IndexResolver.DocumentTarget target =
+        IndexResolver.findWriteTarget(state, name, write.routing());
+    if (target == null) {
+      Failure creationFailure = creationFailures.get(name);
+      throw creationFailure != null
+          ? creationFailure.toException()
+          : IndexResolver.createIndexNotFound(name);
+    }
+    return target;
+  }
+
+  private String generateId() {
+    byte[] bytes = new byte[GENERATED_ID_BYTES];
+    context.scheduler().getRandom().nextBytes(bytes);
+    return Base64.getUrlEncoder().encodeToString(bytes);
+  }
+
+  @Override
+  protected @Nullable String findObstacle(
+      ShardBatch<WriteItem> batch, ShardRouting shard, ClusterState state) {
+    if (options.activeCopyCount() == 1 || batch.possiblyExecuted) {
+      return null;
+    }
+    long activeCount = shard.copies().stream().filter(copy -> copy.isActive(state)).count();
+    int requiredCount =
+        options.activeCopyCount() != WriteOptions.ALL_COPIES
+            ? options.activeCopyCount()
+            : requireNonNull(state.getIndex(batch.shardId.index())).metadata().replicaCount() + 1;
+    return activeCount >= requiredCount
+        ? null
+        : "Not enough active copies to meet shard count of ["
+            + requiredCount
+            + "] (have "
+            + activeCount
+            + ", needed "
+            + requiredCount
+            + ")";
+  }
+
+  @Override
+  protected long getExtraWaitNanos() {
+    return options.refresh() == RefreshPolicy.NONE ? 0 : MAX_REFRESH_WAIT_NANOS;
+  }
+
+  @Override
+  protected WriteRequest createRequest(
+      long stateVersion, long timeoutNanos, List<ShardBatch<WriteItem>> nodeBatches) {
+    List<WriteRequest.Shard> shards = new ArrayList<>(nodeBatches.size());
+    for (ShardBatch<WriteItem> batch : nodeBatches) {
+      shards.add(
+          new WriteRequest.Shard(
+              batch.shardId,
+              batch.primaryTerm,
+              batch.possiblyExecuted,
+              batch.knownCommitPoint,
+              batch.items));
+    }
+    return new WriteRequest(requestId, stateVersion, timeoutNanos, options.refresh(), shards);
+  }
+
+  @Override
+  protected void handleOutcome(
+      ShardBatch<WriteItem> batch, WriteResponse response, int outcomeIndex) {
+    switch (response.shards().get(outcomeIndex)) {
+      case WriteResponse.Completed(List<WriteResult> results) -> {
+        for (int i = 0; i < results.size(); i++) {
+          recordResult(batch, i, results.get(i));
+        }
+        finishBatch(batch);
+      }
+      case WriteResponse.NotExecuted(Failure failure) -> handleRefusal(batch, failure);
+      case WriteResponse.Unknown(Failure failure) -> markAttemptLost(batch, failure.reason());
+      case WriteResponse.RetryUnverified unverified -> {
+        if (unverified.precedesFirstAttempt(context.scheduler().getNanos() - startNanos)) {
+          batch.knownCommitPoint = unverified.seqNo();
+        } else {
+          failBatch(
+              batch,
+              new Failure(
+                  503,
+                  ShardFailures.NOT_PRIMARY,
+                  "the primary cannot tell whether an earlier attempt was executed"));
+        }
+      }
+    }
+  }
+
+  @Override
+  protected void recordFailure(ShardBatch<WriteItem> batch, Failure failure) {
+    boolean unknown =
+        batch.possiblyExecuted && !failure.type().equals(IndexResolver.INDEX_NOT_FOUND);
+    WriteResult result =
+        new WriteResult.Failed(
+            unknown
+                ? ShardFailures.createUnknownOutcome(batch.shardId, batch.lastProblem)
+                    .withDetail("index", batch.index.name())
+                    .withCause(failure)
+                : failure);
+    for (int i = 0; i < batch.items.size(); i++) {
+      recordResult(batch, i, result);
+    }
+  }
+
+  private void recordResult(ShardBatch<WriteItem> batch, int batchIndex, WriteResult result) {
+    outcomes[batch.itemIndices.get(batchIndex)] =
+        new WriteOutcome(batch.index.name(), batch.items.get(batchIndex).id(), result);
+  }
+
+  @Override
+  protected void completeRequest() {
+    callback.onSuccess(Arrays.asList(outcomes));
+  }
+}

@@ -1,0 +1,124 @@
+package wulan.rest.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import wulan.api.document.DocumentWrite;
+import wulan.api.document.WriteOptions;
+import wulan.api.document.WriteOutcome;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteResult;
+import wulan.coordinator.document.DocumentCoordinator;
+import wulan.rest.http.Access;
+import wulan.rest.http.FailureWriter;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.runtime.Failure;
+import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
+
+/** Serves {@code _bulk}. The error of an invalid item names its line in the request body. */
+final class BulkHandler implements RestHandler {
+  private static final List<String> PARAMETER_NAMES =
+      List.of("routing", "require_alias", "pipeline");
+
+  private final DocumentCoordinator coordinator;
+
+  BulkHandler(DocumentCoordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  @Override
+  public Action prepare(RestRequest request) {
+    long startNanos = System.nanoTime();
+    WriteSpec defaults = new WriteSpec("index");
+    defaults.index = request.getString("index");
+    defaults.readParameters(request, PARAMETER_NAMES);
+    defaults.sourceFilter = SourceParameters.parseSourceFilter(request);
+    WriteOptions options = WriteParameters.parseOptions(request);
+    if (request.getBody().length == 0) {
+      throw new WulanException(400, "parse_exception", "request body is required");
+    }
+    List<BulkItem> items = new BulkParser(request.getBody(), defaults).parseItems();
+    List<DocumentWrite> writes = new ArrayList<>(items.size());
+    Set<String> authorizedIndices = new HashSet<>();
+    for (BulkItem item : items) {
+      if (item.write() != null) {
+        if (authorizedIndices.add(item.write().index())) {
+          request.getAuthorizer().authorize(Access.WRITE, item.write().index());
+        }
+        writes.add(item.write());
+      }
+    }
+    return callback ->
+        coordinator.writeDocuments(
+            writes,
+            options,
+            callback.onResult(
+                outcomes -> {
+                  long tookMillis = Nanos.toMillis(System.nanoTime() - startNanos);
+                  callback.onSuccess(
+                      RestResponse.ofJson(
+                          200,
+                          generator ->
+                              writeResponse(
+                                  generator, items, outcomes, options.refresh(), tookMillis)));
+                }));
+  }
+
+  /** {@code outcomes} has one element for each valid item. */
+  private static void writeResponse(
+      JsonGenerator generator,
+      List<BulkItem> items,
+      List<WriteOutcome> outcomes,
+      RefreshPolicy refresh,
+      long tookMillis)
+      throws IOException {
+    generator.writeStartObject();
+    generator.writeNumberField("took", tookMillis);
+    generator.writeBooleanField(
+        "errors",
+        outcomes.size() < items.size()
+            || outcomes.stream()
+                .anyMatch(outcome -> outcome.result() instanceof WriteResult.Failed));
+    generator.writeArrayFieldStart("items");
+    Iterator<WriteOutcome> remainingOutcomes = outcomes.iterator();
+    for (BulkItem item : items) {
+      WriteSpec spec = item.spec();
+      WriteOutcome outcome =
+          item.failure() == null
+              ? remainingOutcomes.next()
+              : new WriteOutcome(
+                  Objects.requireNonNullElse(spec.index, ""),
+                  spec.id,
+                  new WriteResult.Failed(item.failure()));
+      generator.writeStartObject();
+      generator.writeObjectFieldStart(spec.operation);
+      switch (outcome.result()) {
+        case WriteResult.Success success ->
+            WriteResponses.writeSuccess(generator, outcome, success, refresh, spec.sourceFilter);
+        case WriteResult.Failed(Failure failure) -> {
+          generator.writeStringField("_index", outcome.index());
+          generator.writeStringField("_id", outcome.id());
+          generator.writeFieldName("error");
+          FailureWriter.writeFailure(
+              generator,
+              failure.status() == 400
+                  ? failure.withDetail("line", Integer.toString(item.lineNumber()))
+                  : failure);
+        }
+      }
+      generator.writeNumberField("status", WriteResponses.getStatus(outcome.result()));
+      generator.writeEndObject();
+      generator.writeEndObject();
+    }
+    generator.writeEndArray();
+    generator.writeEndObject();
+  }
+}

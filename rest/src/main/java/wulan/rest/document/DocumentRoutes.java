@@ -1,0 +1,28 @@
+package wulan.rest.document;
+
+import wulan.coordinator.document.DocumentCoordinator;
+import wulan.rest.http.Access;
+import wulan.rest.http.RestRouter;
+
+/** The routes of the document API. */
+public final class DocumentRoutes {
+  private DocumentRoutes() {}
+
+  public static void register(RestRouter router, DocumentCoordinator coordinator) {
+    WriteHandler indexHandler = new WriteHandler(coordinator, "index");
+    router.register("PUT,POST", Access.WRITE, indexHandler, "/{index}/_doc/{id}");
+    router.register("POST", Access.WRITE, indexHandler, "/{index}/_doc");
+    router.register(
+        "PUT,POST", Access.WRITE, new WriteHandler(coordinator, "create"), "/{index}/_create/{id}");
+    router.register(
+        "POST", Access.WRITE, new WriteHandler(coordinator, "update"), "/{index}/_update/{id}");
+    router.register(
+        "DELETE", Access.WRITE, new WriteHandler(coordinator, "delete"), "/{index}/_doc/{id}");
+    router.register("PUT,POST", null, new BulkHandler(coordinator), "/_bulk", "/{index}/_bulk");
+
+    DocumentReader reader = new DocumentReader(coordinator);
+    router.register("GET,HEAD", Access.READ, new GetHandler(reader, false), "/{index}/_doc/{id}");
+    router.register("GET,HEAD", Access.READ, new GetHandler(reader, true), "/{index}/_source/{id}");
+    router.register("GET,POST", null, new MultiGetHandler(reader), "/_mget", "/{index}/_mget");
+  }
+}

@@ -1,0 +1,120 @@
+package wulan.rest.document;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
+import wulan.rest.http.Access;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+
+/** Serves {@code _mget}. */
+record MultiGetHandler(DocumentReader reader) implements RestHandler {
+  /** The URL's parameters, which an element of {@code docs} can override. */
+  private record Defaults(
+      @Nullable String index,
+      @Nullable String routing,
+      @Nullable SourceFilter sourceFilter,
+      List<String> storedFields) {}
+
+  @Override
+  public Action prepare(RestRequest request) {
+    Defaults defaults =
+        new Defaults(
+            request.getString("index"),
+            request.getString("routing"),
+            SourceParameters.parseSourceFilter(request),
+            request.getList("stored_fields"));
+    List<GetSpec> gets = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> entry : request.getJsonBody().properties()) {
+      boolean ids = entry.getKey().equals("ids");
+      if (!(ids || entry.getKey().equals("docs")) || !entry.getValue().isArray()) {
+        throw WulanException.parsing(
+            "unexpected key or value [" + entry.getKey() + "], expected an array [docs] or [ids]");
+      }
+      for (JsonNode element : entry.getValue()) {
+        gets.add(
+            parseGet(
+                ids ? Json.createObject().set("_id", element) : element, defaults, gets.size()));
+      }
+    }
+    if (gets.isEmpty()) {
+      throw WulanException.validation("no documents to get");
+    }
+    gets.stream()
+        .map(get -> get.read().index())
+        .distinct()
+        .forEach(index -> request.getAuthorizer().authorize(Access.READ, index));
+    return reader.prepareReads(
+        request,
+        gets,
+        outcomes ->
+            RestResponse.ofJson(
+                200,
+                generator -> {
+                  generator.writeStartObject();
+                  generator.writeArrayFieldStart("docs");
+                  for (int i = 0; i < gets.size(); i++) {
+                    gets.get(i).writeOutcome(generator, outcomes.get(i));
+                  }
+                  generator.writeEndArray();
+                  generator.writeEndObject();
+                }));
+  }
+
+  private static GetSpec parseGet(JsonNode element, Defaults defaults, int elementIndex) {
+    if (!element.isObject()) {
+      throw WulanException.illegalArgument("docs array element should include an object");
+    }
+    String index = defaults.index();
+    String id = null;
+    String routing = defaults.routing();
+    SourceFilter sourceFilter = defaults.sourceFilter();
+    List<String> storedFields = defaults.storedFields();
+    long version = -1;
+    for (Map.Entry<String, JsonNode> entry : element.properties()) {
+      String name = entry.getKey();
+      JsonNode value = entry.getValue();
+      if (value.isNull()) {
+        continue;
+      }
+      switch (name) {
+        case "_index" -> index = getScalar(name, value);
+        case "_id" -> id = getScalar(name, value);
+        case "routing" -> routing = getScalar(name, value);
+        case "_source" -> sourceFilter = SourceFilter.parse(value);
+        case "stored_fields" ->
+            storedFields =
+                (value.isArray() ? value.valueStream() : Stream.of(value))
+                    .map(field -> getScalar(name, field))
+                    .toList();
+        case "version" -> version = WriteSpec.parseLong(name, getScalar(name, value));
+        case "version_type" -> GetHandler.checkVersionType(getScalar(name, value));
+        default ->
+            throw new WulanException(
+                400,
+                "parse_exception",
+                "failed to parse multi get request. unknown field [" + name + "]");
+      }
+    }
+    if (index == null || id == null) {
+      throw WulanException.validation(
+          (id == null ? "id" : "index") + " is missing for doc " + elementIndex);
+    }
+    return GetSpec.of(index, id, routing, sourceFilter, storedFields, version);
+  }
+
+  private static String getScalar(String name, JsonNode value) {
+    if (value.isContainerNode()) {
+      throw WulanException.parsing(
+          "[" + name + "] must be a single value, but was [" + value + "]");
+    }
+    return value.asText();
+  }
+}

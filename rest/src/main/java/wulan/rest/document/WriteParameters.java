@@ -1,0 +1,36 @@
+package wulan.rest.document;
+
+import wulan.api.document.WriteOptions;
+import wulan.api.write.RefreshPolicy;
+import wulan.rest.http.RestRequest;
+import wulan.runtime.Units;
+import wulan.runtime.WulanException;
+
+/** Parses the query parameters that every write request has. */
+final class WriteParameters {
+  private WriteParameters() {}
+
+  static WriteOptions parseOptions(RestRequest request) {
+    RefreshPolicy refresh =
+        switch (request.getString("refresh", "false")) {
+          case "false" -> RefreshPolicy.NONE;
+          case "", "true" -> RefreshPolicy.IMMEDIATE;
+          case "wait_for" -> RefreshPolicy.WAIT_FOR;
+          default ->
+              throw WulanException.illegalArgument(
+                  "Unknown value for refresh: [" + request.getString("refresh") + "].");
+        };
+    boolean allCopies = "all".equals(request.getString("wait_for_active_shards"));
+    int activeCopyCount =
+        allCopies ? WriteOptions.ALL_COPIES : request.getInt("wait_for_active_shards", 1);
+    if (!allCopies && activeCopyCount < 0) {
+      throw WulanException.illegalArgument(
+          "[wait_for_active_shards] must be [all] or at least 0, but was ["
+              + activeCopyCount
+              + "]");
+    }
+    long timeoutNanos = request.getNanos("timeout", WriteOptions.DEFAULT.timeoutNanos());
+    return new WriteOptions(
+        timeoutNanos < 0 ? Units.MAX_NANOS : timeoutNanos, refresh, activeCopyCount);
+  }
+}

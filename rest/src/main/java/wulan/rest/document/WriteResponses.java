@@ -1,0 +1,72 @@
+package wulan.rest.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
+import wulan.api.document.WriteOutcome;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteResult;
+import wulan.rest.http.RawJson;
+
+/** Writes the outcome of a write, as a response or as a bulk item. */
+final class WriteResponses {
+  private WriteResponses() {}
+
+  static int getStatus(WriteResult result) {
+    return switch (result) {
+      case WriteResult.Failed failed -> failed.failure().status();
+      case WriteResult.Success success ->
+          switch (success.kind()) {
+            case CREATED -> 201;
+            case NOT_FOUND -> 404;
+            case UPDATED, DELETED, NOOP -> 200;
+          };
+    };
+  }
+
+  /** Writes the members of the response object of a successful write. */
+  static void writeSuccess(
+      JsonGenerator generator,
+      WriteOutcome outcome,
+      WriteResult.Success success,
+      RefreshPolicy refresh,
+      @Nullable SourceFilter sourceFilter)
+      throws IOException {
+    generator.writeStringField("_index", outcome.index());
+    generator.writeStringField("_id", outcome.id());
+    generator.writeNumberField("_version", success.version());
+    generator.writeStringField(
+        "result",
+        switch (success.kind()) {
+          case CREATED -> "created";
+          case UPDATED -> "updated";
+          case DELETED -> "deleted";
+          case NOT_FOUND -> "not_found";
+          case NOOP -> "noop";
+        });
+    if (refresh == RefreshPolicy.IMMEDIATE && success.kind() != WriteResult.Kind.NOOP) {
+      generator.writeBooleanField("forced_refresh", true);
+    }
+    generator.writeObjectFieldStart("_shards");
+    generator.writeNumberField("total", success.totalCopyCount());
+    generator.writeNumberField("successful", success.successfulCopyCount());
+    generator.writeNumberField("failed", 0);
+    generator.writeEndObject();
+    writeSequenceNumber(generator, success.seqNo(), success.primaryTerm());
+    if (success.source() != null && sourceFilter != null) {
+      generator.writeObjectFieldStart("get");
+      writeSequenceNumber(generator, success.seqNo(), success.primaryTerm());
+      generator.writeBooleanField("found", true);
+      generator.writeFieldName("_source");
+      RawJson.writeValue(generator, sourceFilter.filterSource(success.source()));
+      generator.writeEndObject();
+    }
+  }
+
+  static void writeSequenceNumber(JsonGenerator generator, long seqNo, long primaryTerm)
+      throws IOException {
+    generator.writeNumberField("_seq_no", seqNo);
+    generator.writeNumberField("_primary_term", primaryTerm);
+  }
+}

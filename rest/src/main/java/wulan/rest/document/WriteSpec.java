@@ -1,0 +1,195 @@
+package wulan.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.DocumentWrite;
+import wulan.api.document.SourceFilter;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteItem.Condition;
+import wulan.rest.http.RestRequest;
+import wulan.runtime.WulanException;
+
+/**
+ * One write while its parameters are being collected, from a URL, a bulk action line or an update
+ * body. {@link #toWrite} checks that they are consistent.
+ */
+final class WriteSpec {
+  private static final int MAX_ID_BYTES = Integer.getInteger("wulan.document.max_id_bytes", 512);
+  private static final long UNSET = Long.MIN_VALUE;
+
+  /** {@code index}, {@code create}, {@code update} or {@code delete}. */
+  String operation;
+
+  @Nullable String index;
+  @Nullable String id;
+  @Nullable String routing;
+  boolean requireAlias;
+  boolean docAsUpsert;
+
+  /** What an update returns of the new source; null for nothing. */
+  @Nullable SourceFilter sourceFilter;
+
+  private String versionType = "internal";
+  private long version = UNSET;
+  private long ifSeqNo = UNSET;
+  private long ifPrimaryTerm = UNSET;
+
+  WriteSpec(String operation) {
+    this.operation = operation;
+  }
+
+  /**
+   * Sets a parameter from its text; returns false if {@code name} is unknown. A bad value is a 400.
+   */
+  boolean setParameter(String name, String value) {
+    switch (name) {
+      case "routing" -> routing = value.isEmpty() ? null : value;
+      case "version" -> version = parseLong(name, value);
+      case "version_type" ->
+          versionType =
+              parseChoice(name, value, "internal", "external", "external_gt", "external_gte");
+      case "if_seq_no" -> ifSeqNo = parseLong(name, value);
+      case "if_primary_term" -> ifPrimaryTerm = parseLong(name, value);
+      case "require_alias" ->
+          requireAlias = !parseChoice(name, value, "true", "false", "").equals("false");
+      case "op_type" -> {
+        String opType = parseChoice(name, value.toLowerCase(Locale.ROOT), "index", "create");
+        operation = operation.equals("index") ? opType : operation;
+      }
+      // An update is atomic on the primary, so it has no conflict to retry.
+      case "retry_on_conflict" -> parseLong(name, value);
+      case "pipeline" -> {
+        if (!value.equals("_none")) {
+          throw WulanException.illegalArgument(
+              "[pipeline] is not supported: there are no ingest pipelines");
+        }
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Reads those of {@code names} that the request has. */
+  void readParameters(RestRequest request, List<String> names) {
+    for (String name : names) {
+      String value = request.getString(name);
+      if (value != null) {
+        setParameter(name, value);
+      }
+    }
+  }
+
+  /** Returns the write, or throws a 400. {@code body} is the source or the update body. */
+  DocumentWrite toWrite(byte[] body) {
+    WriteItem.Action action =
+        switch (operation) {
+          case "delete" -> new WriteItem.Delete();
+          case "update" -> UpdateParser.parseUpdate(body, this);
+          case "create" -> new WriteItem.Create(body);
+          default -> new WriteItem.Index(body);
+        };
+    if (index == null) {
+      throw WulanException.validation("index is missing");
+    }
+    Condition condition = toCondition();
+    checkId(condition);
+    return new DocumentWrite(
+        index, id, routing, action, condition, requireAlias && !operation.equals("delete"));
+  }
+
+  private void checkId(Condition condition) {
+    if (id == null) {
+      if (operation.equals("update") || operation.equals("delete")) {
+        throw WulanException.validation("id is missing");
+      }
+      if (condition != Condition.NONE) {
+        throw WulanException.validation("an id must be provided if version type or value are set");
+      }
+      return;
+    }
+    if (id.isEmpty()) {
+      throw WulanException.illegalArgument("if _id is specified it must not be empty");
+    }
+    byte[] encodedId = id.getBytes(UTF_8);
+    if (encodedId.length > MAX_ID_BYTES) {
+      throw WulanException.validation(
+          "id ["
+              + id.substring(0, Math.min(id.length(), MAX_ID_BYTES))
+              + "] is too long, must be no longer than "
+              + MAX_ID_BYTES
+              + " bytes but was: "
+              + encodedId.length);
+    }
+    // An unpaired surrogate would not survive encoding, and the document would be routed by another
+    // ID than it is stored under.
+    if (!new String(encodedId, UTF_8).equals(id)) {
+      throw WulanException.illegalArgument("_id must not contain an unpaired surrogate");
+    }
+  }
+
+  private Condition toCondition() {
+    boolean external = !versionType.equals("internal");
+    boolean compareAndSet = ifSeqNo != UNSET || ifPrimaryTerm != UNSET;
+    if (!external && !compareAndSet && version == UNSET) {
+      return Condition.NONE;
+    }
+    String problem = null;
+    if (operation.equals("create")) {
+      problem =
+          external
+              ? "create operations only support internal versioning. use index instead"
+              : compareAndSet
+                  ? "create operations do not support compare and set. use index instead"
+                  : "create operations do not support explicit versions. use index instead";
+    } else if (version != UNSET && (!external || operation.equals("update"))) {
+      problem =
+          "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead";
+    } else if (external && compareAndSet) {
+      problem = "compare and write operations can not use versioning";
+    } else if (external && version < 0) {
+      problem =
+          "illegal version value ["
+              + (version == UNSET ? "none" : version)
+              + "] for version type ["
+              + versionType
+              + "]";
+    } else if (compareAndSet && (ifSeqNo < 0 || ifPrimaryTerm < 1)) {
+      problem = "if_seq_no must be at least 0 and if_primary_term at least 1, and both must be set";
+    }
+    if (problem != null) {
+      throw WulanException.validation(problem);
+    }
+    return external
+        ? new WriteItem.ExternalVersion(version, versionType.equals("external_gte"))
+        : new WriteItem.IfSeqNo(ifSeqNo, ifPrimaryTerm);
+  }
+
+  static long parseLong(String name, String value) {
+    try {
+      return Long.parseLong(value);
+    } catch (NumberFormatException _) {
+      throw WulanException.illegalArgument(
+          "Failed to parse integer parameter [" + name + "] with value [" + value + "]");
+    }
+  }
+
+  static String parseChoice(String name, String value, String... choices) {
+    if (!Arrays.asList(choices).contains(value)) {
+      throw WulanException.illegalArgument(
+          "parameter ["
+              + name
+              + "] must be one of "
+              + Arrays.toString(choices)
+              + ", but was ["
+              + value
+              + "]");
+    }
+    return value;
+  }
+}

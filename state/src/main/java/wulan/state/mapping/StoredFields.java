@@ -1,0 +1,73 @@
+package wulan.state.mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.List;
+import java.util.function.Consumer;
+import wulan.runtime.Json;
+import wulan.runtime.Wildcards;
+
+/** Serves {@code stored_fields} from the source, which holds the values of every stored field. */
+public final class StoredFields {
+  private StoredFields() {}
+
+  /**
+   * Returns the values of each field that has {@code store: true} and matches one of {@code
+   * patterns}.
+   */
+  public static ObjectNode extractFields(Mapping mapping, List<String> patterns, byte[] source) {
+    ObjectNode fields = Json.createObject();
+    JsonNode document = Json.parse(source);
+    for (FieldMapping field : mapping.fields().values()) {
+      if (field.getBoolean("store", false)
+          && Wildcards.matchesAny(patterns, field.path())
+          && mapping.findNestedParent(field.path()) == null) {
+        collectValues(
+            document,
+            field.multiField() ? field.getParentPath() : field.path(),
+            value -> addValue(fields, field, value));
+      }
+    }
+    return fields;
+  }
+
+  private static void collectValues(
+      JsonNode node, String remainingPath, Consumer<JsonNode> consumer) {
+    if (node.isArray()) {
+      node.forEach(element -> collectValues(element, remainingPath, consumer));
+    } else if (!remainingPath.isEmpty()) {
+      node.forEachEntry(
+          (key, value) -> {
+            if ((remainingPath + ".").startsWith(key + ".")) {
+              collectValues(
+                  value,
+                  remainingPath.substring(Math.min(key.length() + 1, remainingPath.length())),
+                  consumer);
+            }
+          });
+    } else if (!node.isNull()) {
+      consumer.accept(node);
+    }
+  }
+
+  private static void addValue(ObjectNode fields, FieldMapping field, JsonNode value) {
+    ArrayNode values = fields.withArrayProperty(field.path());
+    switch (field.type()) {
+      case LONG, INTEGER, SHORT, BYTE -> values.add(value.asLong());
+      case DOUBLE -> values.add(value.asDouble());
+      case FLOAT, HALF_FLOAT -> values.add((float) value.asDouble());
+      case BOOLEAN -> values.add(value.asBoolean());
+      case TEXT, KEYWORD -> values.add(value.asText());
+      default -> {
+        DateFormat format = field.getDateFormat();
+        boolean date = field.type() == FieldType.DATE && format.matches(value.asText());
+        values.add(
+            date
+                ? TextNode.valueOf(format.formatMillis(format.parseMillis(value.asText())))
+                : value);
+      }
+    }
+  }
+}
