@@ -16,12 +16,11 @@ public record FetchOptions(
     boolean includeVersion,
     boolean includeSeqNo,
     boolean explain,
-    List<DocValueField> docValueFields,
+    List<FormattedField> docValueFields,
     @Nullable Highlight highlight) {
   public static final FetchOptions DEFAULT =
-      new FetchOptions(
-          new SourceFilter(true, List.of(), List.of()), true, false, false, false, List.of(), null);
+      new FetchOptions(SourceFilter.ALL, true, false, false, false, List.of(), null);
 
-  /** The doc values of the fields that match {@code pattern}, with a date or decimal format. */
-  public record DocValueField(String pattern, @Nullable String format) {}
+  /** The fields that match {@code pattern}, with a date or decimal format. */
+  public record FormattedField(String pattern, @Nullable String format) {}
 }

@@ -60,8 +60,7 @@ public record SearchBody(
 
   /** Returns a search for {@code innerHits} among the matches of {@code groupFilter}. */
   public SearchBody toGroupSearch(Query groupFilter, HitsRequest innerHits) {
-    Query groupQuery =
-        new Query.Bool(List.of(query), List.of(groupFilter), List.of(), List.of(), null);
+    Query groupQuery = Query.Bool.createFiltered(query, groupFilter);
     return new SearchBody(
         groupQuery, postFilter, minScore, innerHits, null, null, COUNT_ALL, 0, List.of());
   }

@@ -1,0 +1,34 @@
+package wulan.coordinator.search;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.SearchResponse;
+import wulan.runtime.Message;
+import wulan.runtime.Request;
+
+/** The requests to the node that keeps the state of a scroll or a point in time. */
+public final class ContextMessages {
+  /** As a keep-alive: use the context's previous one. */
+  public static final long KEEP_ALIVE_UNCHANGED = -1;
+
+  private ContextMessages() {}
+
+  /** Returns the next page. With {@link #KEEP_ALIVE_UNCHANGED} the scroll is closed afterwards. */
+  public record ContinueScroll(ContextId id, long keepAliveNanos)
+      implements Request<SearchResponse> {}
+
+  public record SearchPointInTime(ContextId id, long keepAliveNanos, SearchRequest request)
+      implements Request<SearchResponse> {}
+
+  /**
+   * Lists the scrolls or the points in time, or only {@code ids}; with {@code close}, closes them
+   * too.
+   */
+  public record SelectContexts(boolean scrolls, @Nullable List<ContextId> ids, boolean close)
+      implements Request<ContextList> {}
+
+  public record ContextInfo(
+      ContextId id, int shardCount, long creationMillis, long keepAliveNanos) {}
+
+  public record ContextList(List<ContextInfo> contexts) implements Message {}
+}

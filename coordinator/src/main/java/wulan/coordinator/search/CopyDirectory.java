@@ -1,0 +1,78 @@
+package wulan.coordinator.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.IndexState;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+
+/**
+ * The active copies of each shard, cached until the routing or the nodes change. Data loop only.
+ */
+final class CopyDirectory {
+  /** An active copy. */
+  record Copy(SearchPeer peer, boolean primary) {}
+
+  private record Layout(IndexState index, List<List<Copy>> copiesByShard) {}
+
+  private final NodeId localNodeId;
+  private final ClusterView clusterView;
+  private final Map<NodeId, SearchPeer> peers = new HashMap<>();
+  private final Map<IndexUuid, Layout> layouts = new HashMap<>();
+  private ClusterState state = ClusterState.EMPTY;
+
+  CopyDirectory(NodeId localNodeId, ClusterView clusterView) {
+    this.localNodeId = localNodeId;
+    this.clusterView = clusterView;
+  }
+
+  /**
+   * Returns the copies of each shard of {@code uuid} in the latest state; empty if it is deleted.
+   */
+  List<List<Copy>> getCopiesByShard(IndexUuid uuid) {
+    dropOutdatedEntries();
+    IndexState index = state.getIndex(uuid);
+    if (index == null) {
+      return List.of();
+    }
+    Layout layout = layouts.get(uuid);
+    if (layout == null || layout.index() != index) {
+      layout = new Layout(index, index.shards().stream().map(this::listActiveCopies).toList());
+      layouts.put(uuid, layout);
+    }
+    return layout.copiesByShard();
+  }
+
+  private void dropOutdatedEntries() {
+    ClusterState latest = clusterView.getState();
+    if (latest.nodes() != state.nodes()) {
+      peers.values().removeIf(peer -> !peer.getNode().equals(latest.getNode(peer.getNode().id())));
+      layouts.clear();
+    } else if (latest.indexNames() != state.indexNames()) {
+      layouts.keySet().removeIf(uuid -> latest.getIndex(uuid) == null);
+    }
+    state = latest;
+  }
+
+  private List<Copy> listActiveCopies(ShardRouting routing) {
+    List<Copy> copies = new ArrayList<>();
+    for (ShardCopy copy : routing.copies()) {
+      if (copy.isActive(state)) {
+        SearchPeer peer =
+            peers.computeIfAbsent(
+                copy.nodeId(),
+                id -> new SearchPeer(requireNonNull(state.getNode(id)), id.equals(localNodeId)));
+        copies.add(new Copy(peer, copy.allocationId() == routing.primaryAllocationId()));
+      }
+    }
+    return copies;
+  }
+}

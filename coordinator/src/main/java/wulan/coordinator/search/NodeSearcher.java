@@ -1,0 +1,50 @@
+package wulan.coordinator.search;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
+import wulan.api.search.Hit;
+import wulan.runtime.ShardId;
+import wulan.state.IndexMetadata;
+
+/**
+ * Searches the shard copies of one node. Thread-safe. Every method but {@link #acquireReader}
+ * blocks, and either includes all given shards or throws. Shards are in ascending ordinal order.
+ */
+public interface NodeSearcher {
+  /** A reference-counted, immutable view of one copy. Thread-safe; never blocks. */
+  interface ShardReader {
+    void retain();
+
+    void release();
+  }
+
+  /**
+   * A shard to search.
+   *
+   * @param ordinal the {@link Hit#shardOrdinal} of its hits
+   * @param filter the alias filter, the same for all shards of one index
+   */
+  record Shard(
+      int ordinal, ShardId id, IndexMetadata index, @Nullable Query filter, ShardReader reader) {}
+
+  /**
+   * Returns the copy as of its last refresh, to be released by the caller, or null if it is not
+   * open.
+   */
+  @Nullable ShardReader acquireReader(ShardId shardId);
+
+  /**
+   * Returns the best hits, without content, and the aggregations of {@code shards}. Calls {@code
+   * checkDeadline}, which throws once the result is no longer needed, at least once for each shard.
+   */
+  PartialResult search(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+      throws IOException;
+
+  /** Returns {@code hits}, which {@link #search} found in {@code shards}, with their content. */
+  List<Hit> fetch(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException;
+
+  /** Returns the statistics of the fields and terms that the job's query scores with. */
+  ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) throws IOException;
+}

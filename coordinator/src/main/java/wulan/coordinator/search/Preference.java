@@ -1,0 +1,88 @@
+package wulan.coordinator.search;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+import wulan.state.NodeInfo;
+
+/**
+ * The {@code preference} parameter.
+ *
+ * @param shardNumbers the shards to search; empty for all
+ * @param arguments the node patterns of the rule, or the string of {@link Rule#STICKY}
+ */
+public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arguments) {
+  public static final Preference NONE = new Preference(List.of(), Rule.NONE, List.of());
+
+  /** Which copies are allowed or preferred. */
+  public enum Rule {
+    NONE,
+    STICKY,
+    PREFER_NODES,
+    ONLY_NODES,
+    LOCAL,
+    ONLY_LOCAL,
+    PRIMARY_FIRST,
+    PRIMARY,
+    REPLICA_FIRST,
+    REPLICA
+  }
+
+  /** Parses the parameter; an unknown value that starts with an underscore is a 400. */
+  public static Preference parse(@Nullable String text) {
+    if (text == null || text.isEmpty()) {
+      return NONE;
+    } else if (!text.startsWith("_")) {
+      return new Preference(List.of(), Rule.STICKY, List.of(text));
+    } else if (text.startsWith("_shards:")) {
+      String[] parts = text.substring("_shards:".length()).split("\\|", 2);
+      if (!parts[0].matches("\\d{1,9}+(?:,\\d{1,9}+)*+")
+          || (parts.length == 2 && parts[1].startsWith("_shards:"))) {
+        throw WulanException.illegalArgument(
+            "preference [_shards:] takes one list of shard numbers, but was [" + text + "]");
+      }
+      Preference rest = parse(parts.length == 2 ? parts[1] : null);
+      return new Preference(
+          Arrays.stream(parts[0].split(",")).map(Integer::valueOf).toList(),
+          rest.rule,
+          rest.arguments);
+    }
+    int nameLength = text.contains(":") ? text.indexOf(':') + 1 : text.length();
+    Rule rule =
+        switch (text.substring(0, nameLength)) {
+          case "_prefer_nodes:" -> Rule.PREFER_NODES;
+          case "_only_nodes:" -> Rule.ONLY_NODES;
+          case "_local" -> Rule.LOCAL;
+          case "_only_local" -> Rule.ONLY_LOCAL;
+          case "_primary_first" -> Rule.PRIMARY_FIRST;
+          case "_primary" -> Rule.PRIMARY;
+          case "_replica_first" -> Rule.REPLICA_FIRST;
+          case "_replica" -> Rule.REPLICA;
+          default -> throw WulanException.illegalArgument("no Preference for [" + text + "]");
+        };
+    return new Preference(List.of(), rule, List.of(text.substring(nameLength).split(",")));
+  }
+
+  /** Returns whether copies that {@link #matches} refuses are excluded, not only tried last. */
+  boolean isExclusive() {
+    return rule == Rule.ONLY_NODES
+        || rule == Rule.ONLY_LOCAL
+        || rule == Rule.PRIMARY
+        || rule == Rule.REPLICA;
+  }
+
+  boolean matches(NodeInfo node, boolean local, boolean primary) {
+    return switch (rule) {
+      case NONE, STICKY -> true;
+      case PREFER_NODES, ONLY_NODES ->
+          Wildcards.matchesAny(arguments, node.name())
+              || arguments.contains(node.id().toString())
+              || (local && arguments.contains("_local"));
+      case LOCAL, ONLY_LOCAL -> local;
+      case PRIMARY_FIRST, PRIMARY -> primary;
+      case REPLICA_FIRST, REPLICA -> !primary;
+    };
+  }
+}

@@ -1,0 +1,88 @@
+package wulan.coordinator.search;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Scheduler;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+
+/** The readers that this node keeps for scrolls and points in time. Data loop only. */
+final class ReaderContexts {
+  static final int MAX_CONTEXT_COUNT = Integer.getInteger("wulan.search.max_open_contexts", 1_000);
+
+  private static final class Context {
+    final Map<Integer, Shard> shardsByOrdinal = new TreeMap<>();
+    Cancellable expiryTimer = () -> {};
+  }
+
+  private final Scheduler scheduler;
+  private final Map<Long, Context> contexts = new LinkedHashMap<>();
+
+  ReaderContexts(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  static WulanException createLimitFailure() {
+    return WulanException.rejected(
+        "too many scrolls and points in time are open on this node; the limit [wulan.search.max_open_contexts] is "
+            + MAX_CONTEXT_COUNT);
+  }
+
+  int getCount() {
+    return contexts.size();
+  }
+
+  /** Adds its own references to {@code shards}. A shard that the context has keeps its reader. */
+  void open(long contextId, List<Shard> shards, long keepAliveNanos) {
+    if (contexts.size() >= MAX_CONTEXT_COUNT && !contexts.containsKey(contextId)) {
+      throw createLimitFailure();
+    }
+    Context context = contexts.computeIfAbsent(contextId, _ -> new Context());
+    for (Shard shard : shards) {
+      if (context.shardsByOrdinal.putIfAbsent(shard.ordinal(), shard) == null) {
+        shard.reader().retain();
+      }
+    }
+    renew(contextId, keepAliveNanos);
+  }
+
+  /** Returns the shard with a new reference to its reader, or null if it is not kept. */
+  @Nullable Shard acquireShard(long contextId, int ordinal) {
+    Context context = contexts.get(contextId);
+    Shard shard = context == null ? null : context.shardsByOrdinal.get(ordinal);
+    if (shard != null) {
+      shard.reader().retain();
+    }
+    return shard;
+  }
+
+  void renew(long contextId, long keepAliveNanos) {
+    Context context = contexts.get(contextId);
+    if (context != null) {
+      context.expiryTimer.cancel();
+      context.expiryTimer =
+          scheduler.schedule(
+              keepAliveNanos,
+              () -> {
+                contexts.remove(contextId);
+                context.shardsByOrdinal.values().forEach(shard -> shard.reader().release());
+              });
+    }
+  }
+
+  /** Closes the contexts that read an index which {@code state} no longer has. */
+  void closeDeleted(ClusterState state) {
+    contexts.forEach(
+        (contextId, context) -> {
+          if (context.shardsByOrdinal.values().stream()
+              .anyMatch(shard -> state.getIndex(shard.id().index()) == null)) {
+            renew(contextId, 0);
+          }
+        });
+  }
+}

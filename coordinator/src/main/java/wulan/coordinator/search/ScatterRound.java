@@ -1,0 +1,339 @@
+package wulan.coordinator.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.ShardFailure;
+import wulan.coordinator.search.SearchMessages.IndexShards;
+import wulan.coordinator.search.SearchMessages.ShardsOperation;
+import wulan.coordinator.search.SearchMessages.ShardsRequest;
+import wulan.coordinator.search.SearchMessages.ShardsResult;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Failure;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+
+/**
+ * Runs one operation on one copy of each of a list of shards, with one request a node. A shard that
+ * fails moves to its next copy, and the shards of a silent node are also sent to their other
+ * copies. Every shard ends in exactly one {@link Part} or in one failure (P5). Data loop only.
+ */
+final class ScatterRound {
+  /** The wait for a read lease in the first pass over a shard's copies. */
+  private static final long SHORT_LEASE_WAIT_NANOS = Nanos.ofMillis(10);
+
+  /** The wait in the second pass, which covers the promotion of a new primary. */
+  private static final long LONG_LEASE_WAIT_NANOS = Nanos.ofSeconds(3);
+
+  /** The delay of the second pass, which lets a routing change reach this node. */
+  private static final long SECOND_PASS_DELAY_NANOS = Nanos.ofMillis(50);
+
+  /**
+   * A request is hedged after this long, or half of its timeout, even if its node answers others.
+   */
+  private static final long MAX_HEDGE_DELAY_NANOS = Nanos.ofSeconds(5);
+
+  /** One node's reduced result for {@code shards}. */
+  record Part(SearchPeer peer, List<SearchTargets.Shard> shards, ShardsResult result) {}
+
+  record Outcome(List<Part> parts, List<ShardFailure> failures) {}
+
+  /** Creates the operation for a node that is given {@code shardCount} shards. */
+  @FunctionalInterface
+  interface OperationFactory {
+    ShardsOperation createOperation(int shardCount);
+  }
+
+  private static final class ShardState {
+    final SearchTargets.Shard shard;
+
+    /** The nodes that have a request for this shard or have failed it in this pass. */
+    final List<SearchPeer> triedPeers = new ArrayList<>(2);
+
+    int inFlightCount;
+    boolean secondPass;
+    boolean finished;
+    @Nullable ShardFailure lastFailure;
+
+    ShardState(SearchTargets.Shard shard) {
+      this.shard = shard;
+    }
+  }
+
+  private final Lane lane;
+  private final CopyDirectory directory;
+  private final SearchTargets targets;
+  private final long deadlineNanos;
+  private final OperationFactory operationFactory;
+  private final Consumer<Outcome> listener;
+  private final List<Attempt> attempts = new ArrayList<>();
+  private final Outcome outcome = new Outcome(new ArrayList<>(), new ArrayList<>());
+  private @Nullable SearchPeer avoidedPeer;
+  private Cancellable hedgeTimer = () -> {};
+  private int unfinishedCount;
+  private boolean completed;
+
+  /**
+   * A request in flight; {@code hedgeNanos} is when it is hedged although its node is not silent.
+   */
+  private record Attempt(SearchPeer peer, List<ShardState> states, long hedgeNanos) {}
+
+  ScatterRound(
+      Lane lane,
+      CopyDirectory directory,
+      SearchTargets targets,
+      long deadlineNanos,
+      OperationFactory operationFactory,
+      Consumer<Outcome> listener) {
+    this.lane = lane;
+    this.directory = directory;
+    this.targets = targets;
+    this.deadlineNanos = deadlineNanos;
+    this.operationFactory = operationFactory;
+    this.listener = listener;
+  }
+
+  /** Starts the round, which can complete inline. {@code lastResortPeer} is tried last. */
+  void start(List<SearchTargets.Shard> shards, @Nullable SearchPeer lastResortPeer) {
+    avoidedPeer = lastResortPeer;
+    unfinishedCount = shards.size();
+    dispatch(shards.stream().map(ShardState::new).toList());
+    scheduleHedge();
+  }
+
+  /** Sends each shard to an untried copy. One without a copy or a request in flight is failed. */
+  private void dispatch(List<ShardState> states) {
+    long nowNanos = lane.scheduler().getNanos();
+    List<ShardState> sendableStates = new ArrayList<>(states.size());
+    List<List<SearchPeer>> candidates = new ArrayList<>(states.size());
+    List<ShardState> secondPassStates = new ArrayList<>();
+    SearchTargets.Index index = null;
+    List<List<CopyDirectory.Copy>> copiesByShard = List.of();
+    for (ShardState state : states) {
+      if (state.finished) {
+        continue;
+      }
+      if (state.shard.index() != index) {
+        index = state.shard.index();
+        copiesByShard = directory.getCopiesByShard(index.metadata().uuid());
+      }
+      List<SearchPeer> peers =
+          nowNanos < deadlineNanos ? listCandidates(state, copiesByShard, nowNanos) : List.of();
+      if (!peers.isEmpty()) {
+        sendableStates.add(state);
+        candidates.add(peers);
+      } else if (state.inFlightCount == 0) {
+        handleExhaustedShard(state, nowNanos, secondPassStates);
+      }
+    }
+    if (!sendableStates.isEmpty()) {
+      Preference preference = targets.preference();
+      boolean sticky = preference.rule() == Preference.Rule.STICKY;
+      long seed =
+          sticky ? preference.arguments().hashCode() : lane.scheduler().getRandom().nextLong();
+      CopySelector.selectCover(candidates, seed, sticky, nowNanos)
+          .forEach(
+              (peer, indices) ->
+                  sendRequest(peer, indices.stream().map(sendableStates::get).toList(), nowNanos));
+    }
+    if (!secondPassStates.isEmpty()) {
+      lane.scheduler().schedule(SECOND_PASS_DELAY_NANOS, () -> dispatch(secondPassStates));
+    }
+    if (unfinishedCount == 0 && !completed) {
+      completed = true;
+      hedgeTimer.cancel();
+      listener.accept(outcome);
+    }
+  }
+
+  /** Returns the untried copies of the best class: responsive first, then preferred. */
+  private List<SearchPeer> listCandidates(
+      ShardState state, List<List<CopyDirectory.Copy>> copiesByShard, long nowNanos) {
+    if (targets.contextId() != 0) {
+      return state.triedPeers.isEmpty()
+          ? List.of(requireNonNull(targets.contextPeers().get(state.shard.getOrdinal())))
+          : List.of();
+    } else if (copiesByShard.isEmpty()) {
+      return List.of();
+    }
+    List<SearchPeer> peers = new ArrayList<>(2);
+    int bestPenalty = Integer.MAX_VALUE;
+    for (CopyDirectory.Copy copy : copiesByShard.get(state.shard.number())) {
+      SearchPeer peer = copy.peer();
+      boolean preferred =
+          targets.preference().matches(peer.getNode(), peer.isLocal(), copy.primary());
+      if (state.triedPeers.contains(peer) || (!preferred && targets.preference().isExclusive())) {
+        continue;
+      }
+      int penalty = (peer == avoidedPeer || peer.isAvoided(nowNanos) ? 2 : 0) + (preferred ? 0 : 1);
+      if (penalty < bestPenalty) {
+        bestPenalty = penalty;
+        peers.clear();
+      }
+      if (penalty == bestPenalty) {
+        peers.add(peer);
+      }
+    }
+    return peers;
+  }
+
+  private void handleExhaustedShard(
+      ShardState state, long nowNanos, List<ShardState> secondPassStates) {
+    ShardFailure failure = state.lastFailure;
+    if (nowNanos >= deadlineNanos) {
+      failShard(
+          state,
+          state.shard.toFailure(
+              state.triedPeers.isEmpty() ? null : state.triedPeers.getLast(),
+              SearchFailures.createTimeout()));
+    } else if (failure == null) {
+      failShard(
+          state,
+          state.shard.toFailure(
+              null,
+              SearchFailures.createNoCopy(
+                  targets.preference().isExclusive()
+                      ? "no active copy of the shard matches [preference]"
+                      : "the shard has no active copy")));
+    } else if (!state.secondPass && failure.reason().status() == 503) {
+      state.secondPass = true;
+      state.triedPeers.clear();
+      secondPassStates.add(state);
+    } else {
+      failShard(state, failure);
+    }
+  }
+
+  private void failShard(ShardState state, ShardFailure failure) {
+    state.finished = true;
+    unfinishedCount--;
+    outcome.failures().add(failure);
+  }
+
+  private void sendRequest(SearchPeer peer, List<ShardState> states, long nowNanos) {
+    boolean secondPass = false;
+    for (ShardState state : states) {
+      state.triedPeers.add(peer);
+      state.inFlightCount++;
+      secondPass |= state.secondPass;
+    }
+    long timeoutNanos = deadlineNanos - nowNanos;
+    long leaseWaitNanos =
+        Math.min(timeoutNanos / 4, secondPass ? LONG_LEASE_WAIT_NANOS : SHORT_LEASE_WAIT_NANOS);
+    Attempt attempt =
+        new Attempt(peer, states, nowNanos + Math.min(timeoutNanos / 2, MAX_HEDGE_DELAY_NANOS));
+    attempts.add(attempt);
+    ShardsRequest request =
+        new ShardsRequest(
+            groupByIndex(states),
+            targets.contextId(),
+            leaseWaitNanos,
+            timeoutNanos,
+            operationFactory.createOperation(states.size()));
+    peer.call(
+        lane,
+        request,
+        timeoutNanos,
+        Callback.of(
+            response -> {
+              peer.recordQueueLength(response.queueLength());
+              completeAttempt(attempt, response.result(), response.failures());
+            },
+            failure -> {
+              Map<Integer, Failure> failures = new HashMap<>();
+              states.forEach(state -> failures.put(state.shard.getOrdinal(), failure.getFailure()));
+              completeAttempt(attempt, null, failures);
+            }));
+  }
+
+  private static List<IndexShards> groupByIndex(List<ShardState> states) {
+    List<IndexShards> groups = new ArrayList<>(1);
+    for (int start = 0; start < states.size(); ) {
+      SearchTargets.Index index = states.get(start).shard.index();
+      int end = start + 1;
+      while (end < states.size() && states.get(end).shard.index() == index) {
+        end++;
+      }
+      int[] numbers = new int[end - start];
+      for (int i = 0; i < numbers.length; i++) {
+        numbers[i] = states.get(start + i).shard.number();
+      }
+      groups.add(
+          new IndexShards(index.metadata().uuid(), index.firstOrdinal(), index.filter(), numbers));
+      start = end;
+    }
+    return groups;
+  }
+
+  private void completeAttempt(
+      Attempt attempt, @Nullable ShardsResult result, Map<Integer, Failure> failures) {
+    if (completed) {
+      return;
+    }
+    attempts.removeIf(other -> other == attempt);
+    List<ShardState> answeredStates = new ArrayList<>(attempt.states().size());
+    boolean overlaps = false;
+    for (ShardState state : attempt.states()) {
+      state.inFlightCount--;
+      Failure failure = failures.isEmpty() ? null : failures.get(state.shard.getOrdinal());
+      if (failure == null) {
+        answeredStates.add(state);
+        overlaps |= state.finished;
+      } else if (!state.finished) {
+        state.lastFailure = state.shard.toFailure(attempt.peer(), failure);
+        if (failure.status() == 400) { // Every copy would refuse the request.
+          failShard(state, state.lastFailure);
+        }
+      }
+    }
+    if (overlaps) {
+      // A reduced result cannot be split, so it is dropped, and its node can be asked again.
+      answeredStates.forEach(state -> state.triedPeers.remove(attempt.peer()));
+    } else if (!answeredStates.isEmpty()) {
+      answeredStates.forEach(state -> state.finished = true);
+      unfinishedCount -= answeredStates.size();
+      outcome
+          .parts()
+          .add(
+              new Part(
+                  attempt.peer(),
+                  answeredStates.stream().map(state -> state.shard).toList(),
+                  requireNonNull(result)));
+    }
+    // A failed hedge moves on to the next copy at once, since the first request may never return.
+    dispatch(
+        failures.isEmpty() && !overlaps
+            ? List.of()
+            : attempt.states().stream()
+                .filter(
+                    state ->
+                        state.inFlightCount == 0 || failures.containsKey(state.shard.getOrdinal()))
+                .toList());
+  }
+
+  private void scheduleHedge() {
+    if (completed) {
+      return;
+    }
+    hedgeTimer =
+        lane.scheduler()
+            .schedule(
+                SearchPeer.SILENCE_NANOS,
+                () -> {
+                  long nowNanos = lane.scheduler().getNanos();
+                  List<ShardState> stalledStates = new ArrayList<>();
+                  attempts.removeIf(
+                      attempt ->
+                          (attempt.peer().isSilent(nowNanos) || nowNanos >= attempt.hedgeNanos())
+                              && stalledStates.addAll(attempt.states()));
+                  dispatch(stalledStates.stream().distinct().toList());
+                  scheduleHedge();
+                });
+  }
+}

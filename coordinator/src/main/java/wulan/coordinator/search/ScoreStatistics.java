@@ -1,0 +1,39 @@
+package wulan.coordinator.search;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The BM25 inputs of a query's fields and terms, summed over shards. */
+public record ScoreStatistics(Map<String, FieldCounts> fields, Map<FieldTerm, TermCounts> terms) {
+  public static final ScoreStatistics EMPTY = new ScoreStatistics(Map.of(), Map.of());
+
+  /** A term of a field; {@code term} has one character for each byte. */
+  public record FieldTerm(String field, String term) {}
+
+  public record FieldCounts(long maxDoc, long docCount, long sumTotalTermFreq, long sumDocFreq) {
+    FieldCounts add(FieldCounts other) {
+      return new FieldCounts(
+          maxDoc + other.maxDoc,
+          docCount + other.docCount,
+          sumTotalTermFreq + other.sumTotalTermFreq,
+          sumDocFreq + other.sumDocFreq);
+    }
+  }
+
+  public record TermCounts(long docFreq, long totalTermFreq) {
+    TermCounts add(TermCounts other) {
+      return new TermCounts(docFreq + other.docFreq, totalTermFreq + other.totalTermFreq);
+    }
+  }
+
+  /** Returns the sum of the statistics of disjoint sets of shards. */
+  public static ScoreStatistics sum(List<ScoreStatistics> parts) {
+    ScoreStatistics sum = new ScoreStatistics(new LinkedHashMap<>(), new LinkedHashMap<>());
+    for (ScoreStatistics part : parts) {
+      part.fields.forEach((field, counts) -> sum.fields.merge(field, counts, FieldCounts::add));
+      part.terms.forEach((term, counts) -> sum.terms.merge(term, counts, TermCounts::add));
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,352 @@
+package wulan.coordinator.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hit;
+import wulan.api.search.SearchAfter;
+import wulan.api.search.SearchResponse;
+import wulan.api.search.ShardFailure;
+import wulan.coordinator.search.ContextMessages.ContextInfo;
+import wulan.coordinator.search.ContextMessages.ContextList;
+import wulan.coordinator.search.ContextMessages.ContinueScroll;
+import wulan.coordinator.search.ContextMessages.SearchPointInTime;
+import wulan.coordinator.search.ContextMessages.SelectContexts;
+import wulan.coordinator.search.SearchMessages.OpenContext;
+import wulan.coordinator.search.SearchMessages.RenewContext;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.Scheduler;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterView;
+
+/**
+ * The scrolls and points in time that this node has opened. Each has one reader for every shard, or
+ * it does not open. A scroll is a point in time with a position. Data loop only.
+ */
+final class SearchContexts {
+  private static final long MAX_KEEP_ALIVE_NANOS = TimeUnit.HOURS.toNanos(24);
+
+  /** How much longer than this node the data nodes keep a context that nobody closes. */
+  private static final long READER_GRACE_NANOS = Nanos.ofSeconds(30);
+
+  private static final class Context {
+    final ContextId id;
+    final SearchTargets targets;
+    final long creationMillis;
+    long keepAliveNanos;
+    Cancellable expiryTimer = () -> {};
+    int runningSearchCount;
+
+    /** The search for a scroll's next page; null for a point in time. */
+    @Nullable SearchRequest scrollRequest;
+
+    @Nullable SearchResponse firstPage;
+
+    Context(ContextId id, SearchTargets targets, long creationMillis) {
+      this.id = id;
+      this.targets = targets;
+      this.creationMillis = creationMillis;
+    }
+
+    ContextInfo toInfo() {
+      return new ContextInfo(id, targets.shards().size(), creationMillis, keepAliveNanos);
+    }
+  }
+
+  private final NodeId localNodeId;
+  private final Lane lane;
+  private final CopyDirectory directory;
+  private final Map<ContextId, Context> contexts = new LinkedHashMap<>();
+  private int openingCount;
+
+  SearchContexts(NodeId localNodeId, Lane lane, ClusterView clusterView, CopyDirectory directory) {
+    this.localNodeId = localNodeId;
+    this.lane = lane;
+    this.directory = directory;
+    lane.rpc()
+        .registerHandler(
+            ContinueScroll.class, (_, request, reply) -> continueScroll(request, reply));
+    lane.rpc()
+        .registerHandler(
+            SearchPointInTime.class, (_, request, reply) -> searchPointInTime(request, reply));
+    lane.rpc()
+        .registerHandler(
+            SelectContexts.class, (_, request, reply) -> reply.onSuccess(selectContexts(request)));
+    clusterView.addListener(
+        (previous, current, _) -> {
+          if (previous.indexNames() != current.indexNames()) {
+            contexts.values().stream()
+                .filter(
+                    context ->
+                        context.targets.indices().stream()
+                            .anyMatch(index -> current.getIndex(index.metadata().uuid()) == null))
+                .toList()
+                .forEach(this::close);
+          }
+        });
+  }
+
+  static WulanException createMissingFailure(ContextId id) {
+    return SearchFailures.createSearchFailure(
+        List.of(new ShardFailure("", 0, null, SearchFailures.createContextMissing(id.format()))),
+        1);
+  }
+
+  void openPointInTime(
+      SearchScope scope,
+      SearchTargets targets,
+      long keepAliveNanos,
+      Callback<ContextInfo> callback) {
+    open(
+        scope,
+        targets,
+        keepAliveNanos,
+        callback.onResult(context -> callback.onSuccess(context.toInfo())));
+  }
+
+  void openScroll(
+      SearchRequest request,
+      SearchTargets targets,
+      long keepAliveNanos,
+      Callback<SearchResponse> callback) {
+    open(
+        request.scope(),
+        targets,
+        keepAliveNanos,
+        callback.onResult(
+            context -> {
+              context.scrollRequest = request;
+              searchNextPage(
+                  context,
+                  Callback.of(
+                      callback::onSuccess,
+                      failure -> {
+                        close(context);
+                        callback.onFailure(failure);
+                      }));
+            }));
+  }
+
+  private void open(
+      SearchScope scope, SearchTargets targets, long keepAliveNanos, Callback<Context> callback) {
+    checkKeepAlive(keepAliveNanos);
+    if (contexts.size() + openingCount >= ReaderContexts.MAX_CONTEXT_COUNT) {
+      throw ReaderContexts.createLimitFailure();
+    }
+    Scheduler scheduler = lane.scheduler();
+
+    ContextId id =
+        new ContextId(
+            localNodeId, Ids.generateId(scheduler.getRandom()), scope.toIndexExpression());
+    // A hedged request can leave readers on a node that is not used; they expire unless renewed.
+    OpenContext operation = new OpenContext(id.number(), READER_GRACE_NANOS * 2);
+    openingCount++;
+    new ScatterRound(
+            lane,
+            directory,
+            targets,
+            scheduler.getNanos() + READER_GRACE_NANOS,
+            _ -> operation,
+            outcome -> {
+              openingCount--;
+              Map<Integer, SearchPeer> peersByOrdinal = new TreeMap<>();
+              outcome
+                  .parts()
+                  .forEach(
+                      part ->
+                          part.shards()
+                              .forEach(
+                                  shard -> peersByOrdinal.put(shard.getOrdinal(), part.peer())));
+              Context context =
+                  new Context(
+                      id,
+                      targets.withContext(id.number(), peersByOrdinal),
+                      scheduler.getWallMillis());
+              if (outcome.failures().isEmpty()) {
+                contexts.put(id, context);
+                renew(context, keepAliveNanos);
+                callback.onSuccess(context);
+              } else {
+                close(context);
+                callback.onFailure(
+                    SearchFailures.createSearchFailure(
+                        outcome.failures(), targets.shards().size()));
+              }
+            })
+        .start(targets.shards(), null);
+  }
+
+  private void continueScroll(ContinueScroll request, Callback<SearchResponse> reply) {
+    Context context = getContext(request.id(), true);
+    if (context.runningSearchCount > 0) {
+      throw new WulanException(
+          409,
+          "illegal_state_exception",
+          "the previous page of this scroll is still being searched");
+    }
+    boolean lastPage = request.keepAliveNanos() == ContextMessages.KEEP_ALIVE_UNCHANGED;
+    renew(context, request.keepAliveNanos());
+    searchNextPage(
+        context,
+        reply.onResult(
+            response -> {
+              if (lastPage) {
+                close(context);
+              }
+              reply.onSuccess(response);
+            }));
+  }
+
+  private void searchNextPage(Context context, Callback<SearchResponse> callback) {
+    SearchRequest request = requireNonNull(context.scrollRequest);
+    search(
+        context,
+        request,
+        context.creationMillis,
+        callback.onResult(
+            response -> {
+              List<Hit> hits = response.hits().hits();
+              if (!hits.isEmpty()) {
+                context.scrollRequest =
+                    request.withBody(request.body().toNextPage(SearchAfter.ofHit(hits.getLast())));
+              }
+              if (context.firstPage == null) {
+                context.firstPage =
+                    response.withPage(
+                        response.body(), response.hits().withHits(List.of()), context.id.format());
+              }
+              // Later pages are not counted, and report the first page's total and maximum score.
+              callback.onSuccess(
+                  response.withPage(
+                      context.firstPage.body(),
+                      context.firstPage.hits().withHits(hits),
+                      context.id.format()));
+            }));
+  }
+
+  private void searchPointInTime(SearchPointInTime request, Callback<SearchResponse> reply) {
+    Context context = getContext(request.id(), false);
+    context.targets.checkResultWindow(request.request().body().hits());
+    renew(context, request.keepAliveNanos());
+    search(
+        context,
+        request.request(),
+        lane.scheduler().getWallMillis(),
+        reply.onResult(response -> reply.onSuccess(response.withContextId(context.id.format()))));
+  }
+
+  private void search(
+      Context context, SearchRequest request, long nowMillis, Callback<SearchResponse> callback) {
+    SearchRequest completeRequest =
+        new SearchRequest(
+            request.scope(),
+            request.body(),
+            request.timeoutNanos(),
+            false,
+            request.useGlobalStatistics());
+    context.runningSearchCount++;
+    Runnable completeSearch =
+        () -> {
+          context.runningSearchCount--;
+          scheduleExpiry(context);
+        };
+    new SearchExecution(
+            lane,
+            directory,
+            context.targets,
+            completeRequest,
+            nowMillis,
+            Callback.of(
+                response -> {
+                  completeSearch.run();
+                  callback.onSuccess(response);
+                },
+                failure -> {
+                  completeSearch.run();
+                  callback.onFailure(failure);
+                }))
+        .start();
+  }
+
+  private ContextList selectContexts(SelectContexts request) {
+    List<Context> selected =
+        contexts.values().stream()
+            .filter(
+                context ->
+                    (context.scrollRequest != null) == request.scrolls()
+                        && (request.ids() == null || request.ids().contains(context.id)))
+            .toList();
+    if (request.close()) {
+      selected.forEach(this::close);
+    }
+    return new ContextList(selected.stream().map(Context::toInfo).toList());
+  }
+
+  private Context getContext(ContextId id, boolean scroll) {
+    Context context = contexts.get(id);
+    if (context == null || (context.scrollRequest != null) != scroll) {
+      throw createMissingFailure(id);
+    }
+    return context;
+  }
+
+  private void renew(Context context, long keepAliveNanos) {
+    if (keepAliveNanos != ContextMessages.KEEP_ALIVE_UNCHANGED) {
+      checkKeepAlive(keepAliveNanos);
+      // A point in time is shared by clients, so one of them cannot shorten it.
+      context.keepAliveNanos =
+          context.scrollRequest == null
+              ? Math.max(context.keepAliveNanos, keepAliveNanos)
+              : keepAliveNanos;
+    }
+    renewReaders(context, context.keepAliveNanos + READER_GRACE_NANOS);
+    scheduleExpiry(context);
+  }
+
+  private void scheduleExpiry(Context context) {
+    context.expiryTimer.cancel();
+    if (contexts.containsKey(context.id)) {
+      context.expiryTimer =
+          lane.scheduler()
+              .schedule(
+                  context.keepAliveNanos,
+                  () -> {
+                    if (context.runningSearchCount == 0) {
+                      close(context);
+                    }
+                  });
+    }
+  }
+
+  private void close(Context context) {
+    contexts.remove(context.id);
+    context.expiryTimer.cancel();
+    renewReaders(context, 0);
+  }
+
+  private void renewReaders(Context context, long keepAliveNanos) {
+    RenewContext message = new RenewContext(context.id.number(), keepAliveNanos);
+    context.targets.contextPeers().values().stream()
+        .distinct()
+        .forEach(peer -> lane.network().send(peer.getNode().address(), message));
+  }
+
+  private static void checkKeepAlive(long keepAliveNanos) {
+    if (keepAliveNanos < 0 || keepAliveNanos > MAX_KEEP_ALIVE_NANOS) {
+      throw WulanException.illegalArgument(
+          "Keep alive for request must be between 0 and 24h, but was "
+              + Nanos.toMillis(keepAliveNanos)
+              + "ms");
+    }
+  }
+}

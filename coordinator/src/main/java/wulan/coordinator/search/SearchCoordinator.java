@@ -1,0 +1,213 @@
+package wulan.coordinator.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import wulan.api.query.Query;
+import wulan.api.search.SearchResponse;
+import wulan.coordinator.search.ContextMessages.ContextInfo;
+import wulan.coordinator.search.ContextMessages.ContextList;
+import wulan.coordinator.search.ContextMessages.ContinueScroll;
+import wulan.coordinator.search.ContextMessages.SearchPointInTime;
+import wulan.coordinator.search.ContextMessages.SelectContexts;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
+import wulan.runtime.Rpc;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.NodeInfo;
+
+/**
+ * Runs the searches that clients send to this node. Data loop only. Every outcome, a bad request
+ * included, goes to the callback.
+ */
+public final class SearchCoordinator {
+  /** The most searches in progress; a further one is rejected with a 429. */
+  private static final int MAX_RUNNING_SEARCH_COUNT = 2_000;
+
+  private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
+  private static final long SELECT_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+
+  private final Lane lane;
+  private final ClusterView clusterView;
+  private final Function<JsonNode, Query> filterParser;
+  private final CopyDirectory directory;
+  private final SearchContexts contexts;
+  private int runningCount;
+
+  /** {@code filterParser} converts the JSON of an alias filter. */
+  public SearchCoordinator(
+      NodeRuntime runtime, ClusterView clusterView, Function<JsonNode, Query> filterParser) {
+    this.lane = runtime.getLane(Lane.Kind.DATA);
+    this.clusterView = clusterView;
+    this.filterParser = filterParser;
+    this.directory = new CopyDirectory(runtime.getIdentity().id(), clusterView);
+    this.contexts = new SearchContexts(runtime.getIdentity().id(), lane, clusterView, directory);
+  }
+
+  public void search(SearchRequest request, Callback<SearchResponse> callback) {
+    admit(
+        request.timeoutNanos(),
+        callback,
+        (state, done) ->
+            new SearchExecution(
+                    lane,
+                    directory,
+                    resolveTargets(state, request),
+                    request,
+                    lane.scheduler().getWallMillis(),
+                    done)
+                .start());
+  }
+
+  /** Returns the first page of a scroll, whose ID is the response's {@code contextId}. */
+  public void openScroll(
+      SearchRequest request, long keepAliveNanos, Callback<SearchResponse> callback) {
+    admit(
+        request.timeoutNanos(),
+        callback,
+        (state, done) ->
+            contexts.openScroll(request, resolveTargets(state, request), keepAliveNanos, done));
+  }
+
+  /** Returns the next page, which has no hits after the last one. A failed page can be retried. */
+  public void continueScroll(ContextId id, long keepAliveNanos, Callback<SearchResponse> callback) {
+    callHomeNode(
+        id, new ContinueScroll(id, keepAliveNanos), SearchRequest.DEFAULT_TIMEOUT_NANOS, callback);
+  }
+
+  public void openPointInTime(
+      SearchScope scope, long keepAliveNanos, Callback<ContextInfo> callback) {
+    admit(
+        LEASE_TIMEOUT_NANOS,
+        callback,
+        (state, done) ->
+            contexts.openPointInTime(
+                scope, SearchTargets.resolve(state, scope, filterParser), keepAliveNanos, done));
+  }
+
+  /** Searches the shards of the point in time; the request's scope is not used. */
+  public void searchPointInTime(
+      ContextId id, long keepAliveNanos, SearchRequest request, Callback<SearchResponse> callback) {
+    callHomeNode(
+        id, new SearchPointInTime(id, keepAliveNanos, request), request.timeoutNanos(), callback);
+  }
+
+  /** Returns the selected contexts of all reachable nodes. The others' contexts expire. */
+  public void selectContexts(SelectContexts request, Callback<List<ContextInfo>> callback) {
+    admit(
+        LEASE_TIMEOUT_NANOS,
+        callback,
+        (state, done) -> {
+          List<ContextId> ids = request.ids();
+          List<NodeInfo> nodes =
+              state.nodes().values().stream()
+                  .filter(
+                      node ->
+                          node.online()
+                              && (ids == null
+                                  || ids.stream()
+                                      .anyMatch(id -> id.homeNodeId().equals(node.id()))))
+                  .toList();
+          List<ContextList> lists = new ArrayList<>();
+          Consumer<ContextList> addList =
+              list -> {
+                lists.add(list);
+                if (lists.size() > nodes.size()) {
+                  done.onSuccess(
+                      lists.stream()
+                          .flatMap(each -> each.contexts().stream())
+                          .sorted(Comparator.comparingLong(ContextInfo::creationMillis))
+                          .toList());
+                }
+              };
+          ContextList emptyList = new ContextList(List.of());
+          nodes.forEach(
+              node ->
+                  lane.rpc()
+                      .call(
+                          node.address(),
+                          request,
+                          SELECT_TIMEOUT_NANOS,
+                          Callback.of(addList, _ -> addList.accept(emptyList))));
+          addList.accept(emptyList);
+        });
+  }
+
+  private SearchTargets resolveTargets(ClusterState state, SearchRequest request) {
+    SearchTargets targets = SearchTargets.resolve(state, request.scope(), filterParser);
+    targets.checkResultWindow(request.body().hits());
+    return targets;
+  }
+
+  private void callHomeNode(
+      ContextId id,
+      Request<SearchResponse> request,
+      long timeoutNanos,
+      Callback<SearchResponse> callback) {
+    admit(
+        timeoutNanos,
+        callback,
+        (state, done) -> {
+          NodeInfo node = state.getNode(id.homeNodeId());
+          if (node == null || !node.online()) {
+            throw SearchContexts.createMissingFailure(id);
+          }
+          lane.rpc()
+              .call(
+                  node.address(),
+                  request,
+                  timeoutNanos + SELECT_TIMEOUT_NANOS,
+                  Callback.of(
+                      done::onSuccess,
+                      failure -> {
+                        // Clients retry a 503, which would skip a scroll page whose response was
+                        // lost.
+                        boolean pageMayBeLost =
+                            request instanceof ContinueScroll && Rpc.isTransportFailure(failure);
+                        done.onFailure(
+                            pageMayBeLost ? SearchContexts.createMissingFailure(id) : failure);
+                      }));
+        });
+  }
+
+  /** Runs {@code action} under the state lease. It throws only before it uses its callback. */
+  private <T> void admit(
+      long timeoutNanos, Callback<T> callback, BiConsumer<ClusterState, Callback<T>> action) {
+    if (runningCount >= MAX_RUNNING_SEARCH_COUNT) {
+      callback.onFailure(
+          WulanException.rejected(
+              "this node already coordinates " + MAX_RUNNING_SEARCH_COUNT + " searches"));
+      return;
+    }
+    runningCount++;
+    Callback<T> done =
+        Callback.of(
+            result -> {
+              runningCount--;
+              callback.onSuccess(result);
+            },
+            failure -> {
+              runningCount--;
+              callback.onFailure(failure);
+            });
+    clusterView.awaitLease(
+        Math.min(timeoutNanos, LEASE_TIMEOUT_NANOS),
+        done.onResult(
+            state -> {
+              try {
+                action.accept(state, done);
+              } catch (WulanException failure) {
+                done.onFailure(failure);
+              }
+            }));
+  }
+}

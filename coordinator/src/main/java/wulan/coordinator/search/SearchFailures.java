@@ -1,0 +1,56 @@
+package wulan.coordinator.search;
+
+import java.util.Comparator;
+import java.util.List;
+import wulan.api.search.ShardFailure;
+import wulan.runtime.Failure;
+import wulan.runtime.Rpc;
+import wulan.runtime.WulanException;
+
+/** The failures of the search path. */
+final class SearchFailures {
+  private static final String TIMEOUT = "timeout_exception";
+
+  private SearchFailures() {}
+
+  static Failure createTimeout() {
+    return new Failure(504, TIMEOUT, "the shard did not answer within the [timeout] of the search");
+  }
+
+  static boolean isTimeout(Failure failure) {
+    return failure.status() == 504 || failure.type().equals(Rpc.TIMEOUT);
+  }
+
+  static Failure createNoCopy(String reason) {
+    return new Failure(503, "no_shard_available_action_exception", reason);
+  }
+
+  static Failure createContextMissing(String id) {
+    return new Failure(
+        404, "search_context_missing_exception", "No search context found for id [" + id + "]");
+  }
+
+  /** Returns the error of a search that cannot be answered because of {@code failures}. */
+  static WulanException createSearchFailure(List<ShardFailure> failures, int shardCount) {
+    ShardFailure first =
+        failures.stream()
+            .min(Comparator.comparingInt(failure -> failure.reason().status()))
+            .orElseThrow();
+    String reason =
+        failures.size() == shardCount
+            ? "all shards failed"
+            : "Partial shards failure: "
+                + failures.size()
+                + " of "
+                + shardCount
+                + " shards failed, such as ["
+                + first.index()
+                + "]["
+                + first.shard()
+                + "]";
+    return new Failure(first.reason().status(), "search_phase_execution_exception", reason)
+        .withDetail("phase", "query")
+        .withCause(first.reason())
+        .toException();
+  }
+}

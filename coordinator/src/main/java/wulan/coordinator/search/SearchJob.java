@@ -1,0 +1,16 @@
+package wulan.coordinator.search;
+
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.SearchBody;
+
+/**
+ * What every node of one search executes.
+ *
+ * @param nowMillis the value of {@code now} in date math
+ * @param statistics the statistics to score with, or null for each shard's own
+ */
+public record SearchJob(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) {
+  SearchJob withBody(SearchBody newBody) {
+    return new SearchJob(newBody, nowMillis, statistics);
+  }
+}

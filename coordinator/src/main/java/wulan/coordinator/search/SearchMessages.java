@@ -1,0 +1,75 @@
+package wulan.coordinator.search;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
+import wulan.api.search.HitContent;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Message;
+import wulan.runtime.Request;
+
+/** The messages between a coordinating node and the nodes that hold shards. */
+public final class SearchMessages {
+  private SearchMessages() {}
+
+  /** Shards of one index, ascending. A shard's ordinal is {@code firstOrdinal} plus its number. */
+  public record IndexShards(
+      IndexUuid index, int firstOrdinal, @Nullable Query filter, int[] shardNumbers) {}
+
+  /**
+   * Runs {@code operation} on the listed shards of the receiving node.
+   *
+   * @param contextId the reader context to search, or 0 for the latest readers
+   * @param leaseWaitNanos how long to wait for a copy that is not readable
+   */
+  public record ShardsRequest(
+      List<IndexShards> indices,
+      long contextId,
+      long leaseWaitNanos,
+      long timeoutNanos,
+      ShardsOperation operation)
+      implements Request<ShardsResponse> {}
+
+  public sealed interface ShardsOperation {}
+
+  /**
+   * Searches, and fetches the node's hits from rank {@code fetchStart} to before {@code fetchEnd}.
+   */
+  public record RunQuery(SearchJob job, int fetchStart, int fetchEnd) implements ShardsOperation {}
+
+  public record CollectStatistics(SearchJob job) implements ShardsOperation {}
+
+  /** Keeps the latest readers under {@code contextId}. */
+  public record OpenContext(long contextId, long keepAliveNanos) implements ShardsOperation {}
+
+  /**
+   * The answer for every requested shard that is not in {@code failures}, which is keyed by
+   * ordinal.
+   *
+   * @param result null if every shard failed
+   * @param queueLength the searches that are queued or running on the node
+   */
+  public record ShardsResponse(
+      @Nullable ShardsResult result, Map<Integer, Failure> failures, int queueLength)
+      implements Message {}
+
+  public sealed interface ShardsResult {}
+
+  /** {@code fetchId} names the retained readers, or is 0 if no hit is left to fetch. */
+  public record QueryResult(PartialResult result, long fetchId) implements ShardsResult {}
+
+  public record StatisticsResult(ScoreStatistics statistics) implements ShardsResult {}
+
+  public record ContextOpened() implements ShardsResult {}
+
+  /** Fetches the hits at {@code ranks} of the {@link QueryResult} with {@code fetchId}. */
+  public record FetchRequest(long fetchId, int[] ranks) implements Request<FetchResponse> {}
+
+  /** The contents, parallel to the request's ranks. */
+  public record FetchResponse(List<HitContent> contents) implements Message {}
+
+  /** Keeps a reader context for {@code keepAliveNanos} from now; 0 closes it. */
+  public record RenewContext(long contextId, long keepAliveNanos) implements Message {}
+}

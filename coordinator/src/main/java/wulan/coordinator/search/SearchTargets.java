@@ -1,0 +1,115 @@
+package wulan.coordinator.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.ShardFailure;
+import wulan.runtime.Failure;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.DocumentRouting;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexResolver;
+import wulan.state.IndexSettings;
+
+/**
+ * The shards of one search.
+ *
+ * @param shards in ascending ordinal order
+ * @param contextId the reader context that holds the shards, or 0 for the latest readers
+ * @param contextPeers the node of each ordinal in that context
+ */
+record SearchTargets(
+    List<Index> indices,
+    List<Shard> shards,
+    Preference preference,
+    long contextId,
+    Map<Integer, SearchPeer> contextPeers) {
+  record Index(IndexMetadata metadata, int firstOrdinal, @Nullable Query filter) {}
+
+  record Shard(Index index, int number) {
+    int getOrdinal() {
+      return index.firstOrdinal() + number;
+    }
+
+    ShardFailure toFailure(@Nullable SearchPeer peer, Failure reason) {
+      return new ShardFailure(
+          index.metadata().name(), number, peer == null ? null : peer.getNode().id(), reason);
+    }
+  }
+
+  /** Resolves {@code scope}; {@code filterParser} converts the JSON of an alias filter. */
+  static SearchTargets resolve(
+      ClusterState state, SearchScope scope, Function<JsonNode, Query> filterParser) {
+    List<Index> indices = new ArrayList<>();
+    List<Shard> shards = new ArrayList<>();
+    List<Integer> shardNumbers = scope.preference().shardNumbers();
+    int firstOrdinal = 0;
+    for (IndexResolver.SearchTarget target :
+        IndexResolver.resolveSearchTargets(
+            state, scope.indices(), scope.options(), scope.routingValues())) {
+      IndexMetadata metadata = target.index().metadata();
+      Query filter =
+          target.filters().isEmpty()
+              ? null
+              : new Query.Bool(
+                  List.of(),
+                  List.of(),
+                  target.filters().stream().map(filterParser).toList(),
+                  List.of(),
+                  null);
+      Index index = new Index(metadata, firstOrdinal, filter);
+      indices.add(index);
+      List<String> routingValues = target.routingValues();
+      Set<Integer> routedNumbers =
+          routingValues == null
+              ? null
+              : routingValues.stream()
+                  .map(value -> DocumentRouting.computeShardNumber(metadata, value))
+                  .collect(Collectors.toSet());
+      for (int number = 0; number < metadata.shardCount(); number++) {
+        if ((routedNumbers == null || routedNumbers.contains(number))
+            && (shardNumbers.isEmpty() || shardNumbers.contains(number))) {
+          shards.add(new Shard(index, number));
+        }
+      }
+      firstOrdinal += metadata.shardCount();
+    }
+    return new SearchTargets(indices, shards, scope.preference(), 0, Map.of());
+  }
+
+  SearchTargets withShards(List<Shard> newShards) {
+    return new SearchTargets(indices, newShards, preference, contextId, contextPeers);
+  }
+
+  SearchTargets withContext(long newContextId, Map<Integer, SearchPeer> peersByOrdinal) {
+    return new SearchTargets(indices, shards, Preference.NONE, newContextId, peersByOrdinal);
+  }
+
+  /** Throws a 400 if {@code hits} reaches past an index's {@code index.max_result_window}. */
+  void checkResultWindow(HitsRequest hits) {
+    long window = (long) hits.from() + hits.size();
+    for (Index index : indices) {
+      int maxWindow = IndexSettings.MAX_RESULT_WINDOW.get(index.metadata().settings());
+      if (window > maxWindow) {
+        Failure reason =
+            WulanException.illegalArgument(
+                    "Result window is too large, from + size must be less than or equal to: ["
+                        + maxWindow
+                        + "] but was ["
+                        + window
+                        + "]. Page with [search_after] or a scroll, or raise the index setting [index.max_result_window].")
+                .getFailure();
+        throw SearchFailures.createSearchFailure(
+            List.of(new Shard(index, 0).toFailure(null, reason)), 1);
+      }
+    }
+  }
+}

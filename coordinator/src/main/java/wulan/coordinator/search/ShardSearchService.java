@@ -1,0 +1,315 @@
+package wulan.coordinator.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hit;
+import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.coordinator.search.SearchMessages.CollectStatistics;
+import wulan.coordinator.search.SearchMessages.ContextOpened;
+import wulan.coordinator.search.SearchMessages.FetchRequest;
+import wulan.coordinator.search.SearchMessages.FetchResponse;
+import wulan.coordinator.search.SearchMessages.IndexShards;
+import wulan.coordinator.search.SearchMessages.OpenContext;
+import wulan.coordinator.search.SearchMessages.QueryResult;
+import wulan.coordinator.search.SearchMessages.RenewContext;
+import wulan.coordinator.search.SearchMessages.RunQuery;
+import wulan.coordinator.search.SearchMessages.ShardsRequest;
+import wulan.coordinator.search.SearchMessages.ShardsResponse;
+import wulan.coordinator.search.SearchMessages.ShardsResult;
+import wulan.coordinator.search.SearchMessages.StatisticsResult;
+import wulan.replication.ReadLeases;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterView;
+import wulan.state.IndexState;
+import wulan.state.ShardSearchCounter;
+
+/**
+ * Serves the searches of one data node: one request for all of its shards, each gated by its read
+ * lease, and reduced to one result. Data loop only.
+ */
+public final class ShardSearchService {
+  private final Scheduler scheduler;
+  private final ClusterView clusterView;
+  private final ReadLeases leases;
+  private final NodeSearcher searcher;
+  private final ShardSearchCounter counter;
+  private final LongConsumer latencyListener;
+  private final SearchQueue queue;
+  private final ReaderContexts contexts;
+  private final PendingFetches pendingFetches;
+
+  /** {@code latencyListener} receives the nanoseconds from each search's arrival to its answer. */
+  public ShardSearchService(
+      NodeRuntime runtime,
+      ClusterView clusterView,
+      ReadLeases leases,
+      NodeSearcher searcher,
+      ShardSearchCounter counter,
+      LongConsumer latencyListener) {
+    Lane lane = runtime.getLane(Lane.Kind.DATA);
+    this.scheduler = lane.scheduler();
+    this.clusterView = clusterView;
+    this.leases = leases;
+    this.searcher = searcher;
+    this.counter = counter;
+    this.latencyListener = latencyListener;
+    this.queue =
+        new SearchQueue(scheduler, runtime.getExecutor(NodeRuntime.Pool.SEARCH, scheduler));
+    this.contexts = new ReaderContexts(scheduler);
+    this.pendingFetches = new PendingFetches(scheduler, runtime.getIdentity().bootId());
+    lane.rpc()
+        .registerHandler(
+            ShardsRequest.class,
+            (_, request, reply) -> {
+              queue.checkCapacity();
+              new Execution(request, reply).acquireShards();
+            });
+    lane.rpc()
+        .registerHandler(FetchRequest.class, (_, request, reply) -> fetchHits(request, reply));
+    lane.network()
+        .registerHandler(
+            RenewContext.class,
+            (_, message) -> contexts.renew(message.contextId(), message.keepAliveNanos()));
+    clusterView.addListener(
+        (previous, current, _) -> {
+          if (previous.indexNames() != current.indexNames()) {
+            contexts.closeDeleted(current);
+          }
+        });
+  }
+
+  /** Returns the number of queued and running searches. */
+  public int getQueueLength() {
+    return queue.getLength();
+  }
+
+  /** Returns the number of scrolls and points in time that keep readers on this node. */
+  public int getContextCount() {
+    return contexts.getCount();
+  }
+
+  static void releaseReaders(List<Shard> shards) {
+    for (Shard shard : shards) {
+      shard.reader().release();
+    }
+  }
+
+  private void fetchHits(FetchRequest request, Callback<FetchResponse> reply) {
+    PendingFetches.Entry entry = pendingFetches.find(request.fetchId());
+    if (entry == null) {
+      throw SearchFailures.createContextMissing(Long.toString(request.fetchId())).toException();
+    }
+    entry.shards().forEach(shard -> shard.reader().retain());
+    queue.submit(
+        () -> {
+          try {
+            List<Hit> hits = Arrays.stream(request.ranks()).mapToObj(entry.hits()::get).toList();
+            return new FetchResponse(
+                searcher.fetch(entry.job(), entry.shards(), hits).stream()
+                    .map(hit -> requireNonNull(hit.content()))
+                    .toList());
+          } finally {
+            releaseReaders(entry.shards());
+          }
+        },
+        reply);
+  }
+
+  /** Work on a list of shards that includes all of them or throws. */
+  @FunctionalInterface
+  private interface ShardsTask<T> {
+    T run(List<Shard> shards) throws IOException;
+  }
+
+  /** One request. Its fields pass from the data loop to one pool task and back. */
+  private final class Execution {
+    private final ShardsRequest request;
+    private final Callback<ShardsResponse> reply;
+    private final long startNanos = scheduler.getNanos();
+    private final List<Shard> shards = new ArrayList<>();
+    private final Map<Integer, Failure> failures = new TreeMap<>();
+    private int pendingAcquireCount = 1;
+
+    Execution(ShardsRequest request, Callback<ShardsResponse> reply) {
+      this.request = request;
+      this.reply = reply;
+    }
+
+    void acquireShards() {
+      for (IndexShards index : request.indices()) {
+        counter.add(index.index(), index.shardNumbers().length);
+        IndexState indexState = clusterView.getState().getIndex(index.index());
+        for (int number : index.shardNumbers()) {
+          ShardId shardId = new ShardId(index.index(), number);
+          if (request.contextId() != 0) {
+            acquireKeptShard(index.firstOrdinal() + number);
+          } else if (leases.isReadable(shardId)) {
+            acquireLatestShard(index, shardId, indexState);
+          } else {
+            awaitLease(index, shardId);
+          }
+        }
+      }
+      completeAcquire();
+    }
+
+    private void awaitLease(IndexShards index, ShardId shardId) {
+      pendingAcquireCount++;
+      leases.awaitReadable(
+          shardId,
+          request.leaseWaitNanos(),
+          Callback.of(
+              _ -> {
+                acquireLatestShard(index, shardId, clusterView.getState().getIndex(index.index()));
+                completeAcquire();
+              },
+              failure -> {
+                failures.put(index.firstOrdinal() + shardId.number(), failure.getFailure());
+                completeAcquire();
+              }));
+    }
+
+    private void acquireKeptShard(int ordinal) {
+      Shard shard = contexts.acquireShard(request.contextId(), ordinal);
+      if (shard == null) {
+        failures.put(
+            ordinal, SearchFailures.createContextMissing(Long.toString(request.contextId())));
+      } else {
+        shards.add(shard);
+      }
+    }
+
+    private void acquireLatestShard(
+        IndexShards index, ShardId shardId, @Nullable IndexState indexState) {
+      int ordinal = index.firstOrdinal() + shardId.number();
+      NodeSearcher.ShardReader reader = indexState == null ? null : searcher.acquireReader(shardId);
+      if (indexState == null || reader == null) {
+        failures.put(ordinal, SearchFailures.createNoCopy("the copy is not open on this node"));
+      } else {
+        shards.add(new Shard(ordinal, shardId, indexState.metadata(), index.filter(), reader));
+      }
+    }
+
+    private void completeAcquire() {
+      if (--pendingAcquireCount > 0) {
+        return;
+      } else if (shards.isEmpty()) {
+        sendResult(null);
+        return;
+      }
+      shards.sort(Comparator.comparingInt(Shard::ordinal));
+      switch (request.operation()) {
+        case RunQuery query ->
+            queue.submit(
+                () -> runQuery(query),
+                Callback.of(result -> completeQuery(query, result), this::fail));
+        case CollectStatistics(SearchJob job) ->
+            queue.submit(
+                () ->
+                    ScoreStatistics.sum(
+                        runIsolatingFailures(subset -> searcher.collectStatistics(job, subset))),
+                Callback.of(
+                    statistics -> {
+                      releaseReaders(shards);
+                      sendResult(new StatisticsResult(statistics));
+                    },
+                    this::fail));
+        case OpenContext open -> openContext(open);
+      }
+    }
+
+    private void openContext(OpenContext open) {
+      try {
+        contexts.open(open.contextId(), shards, open.keepAliveNanos());
+      } catch (WulanException failure) {
+        fail(failure);
+        return;
+      }
+      releaseReaders(shards);
+      sendResult(new ContextOpened());
+    }
+
+    private PartialResult runQuery(RunQuery query) throws IOException {
+      SearchJob job = query.job();
+      PartialResult result =
+          PartialResult.merge(
+              job.body(),
+              runIsolatingFailures(subset -> searcher.search(job, subset, this::checkDeadline)));
+      List<Hit> hits = new ArrayList<>(result.hits().hits());
+      int fetchEnd = Math.min(query.fetchEnd(), hits.size());
+      if (query.fetchStart() >= fetchEnd) {
+        return result;
+      }
+      List<Hit> fetchedHits =
+          searcher.fetch(job, shards, hits.subList(query.fetchStart(), fetchEnd));
+      for (int i = 0; i < fetchedHits.size(); i++) {
+        hits.set(query.fetchStart() + i, fetchedHits.get(i));
+      }
+      return result.withHits(hits);
+    }
+
+    /** Runs {@code task} on all shards at once, or after a failure on each one by itself. */
+    private <T> List<T> runIsolatingFailures(ShardsTask<T> task) throws IOException {
+      checkDeadline();
+      try {
+        return List.of(task.run(shards));
+      } catch (IOException | RuntimeException exception) {
+        if (shards.size() == 1) {
+          throw exception;
+        }
+        checkDeadline();
+      }
+      List<T> results = new ArrayList<>();
+      for (Shard shard : shards) {
+        try {
+          results.add(task.run(List.of(shard)));
+        } catch (IOException | RuntimeException exception) {
+          failures.put(shard.ordinal(), WulanException.from(exception).getFailure());
+        }
+      }
+      return results;
+    }
+
+    private void checkDeadline() {
+      if (scheduler.getNanos() - startNanos > request.timeoutNanos()) {
+        throw SearchFailures.createTimeout().toException();
+      }
+    }
+
+    private void completeQuery(RunQuery query, PartialResult result) {
+      List<Hit> hits = result.hits().hits();
+      long fetchId = 0;
+      if (hits.isEmpty() || (query.fetchStart() == 0 && query.fetchEnd() >= hits.size())) {
+        releaseReaders(shards);
+      } else {
+        fetchId = pendingFetches.add(query.job(), shards, hits);
+      }
+      latencyListener.accept(scheduler.getNanos() - startNanos);
+      sendResult(new QueryResult(result, fetchId));
+    }
+
+    private void sendResult(@Nullable ShardsResult result) {
+      reply.onSuccess(new ShardsResponse(result, failures, queue.getLength()));
+    }
+
+    private void fail(WulanException failure) {
+      releaseReaders(shards);
+      reply.onFailure(failure);
+    }
+  }
+}

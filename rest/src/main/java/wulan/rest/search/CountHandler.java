@@ -1,0 +1,59 @@
+package wulan.rest.search;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import wulan.api.query.Query;
+import wulan.coordinator.search.SearchCoordinator;
+import wulan.coordinator.search.SearchRequest;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.rest.query.QueryParser;
+import wulan.runtime.WulanException;
+
+/** Serves {@code _count}. */
+final class CountHandler implements RestHandler {
+  private final SearchCoordinator coordinator;
+
+  CountHandler(SearchCoordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  @Override
+  public Action prepare(RestRequest request) {
+    ObjectNode json = request.getJsonBody();
+    json.fieldNames()
+        .forEachRemaining(
+            key -> {
+              if (!key.equals("query")) {
+                throw WulanException.parsing("request does not support [" + key + "]");
+              }
+            });
+    json.put("size", 0)
+        .put("min_score", request.getString("min_score"))
+        .put("terminate_after", request.getString("terminate_after"));
+    Query uriQuery = QueryParser.parseUriQuery(request);
+    SearchRequest search =
+        new SearchRequest(
+            SearchParameters.parseScope(request),
+            SearchBodyParser.parseBody(json, uriQuery, true).body(),
+            SearchRequest.DEFAULT_TIMEOUT_NANOS,
+            !SearchResponseWriter.parse(request).hidesFailures(),
+            false);
+    return callback ->
+        coordinator.search(
+            search,
+            callback.onResult(
+                response ->
+                    callback.onSuccess(
+                        RestResponse.ofJson(
+                            200,
+                            generator -> {
+                              generator.writeStartObject();
+                              SearchResponseWriter.writeTermination(generator, response);
+                              generator.writeNumberField("count", response.hits().totalCount());
+                              SearchResponseWriter.writeShards(
+                                  generator, response.shardCount(), response.failures());
+                              generator.writeEndObject();
+                            }))));
+  }
+}

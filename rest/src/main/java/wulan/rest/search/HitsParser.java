@@ -1,0 +1,107 @@
+package wulan.rest.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import wulan.api.document.SourceFilter;
+import wulan.api.search.FetchOptions;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SortKey;
+import wulan.rest.query.HighlightParser;
+import wulan.rest.query.JsonOptions;
+import wulan.runtime.WulanException;
+
+/** Parses the options of a page of hits. Malformed input is a 400. */
+public final class HitsParser {
+  /** The largest {@code from + size} of {@code top_hits} and {@code inner_hits}. */
+  private static final int MAX_INNER_RESULT_WINDOW = 100;
+
+  private HitsParser() {}
+
+  /** Parses {@code top_hits} or {@code inner_hits}; the caller checks for unread keys. */
+  public static HitsRequest parseInnerHits(JsonOptions options) {
+    HitsRequest request = parseHitsRequest(options, 3);
+    long window = (long) request.from() + request.size();
+    if (window > MAX_INNER_RESULT_WINDOW) {
+      throw WulanException.illegalArgument(
+          "Inner result window is too large, from + size must be less than or equal to: ["
+              + MAX_INNER_RESULT_WINDOW
+              + "] but was ["
+              + window
+              + "]");
+    }
+    return request;
+  }
+
+  static HitsRequest parseHitsRequest(JsonOptions options, int defaultSize) {
+    List<SortKey> sort = SortParser.parseSort(options.findNode("sort"));
+    if (sort.size() == 1 && sort.getFirst().equals(new SortKey.Score(true))) {
+      sort = List.of();
+    }
+    return new HitsRequest(
+        parseCount(options, "from", 0),
+        parseCount(options, "size", defaultSize),
+        sort,
+        options.getBoolean("track_scores", false),
+        parseFetchOptions(options));
+  }
+
+  private static int parseCount(JsonOptions options, String key, int defaultValue) {
+    int count = options.getInt(key, defaultValue, Integer.MIN_VALUE);
+    if (count < 0) {
+      throw WulanException.illegalArgument(
+          "[" + key + "] parameter cannot be negative, found [" + count + "]");
+    }
+    return count;
+  }
+
+  private static FetchOptions parseFetchOptions(JsonOptions options) {
+    JsonNode sourceJson = options.findNode("_source");
+    List<String> storedFields = options.getStrings("stored_fields");
+    boolean includeId = !storedFields.contains("_none_");
+    if (!List.of("_none_", "_source", "_id", "_routing").containsAll(storedFields)) {
+      throw WulanException.illegalArgument(
+          "[stored_fields] supports only [_none_], [_source], [_id] and [_routing], but was "
+              + storedFields
+              + "; use [_source] or [docvalue_fields]");
+    }
+    SourceFilter source;
+    if (sourceJson != null) {
+      source = SourceFilter.parse(sourceJson);
+    } else {
+      source =
+          options.findNode("stored_fields") == null || storedFields.contains("_source")
+              ? SourceFilter.ALL
+              : SourceFilter.NONE;
+    }
+    if (!includeId && (source.enabled() || storedFields.size() > 1)) {
+      throw WulanException.illegalArgument(
+          "[stored_fields] cannot be [_none_] if [_source] or another stored field is requested");
+    }
+    JsonNode highlight = options.findNode("highlight");
+    return new FetchOptions(
+        source,
+        includeId,
+        options.getBoolean("version", false),
+        options.getBoolean("seq_no_primary_term", false),
+        options.getBoolean("explain", false),
+        parseFieldList(options, "docvalue_fields"),
+        highlight == null ? null : HighlightParser.parseHighlight(highlight));
+  }
+
+  private static List<FetchOptions.FormattedField> parseFieldList(JsonOptions options, String key) {
+    return JsonOptions.toList(
+        options.findNode(key),
+        json -> {
+          if (json.isTextual()) {
+            return new FetchOptions.FormattedField(json.asText(), null);
+          }
+          JsonOptions field = new JsonOptions(key, json);
+          String format = field.findString("format");
+          FetchOptions.FormattedField parsed =
+              new FetchOptions.FormattedField(
+                  field.getString("field"), "use_field_mapping".equals(format) ? null : format);
+          field.checkFullyRead();
+          return parsed;
+        });
+  }
+}

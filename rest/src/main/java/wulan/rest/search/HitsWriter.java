@@ -1,0 +1,145 @@
+package wulan.rest.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Collapse;
+import wulan.api.search.FetchOptions;
+import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
+import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchBody;
+import wulan.api.search.SearchResponse;
+
+/** Writes hits in OpenSearch's JSON format. */
+public final class HitsWriter {
+  private HitsWriter() {}
+
+  /**
+   * Writes the field {@code hits} of {@code top_hits} or {@code inner_hits}, with an exact total.
+   */
+  public static void writeHits(
+      JsonGenerator generator, Hits hits, HitsRequest request, boolean totalAsInteger)
+      throws IOException {
+    writeHits(generator, hits, request, SearchBody.COUNT_ALL, totalAsInteger, null, List.of());
+  }
+
+  /** Writes the field {@code hits} of a search response. */
+  static void writeHits(JsonGenerator generator, SearchResponse response, boolean totalAsInteger)
+      throws IOException {
+    SearchBody body = response.body();
+    writeHits(
+        generator,
+        response.hits(),
+        body.hits(),
+        body.totalHitsLimit(),
+        totalAsInteger,
+        body.collapse(),
+        response.innerHits());
+  }
+
+  private static void writeHits(
+      JsonGenerator generator,
+      Hits hits,
+      HitsRequest request,
+      int totalLimit,
+      boolean totalAsInteger,
+      @Nullable Collapse collapse,
+      List<Map<String, Hits>> innerHits)
+      throws IOException {
+    generator.writeObjectFieldStart("hits");
+    long total =
+        Math.min(
+            hits.totalCount(), totalLimit == SearchBody.COUNT_ALL ? Long.MAX_VALUE : totalLimit);
+    if (totalAsInteger) {
+      generator.writeNumberField("total", total);
+    } else if (totalLimit != SearchBody.COUNT_NONE) {
+      generator.writeObjectFieldStart("total");
+      generator.writeNumberField("value", total);
+      generator.writeStringField("relation", total == hits.totalCount() ? "eq" : "gte");
+      generator.writeEndObject();
+    }
+    writeScore(generator, "max_score", hits.maxScore());
+    generator.writeArrayFieldStart("hits");
+    for (int i = 0; i < hits.hits().size(); i++) {
+      generator.writeStartObject();
+      writeHitFields(generator, hits.hits().get(i), request.fetch());
+      if (collapse != null && !innerHits.isEmpty()) {
+        generator.writeObjectFieldStart("inner_hits");
+        for (Map.Entry<String, Hits> entry : innerHits.get(i).entrySet()) {
+          generator.writeObjectFieldStart(entry.getKey());
+          writeHits(
+              generator,
+              entry.getValue(),
+              requireNonNull(collapse.innerHits().get(entry.getKey())),
+              totalAsInteger);
+          generator.writeEndObject();
+        }
+        generator.writeEndObject();
+      }
+      generator.writeEndObject();
+    }
+    generator.writeEndArray();
+    generator.writeEndObject();
+  }
+
+  private static void writeHitFields(JsonGenerator generator, Hit hit, FetchOptions options)
+      throws IOException {
+    HitContent content = requireNonNull(hit.content());
+    generator.writeStringField("_index", content.index());
+    if (options.includeId()) {
+      generator.writeStringField("_id", content.id());
+    }
+    if (options.includeVersion()) {
+      generator.writeNumberField("_version", content.version());
+    }
+    if (options.includeSeqNo()) {
+      generator.writeNumberField("_seq_no", hit.seqNo());
+      generator.writeNumberField("_primary_term", content.primaryTerm());
+    }
+    writeScore(generator, "_score", hit.score());
+    if (options.includeId() && content.routing() != null) {
+      generator.writeStringField("_routing", content.routing());
+    }
+    if (content.source() != null) {
+      generator.writeFieldName("_source");
+      generator.writeRawValue(new String(content.source(), UTF_8));
+    }
+    JsonNode extras = content.extras();
+    if (extras != null) {
+      for (Map.Entry<String, JsonNode> extra : extras.properties()) {
+        generator.writeFieldName(extra.getKey());
+        generator.writeTree(extra.getValue());
+      }
+    }
+    if (!hit.sortValues().isEmpty() && (extras == null || !extras.has("sort"))) {
+      generator.writeArrayFieldStart("sort");
+      for (Object value : hit.sortValues()) {
+        switch (value) {
+          case null -> generator.writeNull();
+          case Long number -> generator.writeNumber(number);
+          case Float number -> generator.writeNumber(number);
+          case Double number -> generator.writeNumber(number);
+          default -> generator.writeString(value.toString());
+        }
+      }
+      generator.writeEndArray();
+    }
+  }
+
+  private static void writeScore(JsonGenerator generator, String name, float score)
+      throws IOException {
+    if (Float.isNaN(score)) {
+      generator.writeNullField(name);
+    } else {
+      generator.writeNumberField(name, score);
+    }
+  }
+}

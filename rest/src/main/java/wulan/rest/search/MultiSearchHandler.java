@@ -1,0 +1,203 @@
+package wulan.rest.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import wulan.coordinator.search.SearchCoordinator;
+import wulan.coordinator.search.SearchRequest;
+import wulan.rest.http.FailureWriter;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.rest.query.JsonOptions;
+import wulan.rest.search.SearchBodyParser.ParsedBody;
+import wulan.runtime.Callback;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
+
+/** Serves {@code _msearch}: pairs of a header line and a body line, answered independently. */
+final class MultiSearchHandler implements RestHandler {
+  private static final int MAX_SEARCH_COUNT = 10_000;
+  private static final int MAX_CONCURRENT_SEARCHES = 32;
+
+  /** The URL parameters that a header line can also set. */
+  private static final List<String> HEADER_KEYS =
+      List.of(
+          "index",
+          "search_type",
+          "routing",
+          "preference",
+          "request_cache",
+          "allow_partial_search_results",
+          "ignore_unavailable",
+          "allow_no_indices",
+          "expand_wildcards",
+          "ignore_throttled",
+          "ccs_minimize_roundtrips");
+
+  private record Item(ParsedBody parsed, SearchRequest search) {}
+
+  private final SearchCoordinator coordinator;
+
+  MultiSearchHandler(SearchCoordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  @Override
+  public Action prepare(RestRequest request) {
+    SearchResponseWriter writer = SearchResponseWriter.parse(request, "responses");
+    SearchParameters.checkExecutionHints(request);
+    int concurrency = request.getInt("max_concurrent_searches", MAX_CONCURRENT_SEARCHES);
+    if (concurrency < 1) {
+      throw WulanException.illegalArgument(
+          "[max_concurrent_searches] must be positive, but was " + concurrency);
+    }
+    List<JsonNode> lines = parseLines(request.getBody());
+    List<Item> items = new ArrayList<>();
+    for (int i = 0; i + 1 < lines.size(); i += 2) {
+      ParsedBody parsed =
+          SearchBodyParser.parseBody(lines.get(i + 1), null, writer.totalAsInteger());
+      items.add(
+          new Item(
+              parsed,
+              SearchParameters.parseRequest(applyHeader(request, lines.get(i)), parsed, writer)));
+    }
+    if (items.isEmpty()) {
+      throw WulanException.validation("no requests added");
+    } else if (lines.size() % 2 == 1 && !lines.getLast().isEmpty()) {
+      throw WulanException.illegalArgument(
+          "the last header line of the msearch request has no body line");
+    }
+    return callback ->
+        new Execution(items, writer, callback)
+            .startSearches(Math.min(concurrency, MAX_CONCURRENT_SEARCHES));
+  }
+
+  /** Parses each line; a blank line is an empty object, except at the start and the end. */
+  private static List<JsonNode> parseLines(byte[] body) {
+    if (body.length > 0 && body[body.length - 1] != '\n') {
+      throw WulanException.illegalArgument(
+          "The msearch request must be terminated by a newline [\\n]");
+    }
+    int length = body.length;
+    while (length > 0 && Character.isWhitespace(body[length - 1])) {
+      length--;
+    }
+    List<JsonNode> lines = new ArrayList<>();
+    for (int start = 0; start < length; ) {
+      int end = start;
+      while (body[end] != '\n') {
+        end++;
+      }
+      JsonNode line = Json.parse(body, start, end - start);
+      lines.add(line.isMissingNode() ? Json.createObject() : line);
+      if (lines.size() > 2 * MAX_SEARCH_COUNT) {
+        throw WulanException.illegalArgument(
+            "an msearch request can have at most " + MAX_SEARCH_COUNT + " searches");
+      }
+      start = end + 1;
+    }
+    if (lines.size() % 2 == 1 && body[0] == '\n') {
+      lines.removeFirst();
+    }
+    return lines;
+  }
+
+  /**
+   * Returns a request whose parameters are those of {@code request}, overridden by {@code header}.
+   */
+  private static RestRequest applyHeader(RestRequest request, JsonNode header) {
+    JsonOptions options = new JsonOptions("msearch header", header, "illegal_argument_exception");
+    Map<String, String> parameters = new HashMap<>();
+    for (String key : HEADER_KEYS) {
+      String defaultValue = request.getString(key);
+      String value =
+          options.findNode(key) == null ? defaultValue : String.join(",", options.getStrings(key));
+      if (value != null) {
+        parameters.put(key, value);
+      }
+    }
+    options.checkFullyRead();
+    return new RestRequest(
+        request.getMethod(), "/_msearch", parameters, new byte[0], request.getAuthorizer());
+  }
+
+  /** The searches of one request. Data loop only. */
+  private final class Execution {
+    private final List<Item> items;
+    private final SearchResponseWriter writer;
+    private final Callback<RestResponse> callback;
+    private final RestResponse.JsonWriter[] responses;
+    private final long startNanos = System.nanoTime();
+    private int startedCount;
+    private int completedCount;
+    private int freeSlotCount;
+    private boolean starting;
+
+    Execution(List<Item> items, SearchResponseWriter writer, Callback<RestResponse> callback) {
+      this.items = items;
+      this.writer = writer;
+      this.callback = callback;
+      this.responses = new RestResponse.JsonWriter[items.size()];
+    }
+
+    /** Starts searches in a loop and not by recursion, since a search can fail inline. */
+    void startSearches(int newSlotCount) {
+      freeSlotCount += newSlotCount;
+      if (starting) {
+        return;
+      }
+      starting = true;
+      while (freeSlotCount > 0 && startedCount < items.size()) {
+        freeSlotCount--;
+        int index = startedCount++;
+        Item item = items.get(index);
+        SearchHandler.runSearch(
+            coordinator,
+            item.parsed(),
+            item.search(),
+            Callback.of(
+                response ->
+                    completeSearch(
+                        index,
+                        generator -> {
+                          generator.writeStartObject();
+                          writer.writeFields(generator, response, "pit_id");
+                          generator.writeNumberField("status", 200);
+                          generator.writeEndObject();
+                        }),
+                failure ->
+                    completeSearch(
+                        index,
+                        generator ->
+                            FailureWriter.writeErrorResponse(generator, failure.getFailure()))));
+      }
+      starting = false;
+    }
+
+    private void completeSearch(int index, RestResponse.JsonWriter response) {
+      responses[index] = response;
+      if (++completedCount < items.size()) {
+        startSearches(1);
+        return;
+      }
+      long tookMillis = Nanos.toMillis(System.nanoTime() - startNanos);
+      callback.onSuccess(
+          RestResponse.ofJson(
+              200,
+              generator -> {
+                generator.writeStartObject();
+                generator.writeNumberField("took", tookMillis);
+                generator.writeArrayFieldStart("responses");
+                for (RestResponse.JsonWriter item : responses) {
+                  item.writeJson(generator);
+                }
+                generator.writeEndArray();
+                generator.writeEndObject();
+              }));
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package wulan.rest.search;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import wulan.api.search.SearchBody;
+import wulan.api.search.SearchResponse;
+import wulan.coordinator.search.SearchCoordinator;
+import wulan.coordinator.search.SearchRequest;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.query.QueryParser;
+import wulan.rest.search.SearchBodyParser.ParsedBody;
+import wulan.runtime.Callback;
+import wulan.runtime.WulanException;
+
+/** Serves {@code _search}, which also opens a scroll and searches a point in time. */
+final class SearchHandler implements RestHandler {
+  private final SearchCoordinator coordinator;
+
+  SearchHandler(SearchCoordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  @Override
+  public Action prepare(RestRequest request) {
+    SearchResponseWriter writer = SearchResponseWriter.parse(request);
+    boolean scroll = request.getString("scroll") != null;
+    ObjectNode json = request.getJsonBody().setAll(SearchParameters.parseBodyOverrides(request));
+    ParsedBody parsed =
+        SearchBodyParser.parseBody(
+            json, QueryParser.parseUriQuery(request), writer.totalAsInteger() || scroll);
+    SearchRequest search = SearchParameters.parseRequest(request, parsed, writer);
+    if (!scroll) {
+      return callback ->
+          runSearch(coordinator, parsed, search, writer.toCallback(callback, "pit_id"));
+    }
+    checkScroll(request, parsed);
+    long keepAliveNanos = request.getNanos("scroll", 0);
+    return callback ->
+        coordinator.openScroll(search, keepAliveNanos, writer.toCallback(callback, "_scroll_id"));
+  }
+
+  /** Searches the point in time of {@code parsed} if it has one, and otherwise the latest data. */
+  static void runSearch(
+      SearchCoordinator coordinator,
+      ParsedBody parsed,
+      SearchRequest search,
+      Callback<SearchResponse> callback) {
+    if (parsed.pointInTimeId() == null) {
+      coordinator.search(search, callback);
+    } else {
+      coordinator.searchPointInTime(
+          parsed.pointInTimeId(), parsed.pointInTimeKeepAliveNanos(), search, callback);
+    }
+  }
+
+  private static void checkScroll(RestRequest request, ParsedBody parsed) {
+    SearchBody body = parsed.body();
+    if (body.totalHitsLimit() != SearchBody.COUNT_ALL) {
+      throw WulanException.validation(
+          "disabling [track_total_hits] is not allowed in a scroll context");
+    } else if (body.hits().from() > 0) {
+      throw WulanException.validation("using [from] is not allowed in a scroll context");
+    } else if (body.hits().size() == 0) {
+      throw WulanException.validation("[size] cannot be [0] in a scroll context");
+    } else if (request.getBoolean("request_cache", false)) {
+      throw WulanException.validation("[request_cache] cannot be used in a scroll context");
+    } else if (parsed.pointInTimeId() != null) {
+      throw WulanException.validation("using [point in time] is not allowed in a scroll context");
+    } else if (body.collapse() != null) {
+      throw SearchBodyParser.createShardsFailure("cannot use `collapse` in a scroll context");
+    } else if (body.searchAfter() != null) {
+      throw SearchBodyParser.createShardsFailure(
+          "`search_after` cannot be used in a scroll context.");
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package wulan.rest.search;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import wulan.api.document.SourceFilter;
+import wulan.api.search.SortKey;
+import wulan.coordinator.search.ContextId;
+import wulan.coordinator.search.Preference;
+import wulan.coordinator.search.SearchRequest;
+import wulan.coordinator.search.SearchScope;
+import wulan.rest.document.SourceParameters;
+import wulan.rest.http.Access;
+import wulan.rest.http.RestRequest;
+import wulan.rest.indices.IndexParameters;
+import wulan.rest.search.SearchBodyParser.ParsedBody;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.state.IndexOptions;
+
+/** Parses the URL parameters of a search, which {@code _msearch} takes from each header line. */
+final class SearchParameters {
+  /** The parameters that replace the body's key of the same name. */
+  private static final List<String> SCALAR_BODY_KEYS =
+      List.of("from", "size", "timeout", "terminate_after", "track_total_hits");
+
+  private static final List<String> BOOLEAN_BODY_KEYS =
+      List.of("explain", "version", "seq_no_primary_term", "track_scores");
+  private static final List<String> LIST_BODY_KEYS = List.of("stored_fields", "docvalue_fields");
+
+  private SearchParameters() {}
+
+  /** Returns the parameters that replace keys of the body, in the body's format. */
+  static ObjectNode parseBodyOverrides(RestRequest request) {
+    ObjectNode overrides = Json.createObject();
+    for (String key : SCALAR_BODY_KEYS) {
+      String value = request.getString(key);
+      if (value != null) {
+        overrides.put(key, value);
+      }
+    }
+    for (String key : BOOLEAN_BODY_KEYS) {
+      if (request.getString(key) != null) {
+        overrides.put(key, request.getBoolean(key, false));
+      }
+    }
+    for (String key : LIST_BODY_KEYS) {
+      if (request.getString(key) != null) {
+        request.getList(key).forEach(overrides.putArray(key)::add);
+      }
+    }
+    List<String> sort = request.getList("sort");
+    if (!sort.isEmpty()) {
+      overrides.set("sort", SortParser.convertParameter(sort));
+    }
+    SourceFilter source = SourceParameters.parseSourceFilter(request);
+    if (source != null) {
+      overrides.set(
+          "_source",
+          Json.MAPPER.valueToTree(
+              source.enabled()
+                  ? Map.of("includes", source.includes(), "excludes", source.excludes())
+                  : false));
+    }
+    return overrides;
+  }
+
+  static SearchScope parseScope(RestRequest request) {
+    request.getBoolean("ignore_throttled", true); // No index is throttled.
+    return new SearchScope(
+        request.getList("index"),
+        IndexParameters.parseOptions(request, IndexOptions.DEFAULT),
+        request.getList("routing"),
+        Preference.parse(request.getString("preference")));
+  }
+
+  /** Combines {@code parsed} with the parameters, and checks the client's access to the indices. */
+  static SearchRequest parseRequest(
+      RestRequest request, ParsedBody parsed, SearchResponseWriter writer) {
+    SearchScope scope = parseScope(request);
+    ContextId pointInTimeId = parsed.pointInTimeId();
+    if (pointInTimeId != null && !scope.equals(SearchScope.of(List.of()))) {
+      throw WulanException.illegalArgument(
+          "[indices], [indicesOptions], [routing] and [preference] cannot be used with point in time");
+    }
+    request
+        .getAuthorizer()
+        .authorize(
+            Access.READ,
+            pointInTimeId != null ? pointInTimeId.indexExpression() : scope.toIndexExpression());
+    if (pointInTimeId == null
+        && parsed.body().hits().sort().stream().anyMatch(SortKey.ShardDoc.class::isInstance)) {
+      throw WulanException.validation(
+          "_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
+    }
+    checkExecutionHints(request);
+    boolean useGlobalStatistics =
+        switch (request.getString("search_type", "query_then_fetch")) {
+          case "query_then_fetch" -> false;
+          case "dfs_query_then_fetch" -> true;
+          default ->
+              throw WulanException.illegalArgument(
+                  "Unsupported search type [" + request.getString("search_type") + "]");
+        };
+    return new SearchRequest(
+        scope,
+        parsed.body(),
+        parsed.timeoutNanos(),
+        request.getBoolean("allow_partial_search_results", true) && !writer.hidesFailures(),
+        useGlobalStatistics);
+  }
+
+  /**
+   * Validates OpenSearch's tuning parameters, which cannot change a result and which clients send.
+   */
+  static void checkExecutionHints(RestRequest request) {
+    request.getBoolean("request_cache", true);
+    request.getBoolean("ccs_minimize_roundtrips", true);
+    checkMinimum(request, "batched_reduce_size", 2);
+    checkMinimum(request, "max_concurrent_shard_requests", 1);
+    checkMinimum(request, "pre_filter_shard_size", 1);
+  }
+
+  private static void checkMinimum(RestRequest request, String name, int minimum) {
+    int value = request.getInt(name, minimum);
+    if (value < minimum) {
+      throw WulanException.illegalArgument(
+          "[" + name + "] must be >= " + minimum + ", but was " + value);
+    }
+  }
+}
