@@ -6,6 +6,9 @@ import wulan.runtime.Request;
 
 /** Sends requests to whichever master is elected, retrying across elections. Data loop only. */
 public interface MasterClient {
+  /** The type of the 503 for a change that is committed, but was not acknowledged in time. */
+  String NOT_ACKNOWLEDGED = "acknowledgement_timeout_exception";
+
   /** When a request counts as complete. */
   enum Completion {
     /** Committed, and applied on this node. */

@@ -1,32 +1,101 @@
 package wulan.coordinator.cluster;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Supplier;
+import wulan.consensus.MarkStore;
+import wulan.master.protocol.Leases;
+import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
 import wulan.state.NodeReport;
 
-/** The part of the control plane that runs on every node. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The part of the control plane that runs on every node, masters included. Heartbeats and leases
+ * use the control loop, publications and master calls the state loop, and both are offered to the
+ * rest of the node on the data loop.
+ */
 public final class ClusterService {
-  public ClusterService(NodeRuntime runtime, NodeInfo localNode, List<NodeAddress> masters) {}
+  private final Scheduler controlLoop;
+  private final Scheduler dataLoop;
+  private final LeasedClusterView view;
+  private final StateApplier applier;
+  private final HeartbeatClient heartbeatClient;
+  private final MasterClient masterClient;
+
+  /** {@code masters} are the transport addresses of the master-eligible nodes. */
+  public ClusterService(NodeRuntime runtime, NodeInfo localNode, List<NodeAddress> masters) {
+    controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
+    dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
+    MembershipFile membership;
+    try {
+      membership = new MembershipFile(runtime);
+      MarkStore.registerHandlers(runtime);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    view = new LeasedClusterView(dataLoop, runtime.getIdentity());
+    applier = new StateApplier(runtime, membership, view);
+    MasterCaller caller = new MasterCaller(runtime.getLane(Lane.Kind.STATE));
+    WitnessPoller poller = new WitnessPoller(runtime, applier, view);
+    masterClient = new RetryingMasterClient(runtime, caller, view);
+    heartbeatClient =
+        new HeartbeatClient(runtime, localNode, masters, membership, applier, caller, poller);
+    applier.setProgressListener(
+        () ->
+            controlLoop.execute(
+                () -> {
+                  heartbeatClient.joinIfNeeded();
+                  poller.evaluateReplies();
+                }));
+  }
 
   public ClusterView getClusterView() {
-    throw new UnsupportedOperationException();
+    return view;
   }
 
   public MasterClient getMasterClient() {
-    throw new UnsupportedOperationException();
+    return masterClient;
   }
 
-  /** Starts to join. {@code reportSupplier} is called once inline, and then on the data loop. */
-  public void start(Supplier<NodeReport> reportSupplier) {}
+  /**
+   * Starts to join. {@code reportSupplier} is called once inline, for the WAL position found on
+   * disk, and then on the data loop twice a heartbeat.
+   */
+  public void start(Supplier<NodeReport> reportSupplier) {
+    NodeReport firstReport = reportSupplier.get();
+    controlLoop.execute(
+        () -> {
+          heartbeatClient.start(firstReport);
+          controlLoop.scheduleRepeating(
+              Leases.HEARTBEAT_INTERVAL_NANOS, heartbeatClient::handleTick);
+          dataLoop.execute(
+              () ->
+                  dataLoop.scheduleRepeating(
+                      Leases.HEARTBEAT_INTERVAL_NANOS / 2,
+                      () -> heartbeatClient.setReport(reportSupplier.get())));
+        });
+  }
 
   /** Callable from any thread. */
   public ClusterStats getStats() {
-    throw new UnsupportedOperationException();
+    HeartbeatClient.Contact contact = heartbeatClient.getContact();
+    StateApplier.Counters counters = applier.getCounters();
+    long appliedVersion = applier.getVisibleVersion();
+    return new ClusterStats(
+        contact == null ? applier.getState().term() : contact.reply().term(),
+        contact == null ? null : contact.master(),
+        appliedVersion,
+        contact == null ? 0 : Math.max(0, contact.reply().version() - appliedVersion),
+        view.hasLease(),
+        counters.deltaCount(),
+        counters.applyNanos(),
+        view.getListenerNanos(),
+        counters.snapshotCount());
   }
 }

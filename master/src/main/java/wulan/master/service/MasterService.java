@@ -1,30 +1,234 @@
 package wulan.master.service;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wulan.consensus.LogEntry;
+import wulan.consensus.Member;
+import wulan.consensus.RaftListener;
+import wulan.consensus.RaftNode;
+import wulan.consensus.RaftStatus;
+import wulan.consensus.Snapshot;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
+import wulan.master.protocol.MasterCalls;
+import wulan.master.protocol.Publication;
+import wulan.master.protocol.SnapshotCodec;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.state.ClusterState;
 
-/** The control plane of a master-eligible node. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The control plane of a master-eligible node: a Raft voter on the control loop, and on the state
+ * loop the committed state and, while this node leads, a {@link MasterTerm}.
+ */
 public final class MasterService {
+  private static final long TICK_NANOS = Nanos.ofMillis(100);
+
+  private final Scheduler controlLoop;
+  private final Scheduler stateLoop;
+  private final BlockingExecutor backgroundExecutor;
+  private final Function<MasterContext, List<MasterComponent>> componentFactory;
+  private final CommittedState committed = new CommittedState();
+  private final ProgressLedger ledger;
+  private final SnapshotServer snapshotServer;
+  private final RaftNode raft;
+  private final MasterTerm.Dependencies dependencies;
+
+  private @Nullable MasterTerm masterTerm;
+  private ClusterState witnessedState = ClusterState.EMPTY;
+  private long endedTermsPublishedBytes;
+  private long endedTermsFailureCount;
+  private volatile RaftStatus raftStatus;
+  private volatile MasterStats stats;
+
+  /**
+   * Reads the Raft log and starts to take part in elections.
+   *
+   * @param masters the transport addresses of all master-eligible nodes, this one included
+   * @param componentFactory creates the components at the start of each term of leadership
+   */
   public MasterService(
       NodeRuntime runtime,
       List<NodeAddress> masters,
-      Function<MasterContext, List<MasterComponent>> componentFactory) {}
-
-  /**
-   * Transfers leadership, if held, and stops campaigning. Any thread; {@code callback} runs on the
-   * control loop.
-   */
-  public void handOverLeadership(Runnable callback) {
-    callback.run();
+      Function<MasterContext, List<MasterComponent>> componentFactory) {
+    Lane stateLane = runtime.getLane(Lane.Kind.STATE);
+    this.controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
+    this.stateLoop = stateLane.scheduler();
+    this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, controlLoop);
+    this.componentFactory = componentFactory;
+    List<NodeAddress> otherMasters =
+        masters.stream()
+            .filter(address -> !address.equals(runtime.getIdentity().address()))
+            .toList();
+    try {
+      ledger = new ProgressLedger(runtime, otherMasters);
+      raft = new RaftNode(runtime, masters, new StateLoopForwarder());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    snapshotServer = new SnapshotServer(runtime, committed);
+    dependencies =
+        new MasterTerm.Dependencies(
+            runtime, raft, new HeartbeatServer(runtime, raft), committed, ledger, otherMasters);
+    raftStatus = raft.getStatus();
+    stats = computeStats();
+    registerHandlers(stateLane);
+    controlLoop.execute(
+        () -> controlLoop.scheduleRepeating(TICK_NANOS, () -> raftStatus = raft.getStatus()));
+    stateLoop.execute(() -> stateLoop.scheduleRepeating(TICK_NANOS, this::handleTick));
   }
 
-  /** Returns figures that are at most 100 ms old. Callable from any thread. */
+  /**
+   * Transfers leadership, if it is held, and stops campaigning; a sole master keeps leading.
+   * Callable from any thread. {@code callback} runs on the control loop within 2 s.
+   */
+  public void handOverLeadership(Runnable callback) {
+    controlLoop.execute(() -> raft.handOverLeadership(callback));
+  }
+
+  /** Returns figures that are at most 200 ms old. Callable from any thread. */
   public MasterStats getStats() {
-    throw new UnsupportedOperationException();
+    return stats;
+  }
+
+  private void registerHandlers(Lane lane) {
+    lane.rpc()
+        .registerHandler(
+            MasterCalls.Submit.class,
+            (sender, submit, reply) -> requireTerm().handleSubmit(sender, submit, reply));
+    lane.rpc()
+        .registerHandler(
+            MasterCalls.Query.class,
+            (sender, query, reply) -> requireTerm().handleQuery(sender, query, reply));
+    lane.rpc()
+        .registerHandler(
+            MasterCalls.AwaitAcknowledgement.class,
+            (_, request, reply) -> requireTerm().awaitAcknowledgement(request.version(), reply));
+    lane.network()
+        .registerHandler(
+            Publication.Applied.class,
+            (sender, applied) -> runInTerm(term -> term.handleApplied(sender, applied.version())));
+  }
+
+  private MasterTerm requireTerm() {
+    if (masterTerm == null) {
+      throw MasterCalls.createRetryFailure("this node is not the elected master");
+    }
+    return masterTerm;
+  }
+
+  private void runInTerm(Consumer<MasterTerm> action) {
+    if (masterTerm != null) {
+      action.accept(masterTerm);
+    }
+  }
+
+  private void handleTick() {
+    runInTerm(MasterTerm::handleTick);
+    stats = computeStats();
+  }
+
+  private MasterStats computeStats() {
+    RaftStatus status = raftStatus;
+    MasterStats base =
+        new MasterStats(
+            status.term(),
+            status.leaderId(),
+            status.description(),
+            status.voters(),
+            committed.getState().version(),
+            ledger.getAcknowledgedVersion(),
+            Collections.emptySortedMap(),
+            0,
+            endedTermsPublishedBytes,
+            snapshotServer.getSentBytes(),
+            List.of(),
+            endedTermsFailureCount);
+    return masterTerm == null ? base : masterTerm.extendStats(base);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Versions share their unchanged parts.
+  private void handleStateChanged() {
+    ClusterState state = committed.getState();
+    ledger.retainState(state);
+    if (state.term() != witnessedState.term()) {
+      ledger.broadcastContent();
+    }
+    if (state.nodes() != witnessedState.nodes() || state.term() != witnessedState.term()) {
+      witnessedState = state;
+      List<Member> witnesses =
+          state.nodes().values().stream()
+              .filter(node -> node.dataNode() && node.online())
+              .map(node -> new Member(node.id(), node.address()))
+              .toList();
+      controlLoop.execute(() -> raft.setWitnesses(state.term(), witnesses));
+    }
+    if (committed.takeSnapshotDue()) {
+      backgroundExecutor.submit(
+          () -> SnapshotCodec.encodeState(state),
+          Callback.of(
+              bytes -> raft.compactLog(state.version(), bytes),
+              failure -> {
+                throw new IllegalStateException("cannot encode state " + state.version(), failure);
+              }));
+    }
+    runInTerm(MasterTerm::handleCommit);
+  }
+
+  /** Moves Raft's events from the control loop to the state loop, in order. */
+  private final class StateLoopForwarder implements RaftListener {
+    @Override
+    public void onSnapshot(Snapshot snapshot) {
+      stateLoop.execute(
+          () -> {
+            committed.applySnapshot(snapshot);
+            handleStateChanged();
+          });
+    }
+
+    @Override
+    public void onCommitted(List<LogEntry> entries) {
+      stateLoop.execute(
+          () -> {
+            entries.forEach(committed::applyEntry);
+            handleStateChanged();
+          });
+    }
+
+    @Override
+    public void onLeadershipStarted(long term) {
+      stateLoop.execute(
+          () -> {
+            masterTerm = new MasterTerm(dependencies, term);
+            masterTerm.start(componentFactory);
+          });
+    }
+
+    @Override
+    public void onLeadershipEnded() {
+      stateLoop.execute(
+          () -> {
+            MasterStats finalStats = computeStats();
+            endedTermsPublishedBytes = finalStats.publishedBytes();
+            endedTermsFailureCount = finalStats.componentFailureCount();
+            runInTerm(MasterTerm::end);
+            masterTerm = null;
+          });
+    }
+
+    @Override
+    public void onProposalNeeded() {
+      stateLoop.execute(() -> runInTerm(MasterTerm::handleProposalNeeded));
+    }
   }
 }

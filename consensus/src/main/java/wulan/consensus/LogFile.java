@@ -1,0 +1,137 @@
+package wulan.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Disk;
+import wulan.runtime.DiskFile;
+import wulan.runtime.codec.BinaryReader;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.RecordCodec;
+
+/**
+ * The file that holds a voter's term, vote, snapshot and entries. Every method blocks; one caller
+ * at a time.
+ *
+ * <p>Layout: the format version (4 bytes), then frames. A frame is the payload length, the CRC32C
+ * of the payload, the CRC32C of those 8 bytes, and an encoded {@link LogRecord}. Each frame is
+ * fsynced before the next is written, so only the last one can be torn.
+ */
+final class LogFile {
+  static final String NAME = "log";
+  private static final int FORMAT_VERSION = 1;
+  private static final int FRAME_HEADER_BYTES = 12;
+  private static final Codec<LogRecord> CODEC = RecordCodec.of(LogRecord.class);
+
+  /**
+   * The valid prefix of the file.
+   *
+   * @param damaged whether a frame that was once durable is invalid
+   */
+  record Content(List<LogRecord> records, boolean damaged) {}
+
+  private final Disk disk;
+  private @Nullable DiskFile file;
+  private long size;
+
+  LogFile(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Reads the file, and makes what it read durable. The next write must be {@link #rewrite}. */
+  Content read() throws IOException {
+    if (!disk.listFiles().contains(NAME)) {
+      return new Content(List.of(), false);
+    }
+    ByteBuffer bytes;
+    try (DiskFile existingFile = disk.openFile(NAME)) {
+      existingFile.sync();
+      bytes = ByteBuffer.wrap(existingFile.read(0, Math.toIntExact(existingFile.getSize())));
+    }
+    disk.syncDirectory();
+    if (bytes.limit() >= Integer.BYTES
+        && bytes.getInt(0) != FORMAT_VERSION
+        && measureFrame(bytes, Integer.BYTES) > 0) {
+      throw new CorruptDataException(
+          "the Raft log has format version "
+              + bytes.getInt(0)
+              + ", but this release reads version "
+              + FORMAT_VERSION);
+    }
+    List<LogRecord> records = new ArrayList<>();
+    int offset = Integer.BYTES;
+    for (int length = measureFrame(bytes, offset);
+        length > 0;
+        length = measureFrame(bytes, offset)) {
+      records.add(CODEC.read(new BinaryReader(bytes.array(), offset + FRAME_HEADER_BYTES, length)));
+      offset += FRAME_HEADER_BYTES + length;
+    }
+    // The first frame is durable before the file has its name, so it is never torn.
+    boolean damaged =
+        records.isEmpty()
+            || IntStream.range(offset, bytes.limit())
+                .anyMatch(start -> measureFrame(bytes, start) > 0);
+    return new Content(records, damaged);
+  }
+
+  /** Appends {@code record}. It is durable on return. */
+  void append(LogRecord record) throws IOException {
+    size = writeFrame(requireNonNull(file), size, record);
+  }
+
+  /** Atomically replaces the file by one that holds only {@code record}. Durable on return. */
+  void rewrite(LogRecord record) throws IOException {
+    if (file != null) {
+      file.close();
+    }
+    String temporaryName = NAME + ".tmp";
+    try (DiskFile temporaryFile = disk.openFile(temporaryName)) {
+      temporaryFile.truncate(0);
+      temporaryFile.write(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, FORMAT_VERSION));
+      size = writeFrame(temporaryFile, Integer.BYTES, record);
+    }
+    disk.renameFile(temporaryName, NAME);
+    disk.syncDirectory();
+    file = disk.openFile(NAME);
+  }
+
+  /** Writes and fsyncs a frame at {@code position}, and returns its end. */
+  private static long writeFrame(DiskFile destination, long position, LogRecord record)
+      throws IOException {
+    byte[] payload = CODEC.encode(record);
+    ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + payload.length);
+    frame.putInt(payload.length).putInt(computeChecksum(ByteBuffer.wrap(payload)));
+    frame.putInt(computeChecksum(frame.slice(0, 8))).put(payload).flip();
+    destination.write(position, frame);
+    destination.sync();
+    return position + frame.capacity();
+  }
+
+  /** Returns the payload length of the frame at {@code offset}, or 0 if there is no valid frame. */
+  private static int measureFrame(ByteBuffer bytes, int offset) {
+    int payloadOffset = offset + FRAME_HEADER_BYTES;
+    if (payloadOffset > bytes.limit()) {
+      return 0;
+    }
+    int length = bytes.getInt(offset);
+    boolean valid =
+        length > 0
+            && length <= bytes.limit() - payloadOffset
+            && bytes.getInt(offset + 8) == computeChecksum(bytes.slice(offset, 8))
+            && bytes.getInt(offset + 4) == computeChecksum(bytes.slice(payloadOffset, length));
+    return valid ? length : 0;
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

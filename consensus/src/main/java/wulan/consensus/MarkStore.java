@@ -1,0 +1,129 @@
+package wulan.consensus;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.RecordFile;
+import wulan.runtime.Request;
+import wulan.runtime.Rpc;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+
+/**
+ * Stores the witness marks of the voters. Runs on every node, on the control loop.
+ *
+ * <p>A mark is the sequence number of a record in a voter's log file. A restarted voter whose file
+ * ends before one of its marks has an old disk.
+ */
+public final class MarkStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MarkStore.class);
+  private static final int FORMAT_VERSION = 1;
+
+  /** Stores the sender's mark. The reply follows the fsync. */
+  record StoreMark(long sequence) implements Request<Mark> {}
+
+  /** Reads the sender's mark. */
+  record ReadMark() implements Request<Mark> {}
+
+  /** The highest mark that {@code holder} has of the sender, or 0. */
+  record Mark(NodeId holder, long sequence) implements Message {}
+
+  /** {@code complete} is false if earlier marks were lost with a corrupt file. */
+  record StoredMarks(SortedMap<NodeId, Long> sequences, boolean complete) {}
+
+  private final NodeRuntime runtime;
+  private final RecordFile<StoredMarks> file;
+  private final BlockingExecutor executor;
+  private final SortedMap<NodeId, Long> sequences;
+  private final boolean complete;
+
+  /** A voter waits for one mark at a time, so only its latest request is answered. */
+  private final Map<NodeId, Runnable> pendingReplies = new LinkedHashMap<>();
+
+  private boolean writing;
+
+  /** Reads the stored marks and starts to serve the voters. */
+  public static void registerHandlers(NodeRuntime runtime) throws IOException {
+    MarkStore store = new MarkStore(runtime);
+    Rpc rpc = runtime.getLane(Lane.Kind.CONTROL).rpc();
+    rpc.registerHandler(StoreMark.class, store::storeMark);
+    rpc.registerHandler(
+        ReadMark.class, (sender, _, reply) -> reply.onSuccess(store.getMark(sender.id())));
+  }
+
+  private MarkStore(NodeRuntime runtime) throws IOException {
+    this.runtime = runtime;
+    Lane lane = runtime.getLane(Lane.Kind.CONTROL);
+    executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, lane.scheduler());
+    file =
+        new RecordFile<>(
+            runtime.getDisk().openDirectory("witness"), "marks", FORMAT_VERSION, StoredMarks.class);
+    StoredMarks stored = readMarks(file);
+    sequences = new TreeMap<>(stored.sequences());
+    complete = stored.complete();
+  }
+
+  private static StoredMarks readMarks(RecordFile<StoredMarks> file) throws IOException {
+    try {
+      return Objects.requireNonNullElse(file.read(), new StoredMarks(new TreeMap<>(), true));
+    } catch (CorruptDataException exception) {
+      LOGGER.warn("witness marks are lost: {}", exception.getMessage());
+      return new StoredMarks(new TreeMap<>(), false);
+    }
+  }
+
+  private Mark getMark(NodeId voter) {
+    if (!complete && !sequences.containsKey(voter)) {
+      throw new WulanException(
+          503, "witness_marks_lost_exception", "the mark of " + voter + " was in a corrupt file");
+    }
+    return new Mark(runtime.getIdentity().id(), sequences.getOrDefault(voter, 0L));
+  }
+
+  private void storeMark(NodeIdentity sender, StoreMark request, Callback<Mark> reply) {
+    long highestSequence = sequences.merge(sender.id(), request.sequence(), Math::max);
+    Mark mark = new Mark(runtime.getIdentity().id(), highestSequence);
+    pendingReplies.put(sender.id(), () -> reply.onSuccess(mark));
+    writeMarks();
+  }
+
+  private void writeMarks() {
+    if (writing || pendingReplies.isEmpty()) {
+      return;
+    }
+    writing = true;
+    List<Runnable> replies = List.copyOf(pendingReplies.values());
+    pendingReplies.clear();
+    StoredMarks marks = new StoredMarks(new TreeMap<>(sequences), complete);
+    executor.submit(
+        () -> {
+          file.write(marks);
+          return Unit.INSTANCE;
+        },
+        Callback.of(
+            _ -> {
+              writing = false;
+              replies.forEach(Runnable::run);
+              writeMarks();
+            },
+            // The file is replaced whole, so a failure loses nothing; the voter tries another node.
+            failure -> {
+              writing = false;
+              LOGGER.warn("cannot store witness marks: {}", failure.getMessage());
+            }));
+  }
+}

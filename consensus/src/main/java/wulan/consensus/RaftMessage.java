@@ -1,0 +1,41 @@
+package wulan.consensus;
+
+import java.util.List;
+import wulan.runtime.Message;
+
+/** The messages of elections and log replication. */
+sealed interface RaftMessage extends Message {
+  /** The sender's group and term. */
+  record Header(long groupId, long term) {}
+
+  Header header();
+
+  /** In a pre-vote, the header has the candidate's present term, and the vote is for the next. */
+  record VoteRequest(Header header, boolean preVote, long round, LogPosition lastPosition)
+      implements RaftMessage {}
+
+  record VoteReply(Header header, long round, boolean granted) implements RaftMessage {}
+
+  /** Entries or a heartbeat. {@code stamp} is the leader's send time, and strictly increases. */
+  record Append(
+      Header header, long stamp, LogPosition previous, List<LogEntry> entries, long commitIndex)
+      implements RaftMessage {}
+
+  /** The part of a snapshot's data that starts at {@code offset}. */
+  record SnapshotChunk(Header header, long stamp, Snapshot part, int offset, int totalBytes)
+      implements RaftMessage {}
+
+  /**
+   * Answers an {@link Append} or a {@link SnapshotChunk} at once, and again after the fsync.
+   *
+   * @param nextIndex the entry that the leader should send next
+   * @param durableIndex the end of the prefix that matches the leader's log and is durable
+   * @param snapshotOffset how many bytes of the snapshot in transfer have arrived
+   */
+  record AppendReply(
+      Header header, long stamp, long nextIndex, long durableIndex, int snapshotOffset)
+      implements RaftMessage {}
+
+  /** Tells a voter to campaign at once, because the leader has stepped down in its favor. */
+  record TimeoutNow(Header header) implements RaftMessage {}
+}

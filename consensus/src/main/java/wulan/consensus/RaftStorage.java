@@ -1,0 +1,259 @@
+package wulan.consensus;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
+
+/**
+ * A voter's persistent state. A change takes effect in memory at once, and is <em>durable</em>
+ * after its record is fsynced and its witness mark is stored. One record is in flight at a time,
+ * and takes all changes so far. A failed write stops the node. Control loop only.
+ */
+final class RaftStorage {
+  private final NodeRuntime runtime;
+  private final Scheduler scheduler;
+  private final BlockingExecutor executor;
+  private final LogFile file;
+  private final MarkWriter markWriter;
+  private final Runnable onDurable;
+  private final RaftLog log = new RaftLog();
+  private final boolean damaged;
+
+  private long sequence;
+  private long term;
+  private @Nullable NodeId votedFor;
+  private LogPosition voteFloor = LogPosition.START;
+  private MarkTargets targets = MarkTargets.NONE;
+  private @Nullable MarkTargets previousTargets;
+  private List<Member> witnesses;
+
+  private long durableIndex;
+  private long writtenIndex;
+  private boolean dirty;
+  private boolean rewriteNeeded = true;
+  private boolean writing;
+  private long writeStartNanos;
+  private List<Runnable> currentWaiters = new ArrayList<>();
+  private List<Runnable> nextWaiters = new ArrayList<>();
+
+  /** Reads the log file. {@code onDurable} runs after each record has become durable. */
+  RaftStorage(NodeRuntime runtime, Runnable onDurable) throws IOException {
+    this.runtime = runtime;
+    this.onDurable = onDurable;
+    Lane lane = runtime.getLane(Lane.Kind.CONTROL);
+    scheduler = lane.scheduler();
+    executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
+    markWriter = new MarkWriter(lane);
+    file = new LogFile(runtime.getDisk().openDirectory("raft"));
+    LogFile.Content content = file.read();
+    damaged = content.damaged();
+    content.records().forEach(this::replayRecord);
+    witnesses = targets.witnesses();
+    // durableIndex stays 0 until the first write: the last record may lack its mark.
+  }
+
+  private void replayRecord(LogRecord record) {
+    sequence = record.sequence();
+    term = record.term();
+    votedFor = record.votedFor();
+    voteFloor = record.voteFloor();
+    targets = Objects.requireNonNullElse(record.targets(), targets);
+    previousTargets = record.previousTargets();
+    if (record.snapshot() != null) {
+      log.installSnapshot(record.snapshot());
+    }
+    log.truncate(record.firstIndex());
+    record.entries().forEach(log::append);
+  }
+
+  /** Returns the log for reading. All changes go through this class. */
+  RaftLog getLog() {
+    return log;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  @Nullable NodeId getVotedFor() {
+    return votedFor;
+  }
+
+  /** Returns the newest log that a candidate needs for this vote, though this log may be older. */
+  LogPosition getVoteFloor() {
+    return Collections.max(List.of(voteFloor, log.getLastPosition()));
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  long getSequence() {
+    return sequence;
+  }
+
+  /** Returns whether the file was corrupt at startup, so that durable records are missing. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Returns the targets of which one holds a mark past this file, if the file is not current. */
+  List<MarkTargets> listMarkTargets() {
+    return previousTargets == null ? List.of(targets) : List.of(previousTargets, targets);
+  }
+
+  boolean isDurable() {
+    return !dirty && !writing;
+  }
+
+  /** Returns how long the record in flight has waited, or 0. */
+  long getPendingWriteNanos() {
+    return writing ? scheduler.getNanos() - writeStartNanos : 0;
+  }
+
+  void setTermAndVote(long newTerm, @Nullable NodeId newVotedFor) {
+    term = newTerm;
+    votedFor = newVotedFor;
+    markDirty();
+  }
+
+  void raiseVoteFloor(LogPosition floor) {
+    voteFloor = Collections.max(List.of(voteFloor, floor));
+    markDirty();
+  }
+
+  /** Writes a record with a sequence number past {@code highestMark}. */
+  void advanceSequence(long highestMark) {
+    sequence = Math.max(sequence, highestMark);
+    markDirty();
+  }
+
+  void setWitnesses(List<Member> newWitnesses) {
+    if (!newWitnesses.equals(witnesses)) {
+      witnesses = newWitnesses;
+      markDirty();
+    }
+  }
+
+  /** Appends {@code entry}, replacing any entries at and after its index. */
+  void putEntry(LogEntry entry) {
+    log.truncate(entry.index());
+    discardProgressAfter(entry.index() - 1);
+    log.append(entry);
+    markDirty();
+  }
+
+  void installSnapshot(Snapshot snapshot) {
+    if (!log.matches(snapshot.position())) {
+      discardProgressAfter(log.getSnapshotIndex());
+    }
+    log.installSnapshot(snapshot);
+    rewriteNeeded = true;
+    markDirty();
+  }
+
+  /** Runs {@code action} once all changes so far are durable, inline if they already are. */
+  void runWhenDurable(Runnable action) {
+    if (dirty) {
+      nextWaiters.add(action);
+    } else if (writing) {
+      currentWaiters.add(action);
+    } else {
+      action.run();
+    }
+  }
+
+  /** Keeps the write in flight from counting for entries that have been overwritten since. */
+  private void discardProgressAfter(long index) {
+    durableIndex = Math.min(durableIndex, index);
+    writtenIndex = Math.min(writtenIndex, index);
+  }
+
+  private void markDirty() {
+    if (!dirty) {
+      dirty = true;
+      scheduler.execute(this::writeRecord);
+    }
+  }
+
+  private void writeRecord() {
+    if (writing || !dirty) {
+      return;
+    }
+    writing = true;
+    dirty = false;
+    writeStartNanos = scheduler.getNanos();
+    currentWaiters = nextWaiters;
+    nextWaiters = new ArrayList<>();
+    boolean rewrite = rewriteNeeded;
+    rewriteNeeded = false;
+    LogRecord record = createRecord(rewrite);
+    writtenIndex = log.getLastIndex();
+    // An old copy of the file names the previous targets, so they must get the first later mark.
+    MarkTargets markTargets = Objects.requireNonNullElse(previousTargets, targets);
+    executor.submit(
+        () -> {
+          if (rewrite) {
+            file.rewrite(record);
+          } else {
+            file.append(record);
+          }
+          return Unit.INSTANCE;
+        },
+        Callback.of(
+            _ -> markWriter.storeMark(markTargets, record.sequence(), this::completeWrite),
+            failure -> runtime.halt("cannot write the Raft log: " + failure.getMessage())));
+  }
+
+  private LogRecord createRecord(boolean rewrite) {
+    Configuration configuration = log.getConfiguration();
+    MarkTargets newTargets =
+        new MarkTargets(
+            witnesses,
+            configuration == null
+                ? List.of()
+                : configuration.listOtherVoters(runtime.getIdentity().id()));
+    boolean targetsChange = previousTargets == null && !newTargets.equals(targets);
+    if (targetsChange) {
+      previousTargets = targets;
+      targets = newTargets;
+    }
+    // The term in the high bits puts a restored disk's new records past its lost ones.
+    sequence = Math.max(sequence + 1, term << 32);
+    long firstIndex = (rewrite ? log.getSnapshotIndex() : writtenIndex) + 1;
+    return new LogRecord(
+        sequence,
+        term,
+        votedFor,
+        voteFloor,
+        rewrite || targetsChange ? targets : null,
+        previousTargets,
+        rewrite ? log.getSnapshot() : null,
+        firstIndex,
+        log.copyEntries(firstIndex, log.getLastIndex(), Long.MAX_VALUE));
+  }
+
+  private void completeWrite() {
+    writing = false;
+    durableIndex = Math.max(durableIndex, writtenIndex);
+    if (previousTargets != null) {
+      previousTargets = null;
+      dirty = true;
+    }
+    List<Runnable> waiters = currentWaiters;
+    currentWaiters = new ArrayList<>();
+    writeRecord();
+    waiters.forEach(Runnable::run);
+    onDurable.run();
+  }
+}

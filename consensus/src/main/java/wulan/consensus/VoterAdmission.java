@@ -1,0 +1,303 @@
+package wulan.consensus;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
+
+/**
+ * Decides when a master-eligible process may take part in Raft, and bootstraps the group.
+ *
+ * <p>A first boot has made no promise, so it is admitted at once. A restarted process cannot tell
+ * an old disk from a current one. It writes nothing and ignores Raft until either
+ *
+ * <ul>
+ *   <li>another voter and all its witnesses hold no mark past its disk, which is then current; or
+ *   <li>all other voters have answered. It then adopts their highest term, abstains in that term,
+ *       and votes only for logs as new as their newest.
+ * </ul>
+ */
+final class VoterAdmission {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VoterAdmission.class);
+  private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(100);
+  private static final long POLL_TIMEOUT_NANOS = Nanos.ofSeconds(2);
+
+  /** A sole voter starts without its witnesses after this long, and goes on polling them. */
+  private static final long SOLE_VOTER_WAIT_NANOS = Nanos.ofSeconds(5);
+
+  private static final int FAST_POLL_COUNT = 100;
+  private static final int SLOW_POLL_FACTOR = 10;
+
+  record StatusRequest() implements Request<Status> {}
+
+  record Status(
+      Member member,
+      long term,
+      LogPosition voteFloor,
+      LogPosition lastPosition,
+      @Nullable Configuration configuration,
+      SortedSet<NodeAddress> masters)
+      implements Message {}
+
+  private final NodeRuntime runtime;
+  private final Lane lane;
+  private final RaftStorage storage;
+  private final Member localMember;
+  private final SortedSet<NodeAddress> masters;
+  private final long startSequence;
+  private final List<MarkTargets> startTargets;
+  private final Map<NodeAddress, Status> statuses = new TreeMap<>();
+  private final Map<Member, Long> marks = new LinkedHashMap<>();
+  private final Set<List<Object>> pendingCalls = new HashSet<>();
+  private boolean admitted;
+  private long startNanos;
+  private int pollCount;
+  private String waitReason = "starting";
+
+  VoterAdmission(NodeRuntime runtime, RaftStorage storage, SortedSet<NodeAddress> masters) {
+    this.runtime = runtime;
+    this.storage = storage;
+    this.masters = masters;
+    lane = runtime.getLane(Lane.Kind.CONTROL);
+    localMember = new Member(runtime.getIdentity().id(), runtime.getIdentity().address());
+    startSequence = storage.getSequence();
+    startTargets = storage.listMarkTargets();
+    admitted = runtime.getBootCount() == 1 && startSequence == 0;
+    lane.rpc()
+        .registerHandler(
+            StatusRequest.class,
+            (_, _, reply) -> {
+              Status status = createStatus();
+              storage.runWhenDurable(() -> reply.onSuccess(status));
+            });
+    lane.scheduler()
+        .execute(
+            () -> {
+              startNanos = lane.scheduler().getNanos();
+              pollNodes();
+            });
+  }
+
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  /** Returns what this node waits for, or null if it is admitted and has a configuration. */
+  @Nullable String getWaitReason() {
+    return admitted && storage.getLog().getConfiguration() != null ? null : waitReason;
+  }
+
+  private Status createStatus() {
+    RaftLog log = storage.getLog();
+    return new Status(
+        localMember,
+        storage.getTerm(),
+        storage.getVoteFloor(),
+        log.getLastPosition(),
+        log.getConfiguration(),
+        masters);
+  }
+
+  private void pollNodes() {
+    evaluateReplies();
+    boolean waiting = getWaitReason() != null;
+    if (waiting) {
+      Set<NodeAddress> addresses = new TreeSet<>(masters);
+      Configuration configuration = findNewestConfiguration();
+      if (configuration != null) {
+        configuration.voters().forEach(voter -> addresses.add(voter.address()));
+      }
+      addresses.remove(localMember.address());
+      addresses.forEach(
+          address -> poll(address, new StatusRequest(), status -> statuses.put(address, status)));
+    }
+    List<Member> unreadHolders = !admitted || wasSoleVoter() ? listUnreadHolders() : List.of();
+    for (Member holder : unreadHolders) {
+      poll(
+          holder.address(),
+          new MarkStore.ReadMark(),
+          mark -> marks.putIfAbsent(new Member(mark.holder(), holder.address()), mark.sequence()));
+    }
+    if (waiting && ++pollCount % FAST_POLL_COUNT == FAST_POLL_COUNT / 2) {
+      LOGGER.info("cannot vote yet: {}", waitReason);
+    }
+    if (waiting || !unreadHolders.isEmpty()) {
+      boolean fast = waiting && pollCount < FAST_POLL_COUNT;
+      lane.scheduler()
+          .schedule(POLL_INTERVAL_NANOS * (fast ? 1 : SLOW_POLL_FACTOR), this::pollNodes);
+    }
+  }
+
+  private <R extends Message> void poll(
+      NodeAddress address, Request<R> request, Consumer<R> onReply) {
+    List<Object> callKey = List.of(address, request);
+    if (pendingCalls.add(callKey)) {
+      lane.rpc()
+          .call(
+              address,
+              request,
+              POLL_TIMEOUT_NANOS,
+              Callback.of(
+                  reply -> {
+                    pendingCalls.remove(callKey);
+                    onReply.accept(reply);
+                    evaluateReplies();
+                  },
+                  _ -> pendingCalls.remove(callKey)));
+    }
+  }
+
+  private List<Member> listUnreadHolders() {
+    return startTargets.stream()
+        .flatMap(
+            targets -> Stream.concat(targets.witnesses().stream(), targets.otherVoters().stream()))
+        .filter(holder -> !marks.containsKey(holder))
+        .toList();
+  }
+
+  private boolean wasSoleVoter() {
+    return startSequence != 0
+        && startTargets.stream().allMatch(targets -> targets.otherVoters().isEmpty());
+  }
+
+  private long getHighestMark() {
+    return marks.values().stream().mapToLong(Long::longValue).max().orElse(0);
+  }
+
+  private void evaluateReplies() {
+    if (masters.size() == 1
+        && (wasSoleVoter() || startSequence == 0)
+        && (storage.isDamaged() || getHighestMark() > startSequence)) {
+      runtime.halt(
+          "the Raft log of the only master is "
+              + (storage.isDamaged() ? "corrupt" : "older than a witness mark")
+              + "; restore its current data directory");
+      return;
+    }
+    if (getWaitReason() == null) {
+      return;
+    }
+    Configuration configuration = findNewestConfiguration();
+    if (configuration == null) {
+      configuration = tryBootstrap();
+    }
+    if (configuration == null || !(admitted || tryAdmit(configuration))) {
+      return;
+    }
+    if (!admitted) {
+      admitted = true;
+      storage.advanceSequence(getHighestMark());
+    }
+    waitReason = "waiting for the elected master to add this node as a voter";
+    if (storage.getLog().getConfiguration() == null && configuration.contains(localMember.id())) {
+      storage.installSnapshot(new Snapshot(LogPosition.START, configuration, new byte[0]));
+    }
+  }
+
+  /** Returns the replies from this node's group, or all replies while its log is empty. */
+  private List<Status> listGroupStatuses() {
+    Configuration own =
+        storage.getLog().getLastIndex() == 0 ? null : storage.getLog().getConfiguration();
+    return Stream.concat(Stream.of(createStatus()), statuses.values().stream())
+        .filter(
+            status ->
+                own == null
+                    || status.configuration() == null
+                    || status.configuration().groupId() == own.groupId())
+        .toList();
+  }
+
+  private @Nullable Configuration findNewestConfiguration() {
+    return listGroupStatuses().stream()
+        .filter(status -> status.configuration() != null)
+        .max(Comparator.comparing(Status::lastPosition))
+        .map(Status::configuration)
+        .orElse(null);
+  }
+
+  private @Nullable Configuration tryBootstrap() {
+    List<Member> voters =
+        listGroupStatuses().stream()
+            .filter(status -> status.masters().equals(masters))
+            .map(Status::member)
+            .toList();
+    Set<NodeAddress> missingAddresses = new TreeSet<>(masters);
+    voters.forEach(voter -> missingAddresses.remove(voter.address()));
+    waitReason =
+        "bootstrap waits for " + missingAddresses + " to start with the masters " + masters;
+    return missingAddresses.isEmpty() ? Configuration.createInitial(voters) : null;
+  }
+
+  private boolean tryAdmit(Configuration configuration) {
+    if (isDiskCurrent()) {
+      LOGGER.info("the witness marks show that the Raft log is current");
+      return true;
+    }
+    List<Status> replies = listGroupStatuses();
+    List<Member> otherVoters = configuration.listOtherVoters(localMember.id());
+    List<Member> missingVoters =
+        otherVoters.stream()
+            .filter(
+                voter ->
+                    replies.stream().noneMatch(status -> status.member().id().equals(voter.id())))
+            .toList();
+    if (otherVoters.isEmpty()) {
+      waitReason = "restarted; waiting for the witnesses " + listAddresses(listUnreadHolders());
+      return listUnreadHolders().isEmpty()
+          || lane.scheduler().getNanos() - startNanos > SOLE_VOTER_WAIT_NANOS;
+    } else if (!missingVoters.isEmpty()) {
+      waitReason =
+          "restarted; waiting for the voters "
+              + listAddresses(missingVoters)
+              + (canMarksAdmit()
+                  ? ", or for the witness marks of one voter and all data nodes, of which "
+                      + listAddresses(listUnreadHolders())
+                      + " are missing"
+                  : "");
+      return false;
+    }
+    long highestTerm = replies.stream().mapToLong(Status::term).max().orElseThrow();
+    LogPosition floor = Collections.max(replies.stream().map(Status::voteFloor).toList());
+    LOGGER.info("polled all voters: adopting term {} and {}", highestTerm, floor);
+    storage.setTermAndVote(highestTerm, localMember.id());
+    storage.raiseVoteFloor(floor);
+    return true;
+  }
+
+  private boolean canMarksAdmit() {
+    return !storage.isDamaged()
+        && getHighestMark() <= startSequence
+        && startTargets.stream().noneMatch(targets -> targets.witnesses().isEmpty());
+  }
+
+  private boolean isDiskCurrent() {
+    return canMarksAdmit()
+        && startTargets.stream()
+            .allMatch(
+                targets ->
+                    marks.keySet().containsAll(targets.witnesses())
+                        && targets.otherVoters().stream().anyMatch(marks::containsKey));
+  }
+
+  private static List<NodeAddress> listAddresses(List<Member> members) {
+    return members.stream().map(Member::address).distinct().limit(10).toList();
+  }
+}

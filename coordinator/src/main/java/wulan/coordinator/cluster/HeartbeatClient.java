@@ -1,0 +1,242 @@
+package wulan.coordinator.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.master.protocol.EncodedMessage;
+import wulan.master.protocol.Heartbeat;
+import wulan.master.protocol.JoinRequest;
+import wulan.master.protocol.Leases;
+import wulan.master.protocol.MasterCalls;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.state.NodeReport;
+
+/**
+ * Finds the master, sends it heartbeats, turns its replies into the state lease, and joins. Control
+ * loop only, unless noted. A node joins only once it has caught up, so it can serve at once.
+ */
+final class HeartbeatClient {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatClient.class);
+
+  /** After this long without a reply, heartbeats go to all masters. */
+  private static final long SEARCH_AFTER_NANOS = 3 * Leases.HEARTBEAT_INTERVAL_NANOS / 2;
+
+  private static final long MASTER_LOST_NANOS = Nanos.ofSeconds(3);
+  private static final long JOIN_TIMEOUT_NANOS = Nanos.ofSeconds(5);
+  private static final long WARNING_INTERVAL_NANOS = Nanos.ofSeconds(10);
+
+  /** The latest reply, and the master that sent it. */
+  record Contact(NodeAddress master, Heartbeat.Reply reply, long receivedNanos) {}
+
+  private final NodeRuntime runtime;
+  private final Lane lane;
+  private final NodeInfo localNode;
+  private final List<NodeAddress> masters;
+  private final MembershipFile membership;
+  private final StateApplier applier;
+  private final MasterCaller caller;
+  private final WitnessPoller poller;
+
+  private volatile @Nullable Contact contact;
+  private volatile @Nullable NodeReport report;
+  private long startWalPosition;
+  private long highestTerm;
+  private long previousMasterVersion = Long.MAX_VALUE;
+  private long nextWarningNanos;
+  private boolean joining;
+
+  HeartbeatClient(
+      NodeRuntime runtime,
+      NodeInfo localNode,
+      List<NodeAddress> masters,
+      MembershipFile membership,
+      StateApplier applier,
+      MasterCaller caller,
+      WitnessPoller poller) {
+    this.runtime = runtime;
+    this.lane = runtime.getLane(Lane.Kind.CONTROL);
+    this.localNode = localNode;
+    this.masters = masters;
+    this.membership = membership;
+    this.applier = applier;
+    this.caller = caller;
+    this.poller = poller;
+    lane.network().registerHandler(Heartbeat.Reply.class, this::handleReply);
+    lane.network()
+        .registerHandler(Heartbeat.Probe.class, (sender, _) -> sendHeartbeat(sender.address()));
+    lane.network()
+        .addDisconnectListener(
+            address -> {
+              Contact current = contact;
+              if (current != null && current.master().equals(address)) {
+                loseMaster(current, "its connection failed");
+              }
+            });
+  }
+
+  /** Callable from any thread. */
+  @Nullable Contact getContact() {
+    return contact;
+  }
+
+  /** Sets what the next heartbeats report. Callable from any thread. */
+  void setReport(NodeReport newReport) {
+    report = newReport;
+  }
+
+  void start(NodeReport firstReport) {
+    startWalPosition = firstReport.walPosition();
+    nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;
+    setReport(firstReport);
+    handleTick();
+  }
+
+  void handleTick() {
+    Contact current = contact;
+    long silenceNanos =
+        current == null ? Long.MAX_VALUE : lane.scheduler().getNanos() - current.receivedNanos();
+    if (current == null) {
+      logWarning("no master answers at " + masters);
+    } else if (silenceNanos > MASTER_LOST_NANOS) {
+      loseMaster(current, "it is silent");
+    } else {
+      sendHeartbeat(current.master());
+    }
+    if (silenceNanos > SEARCH_AFTER_NANOS) {
+      masters.stream()
+          .filter(address -> current == null || !address.equals(current.master()))
+          .forEach(this::sendHeartbeat);
+    }
+    poller.handleTick();
+  }
+
+  /** Joins if this process is not online in the state, and has caught up with the master. */
+  void joinIfNeeded() {
+    Contact current = contact;
+    ClusterState state = applier.getState();
+    NodeInfo registered = state.getNode(localNode.id());
+    if (registered != null && registered.identity().equals(localNode.identity())) {
+      membership.forgetEarlierBoots();
+      if (registered.online()) {
+        return;
+      }
+    }
+    // On a busy cluster the latest version is never reached before the next reply.
+    if (joining
+        || current == null
+        || !current.reply().mayJoin()
+        || state.version() < Math.min(previousMasterVersion, current.reply().version())) {
+      return;
+    }
+    joining = true;
+    long registeredBootId = registered == null ? 0 : registered.identity().bootId();
+    EncodedMessage request =
+        EncodedMessage.encode(
+            new JoinRequest(
+                localNode,
+                membership.getClusterUuid(),
+                registeredBootId,
+                membership.hasBoot(registeredBootId),
+                startWalPosition));
+    Callback<MasterCalls.Outcome> callback =
+        Callback.of(
+            outcome -> finishJoin(outcome.refusal()), failure -> finishJoin(failure.getFailure()));
+    runtime
+        .getLane(Lane.Kind.STATE)
+        .scheduler()
+        .execute(() -> caller.submitRequest(request, JOIN_TIMEOUT_NANOS, callback));
+  }
+
+  /** Allows another attempt after a heartbeat interval, by which time a join has been applied. */
+  private void finishJoin(@Nullable Failure failure) {
+    lane.scheduler()
+        .execute(
+            () -> {
+              if (failure != null) {
+                logWarning("cannot join: " + failure.reason());
+              }
+              lane.scheduler().schedule(Leases.HEARTBEAT_INTERVAL_NANOS, () -> joining = false);
+            });
+  }
+
+  private void sendHeartbeat(NodeAddress master) {
+    NodeReport currentReport = report;
+    Contact current = contact;
+    if (currentReport != null && lane.network().isWritable(master)) {
+      long masterTick =
+          current != null && current.master().equals(master) ? current.reply().tick() : 0;
+      lane.network()
+          .send(
+              master,
+              new Heartbeat(
+                  membership.getClusterUuid(),
+                  lane.scheduler().getNanos(),
+                  masterTick,
+                  applier.getVisibleVersion(),
+                  currentReport));
+    }
+  }
+
+  private void handleReply(NodeIdentity sender, Heartbeat.Reply reply) {
+    if (reply.receiverBootId() != localNode.identity().bootId()) {
+      return;
+    } else if (membership.getClusterUuid() == 0) {
+      membership.storeClusterUuid(reply.clusterUuid(), () -> sendHeartbeat(sender.address()));
+      return;
+    } else if (membership.getClusterUuid() != reply.clusterUuid()) {
+      logWarning(
+          "refusing master "
+              + sender.address()
+              + " of cluster "
+              + Ids.formatId(reply.clusterUuid())
+              + ": this data directory belongs to cluster "
+              + Ids.formatId(membership.getClusterUuid()));
+      return;
+    } else if (reply.term() < highestTerm) {
+      return;
+    }
+    ClusterState state = applier.getState();
+    if (state.version() == reply.version()
+        ? state.hash() != reply.hash()
+        : state.version() > reply.version() && state.term() < reply.term()) {
+      runtime.halt(
+          "master " + sender.address() + " has lost committed state version " + state.version());
+      return;
+    }
+    Contact previous = contact;
+    contact = new Contact(sender.address(), reply, lane.scheduler().getNanos());
+    if (previous == null || reply.term() > highestTerm) {
+      LOGGER.info("the master is {} in term {}", sender.address(), reply.term());
+      caller.setMaster(sender.address());
+    }
+    highestTerm = reply.term();
+    previousMasterVersion = previous == null ? Long.MAX_VALUE : previous.reply().version();
+    poller.renewLease(
+        reply.version(), reply.sentNanos() - Leases.addClockDrift(reply.confirmationAgeNanos()));
+    joinIfNeeded();
+  }
+
+  private void loseMaster(Contact lost, String reason) {
+    LOGGER.warn("lost master {}: {}", lost.master(), reason);
+    contact = null;
+    nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;
+    caller.setMaster(null);
+  }
+
+  private void logWarning(String message) {
+    if (lane.scheduler().getNanos() >= nextWarningNanos) {
+      nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;
+      LOGGER.warn("{}", message);
+    }
+  }
+}

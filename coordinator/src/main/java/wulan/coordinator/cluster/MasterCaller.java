@@ -1,0 +1,129 @@
+package wulan.coordinator.cluster;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import wulan.master.protocol.EncodedMessage;
+import wulan.master.protocol.MasterCalls;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.Request;
+import wulan.runtime.Rpc;
+import wulan.runtime.WulanException;
+
+/** Sends calls to the elected master, again after each failure or election. State loop only. */
+final class MasterCaller {
+  private static final int MAX_CALL_COUNT = 32_768;
+  private static final long FIRST_TIMEOUT_NANOS = Nanos.ofSeconds(1);
+  private static final long FIRST_RETRY_DELAY_NANOS = Nanos.ofMillis(50);
+  private static final int MAX_BACKOFF_SHIFT = 3;
+
+  private final Lane lane;
+  private final Set<Call<?>> calls = new LinkedHashSet<>();
+  private @Nullable NodeAddress master;
+  private long nextRequestId;
+
+  MasterCaller(Lane lane) {
+    this.lane = lane;
+  }
+
+  /** Directs all calls to {@code address}, or holds them if null. Callable from any thread. */
+  void setMaster(@Nullable NodeAddress address) {
+    lane.scheduler()
+        .execute(
+            () -> {
+              master = address;
+              if (address != null) {
+                List.copyOf(calls).forEach(Call::restart);
+              }
+            });
+  }
+
+  void submitRequest(
+      EncodedMessage request, long timeoutNanos, Callback<MasterCalls.Outcome> callback) {
+    call(new MasterCalls.Submit(nextRequestId++, request), timeoutNanos, callback);
+  }
+
+  <R extends Message> void call(Request<R> request, long timeoutNanos, Callback<R> callback) {
+    if (calls.size() >= MAX_CALL_COUNT) {
+      callback.onFailure(WulanException.rejected(MAX_CALL_COUNT + " requests wait for the master"));
+      return;
+    }
+    Call<R> call = new Call<>(request, timeoutNanos, callback);
+    calls.add(call);
+    call.send();
+  }
+
+  private final class Call<R extends Message> {
+    private final Request<R> request;
+    private final Callback<R> callback;
+    private final Cancellable deadline;
+    private Cancellable attempt = () -> {};
+    private int backoffShift;
+
+    Call(Request<R> request, long timeoutNanos, Callback<R> callback) {
+      this.request = request;
+      this.callback = callback;
+      deadline = lane.scheduler().schedule(timeoutNanos, () -> expire(timeoutNanos));
+    }
+
+    void restart() {
+      attempt.cancel();
+      backoffShift = 0;
+      send();
+    }
+
+    void send() {
+      if (master != null) {
+        attempt =
+            lane.rpc()
+                .call(
+                    master,
+                    request,
+                    FIRST_TIMEOUT_NANOS << backoffShift,
+                    Callback.of(result -> finish().onSuccess(result), this::handleFailure));
+      }
+    }
+
+    private void handleFailure(WulanException failure) {
+      if (Rpc.isTransportFailure(failure) || failure.hasType(MasterCalls.RETRY)) {
+        // After a timeout the master is probably still working, and the new call joins the old.
+        attempt =
+            lane.scheduler()
+                .schedule(
+                    failure.hasType(Rpc.TIMEOUT) ? 0 : FIRST_RETRY_DELAY_NANOS << backoffShift,
+                    this::send);
+        backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
+      } else {
+        finish().onFailure(failure);
+      }
+    }
+
+    private void expire(long timeoutNanos) {
+      String duration = " within " + Nanos.toMillis(timeoutNanos) + " ms";
+      finish()
+          .onFailure(
+              master == null
+                  ? new WulanException(
+                      503,
+                      "cluster_manager_not_discovered_exception",
+                      "no master was elected" + duration)
+                  : new WulanException(
+                      503,
+                      "process_cluster_event_timeout_exception",
+                      "master " + master + " did not complete the request" + duration));
+    }
+
+    private Callback<R> finish() {
+      calls.remove(this);
+      attempt.cancel();
+      deadline.cancel();
+      return callback;
+    }
+  }
+}

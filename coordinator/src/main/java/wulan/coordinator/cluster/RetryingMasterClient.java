@@ -1,0 +1,101 @@
+package wulan.coordinator.cluster;
+
+import java.util.function.LongSupplier;
+import wulan.master.protocol.EncodedMessage;
+import wulan.master.protocol.MasterCalls;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.runtime.codec.MessageTypes;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+import wulan.state.MasterRequest;
+
+/** Carries requests from the data loop to the {@link MasterCaller}, and awaits their outcome. */
+final class RetryingMasterClient implements MasterClient {
+  private final Scheduler dataLoop;
+  private final Scheduler stateLoop;
+  private final MasterCaller caller;
+  private final ClusterView view;
+
+  RetryingMasterClient(NodeRuntime runtime, MasterCaller caller, ClusterView view) {
+    this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
+    this.stateLoop = runtime.getLane(Lane.Kind.STATE).scheduler();
+    this.caller = caller;
+    this.view = view;
+  }
+
+  @Override
+  public void submit(
+      MasterRequest request,
+      Completion completion,
+      long timeoutNanos,
+      Callback<ClusterState> callback) {
+    long startNanos = dataLoop.getNanos();
+    LongSupplier remainingNanos =
+        () -> Math.max(0, timeoutNanos - (dataLoop.getNanos() - startNanos));
+    EncodedMessage encoded = EncodedMessage.encode(request);
+    Callback<MasterCalls.Outcome> onOutcome =
+        callback.onResult(
+            outcome ->
+                view.awaitState(
+                    state -> state.version() >= outcome.version(),
+                    remainingNanos.getAsLong(),
+                    callback.onResult(
+                        state -> {
+                          if (outcome.refusal() != null) {
+                            callback.onFailure(outcome.refusal().toException());
+                          } else if (completion == Completion.ACKNOWLEDGED) {
+                            awaitAcknowledgement(
+                                outcome.version(), remainingNanos.getAsLong(), callback);
+                          } else {
+                            callback.onSuccess(state);
+                          }
+                        })));
+    stateLoop.execute(() -> caller.submitRequest(encoded, timeoutNanos, bindToDataLoop(onOutcome)));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <R extends Message> void query(
+      Request<R> request, long timeoutNanos, Callback<R> callback) {
+    MessageTypes.register(request.getClass());
+    MasterCalls.Query query = new MasterCalls.Query(EncodedMessage.encode(request));
+    Callback<MasterCalls.QueryResult> onResult =
+        callback.onResult(result -> callback.onSuccess((R) result.response()));
+    stateLoop.execute(() -> caller.call(query, timeoutNanos, bindToDataLoop(onResult)));
+  }
+
+  private void awaitAcknowledgement(
+      long version, long timeoutNanos, Callback<ClusterState> callback) {
+    Callback<Unit> onAcknowledged =
+        Callback.of(
+            _ -> callback.onSuccess(view.getState()),
+            _ ->
+                callback.onFailure(
+                    new WulanException(
+                        503,
+                        NOT_ACKNOWLEDGED,
+                        "state version "
+                            + version
+                            + " is committed, but a node may still serve an earlier one")));
+    stateLoop.execute(
+        () ->
+            caller.call(
+                new MasterCalls.AwaitAcknowledgement(version),
+                timeoutNanos,
+                bindToDataLoop(onAcknowledged)));
+  }
+
+  private <T> Callback<T> bindToDataLoop(Callback<T> callback) {
+    return Callback.of(
+        result -> dataLoop.execute(() -> callback.onSuccess(result)),
+        failure -> dataLoop.execute(() -> callback.onFailure(failure)));
+  }
+}

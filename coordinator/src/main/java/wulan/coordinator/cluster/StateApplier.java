@@ -1,0 +1,167 @@
+package wulan.coordinator.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.master.protocol.DeltaHistory;
+import wulan.master.protocol.Publication;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.RecordCodec;
+import wulan.state.ClusterState;
+import wulan.state.StateChange;
+import wulan.state.StateDelta;
+
+/**
+ * Applies committed deltas in version order, whoever sends them, and hands each state to the data
+ * loop. Stops the node if a delta does not continue its hash chain. State loop only, unless noted.
+ */
+final class StateApplier {
+  private static final Codec<StateDelta> DELTA_CODEC = RecordCodec.of(StateDelta.class);
+  private static final long MAX_HISTORY_BYTES = 2L << 20;
+
+  /** Asks a witness for the deltas after {@code version}; it answers with a publication. */
+  record FetchDeltas(long clusterUuid, long version) implements Message {}
+
+  /** Counters for {@link ClusterStats}. */
+  record Counters(long deltaCount, long applyNanos, long snapshotCount) {}
+
+  private final NodeRuntime runtime;
+  private final Lane lane;
+  private final Scheduler dataLoop;
+  private final MembershipFile membership;
+  private final LeasedClusterView view;
+  private final SnapshotFetcher snapshotFetcher;
+  private final DeltaHistory history = new DeltaHistory(MAX_HISTORY_BYTES);
+  private Runnable progressListener = () -> {};
+  private volatile ClusterState state = ClusterState.EMPTY;
+  private volatile long visibleVersion;
+  private volatile Counters counters = new Counters(0, 0, 0);
+
+  StateApplier(NodeRuntime runtime, MembershipFile membership, LeasedClusterView view) {
+    this.runtime = runtime;
+    this.membership = membership;
+    this.view = view;
+    lane = runtime.getLane(Lane.Kind.STATE);
+    dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
+    snapshotFetcher = new SnapshotFetcher(runtime);
+    lane.network().registerHandler(Publication.class, this::handlePublication);
+    lane.network().registerHandler(FetchDeltas.class, this::handleFetch);
+  }
+
+  /** Sets what runs on the state loop after a publication has reached the data loop. */
+  void setProgressListener(Runnable listener) {
+    progressListener = listener;
+  }
+
+  /** Returns the latest state, which the data loop may not have yet. Callable from any thread. */
+  ClusterState getState() {
+    return state;
+  }
+
+  /** Returns the latest version that the data loop has processed. Callable from any thread. */
+  long getVisibleVersion() {
+    return visibleVersion;
+  }
+
+  /** Callable from any thread. */
+  Counters getCounters() {
+    return counters;
+  }
+
+  /** Asks {@code witness} for newer deltas. Callable from any thread. */
+  void fetchDeltas(NodeAddress witness) {
+    lane.scheduler()
+        .execute(
+            () ->
+                lane.network()
+                    .send(witness, new FetchDeltas(state.clusterUuid(), state.version())));
+  }
+
+  private void handleFetch(NodeIdentity sender, FetchDeltas fetch) {
+    List<byte[]> deltas = history.listDeltasAfter(fetch.version());
+    if (fetch.clusterUuid() == state.clusterUuid() && !deltas.isEmpty()) {
+      lane.network()
+          .send(
+              sender.address(),
+              new Publication.Deltas(state.clusterUuid(), fetch.version() + 1, deltas));
+    }
+  }
+
+  private void handlePublication(NodeIdentity sender, Publication publication) {
+    if (publication.clusterUuid() != membership.getClusterUuid()) {
+      return;
+    }
+    switch (publication) {
+      case Publication.Deltas deltas -> {
+        applyDeltas(deltas);
+        acknowledgePublication(sender);
+      }
+      case Publication.SnapshotOffer offer when offer.minVersion() > state.version() ->
+          snapshotFetcher.fetchSnapshot(
+              offer,
+              snapshot -> {
+                applySnapshot(snapshot);
+                acknowledgePublication(sender);
+              });
+      case Publication.SnapshotOffer _ -> acknowledgePublication(sender);
+    }
+  }
+
+  private void applyDeltas(Publication.Deltas deltas) {
+    for (long index = state.version() + 1 - deltas.firstVersion();
+        index >= 0 && index < deltas.deltas().size();
+        index++) {
+      long startNanos = lane.scheduler().getNanos();
+      byte[] bytes = deltas.deltas().get((int) index);
+      StateDelta delta = DELTA_CODEC.decode(bytes);
+      if (delta.previousHash() != state.hash()) {
+        runtime.halt("delta " + delta.version() + " does not continue this node's cluster state");
+        return;
+      }
+      setState(state.apply(delta), delta.changes());
+      history.addDelta(delta.version(), bytes);
+      Counters previous = counters;
+      counters =
+          new Counters(
+              previous.deltaCount() + 1,
+              previous.applyNanos() + lane.scheduler().getNanos() - startNanos,
+              previous.snapshotCount());
+    }
+  }
+
+  private void applySnapshot(ClusterState snapshot) {
+    if (snapshot.version() > state.version()) {
+      setState(snapshot, null);
+      Counters previous = counters;
+      counters =
+          new Counters(previous.deltaCount(), previous.applyNanos(), previous.snapshotCount() + 1);
+    }
+  }
+
+  private void setState(ClusterState newState, @Nullable List<StateChange> changes) {
+    state = newState;
+    dataLoop.execute(
+        () -> {
+          view.publishState(newState, changes);
+          visibleVersion = newState.version();
+        });
+  }
+
+  /** Answers after the data loop has caught up, which also bounds what is queued for that loop. */
+  private void acknowledgePublication(NodeIdentity sender) {
+    dataLoop.execute(
+        () ->
+            lane.scheduler()
+                .execute(
+                    () -> {
+                      lane.network()
+                          .send(sender.address(), new Publication.Applied(visibleVersion));
+                      progressListener.run();
+                    }));
+  }
+}

@@ -1,0 +1,145 @@
+package wulan.coordinator.cluster;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wulan.master.protocol.Leases;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+
+/**
+ * Renews the state lease without a master, and answers other nodes' polls. Control loop only.
+ *
+ * <p>If more than half of the registered data nodes have no newer version than this node after a
+ * poll started, then no newer version had reached half of them, so none can be acknowledged within
+ * a lease. A witness with a newer version supplies the deltas. That also fences a node marked
+ * offline: it cannot count such a witness before it has applied its own mark.
+ */
+final class WitnessPoller {
+  /** Polling starts this late so that an election, which takes under 2.5 s, causes none. */
+  private static final long POLL_AGE_NANOS = Nanos.ofSeconds(3);
+
+  private static final long ROUND_NANOS = Nanos.ofMillis(700);
+
+  record Poll(long clusterUuid, long sentNanos) implements Message {}
+
+  record PollReply(long receiverBootId, long sentNanos, long version) implements Message {}
+
+  private final Lane lane;
+  private final Scheduler dataLoop;
+  private final NodeIdentity identity;
+  private final StateApplier applier;
+  private final LeasedClusterView view;
+
+  /** Each witness's latest reply. */
+  private final Map<NodeId, PollReply> replies = new TreeMap<>();
+
+  private long renewalNanos;
+  private long roundNanos;
+  private long fetchNanos;
+  private boolean evaluationScheduled;
+
+  WitnessPoller(NodeRuntime runtime, StateApplier applier, LeasedClusterView view) {
+    this.lane = runtime.getLane(Lane.Kind.CONTROL);
+    this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
+    this.identity = runtime.getIdentity();
+    this.applier = applier;
+    this.view = view;
+    lane.network().registerHandler(Poll.class, this::handlePoll);
+    lane.network().registerHandler(PollReply.class, this::handleReply);
+  }
+
+  /** Renews the lease, given that {@code version} was current at {@code currentNanos}. */
+  void renewLease(long version, long currentNanos) {
+    renewalNanos = Math.max(renewalNanos, currentNanos);
+    dataLoop.execute(() -> view.grantLease(version, currentNanos + Leases.STATE_LEASE_NANOS));
+  }
+
+  /** Starts a round if the lease is about to expire. */
+  void handleTick() {
+    long now = lane.scheduler().getNanos();
+    ClusterState state = applier.getState();
+    NodeInfo localNode = findLocalNode(state);
+    if (now - renewalNanos < POLL_AGE_NANOS
+        || now - roundNanos < ROUND_NANOS
+        || localNode == null
+        || !localNode.online()) {
+      return;
+    }
+    roundNanos = now;
+    Poll poll = new Poll(state.clusterUuid(), now);
+    for (NodeInfo node : state.nodes().values()) {
+      if (node.dataNode() && lane.network().isWritable(node.address())) {
+        lane.network().send(node.address(), poll);
+      }
+    }
+  }
+
+  /** Renews the lease from the latest time that more than half of the witnesses vouch for. */
+  void evaluateReplies() {
+    if (replies.isEmpty()) {
+      return;
+    }
+    ClusterState state = applier.getState();
+    long[] sendTimes =
+        state.nodes().values().stream()
+            .filter(NodeInfo::dataNode)
+            .map(node -> replies.get(node.id()))
+            .mapToLong(
+                reply ->
+                    reply != null && reply.version() <= state.version() ? reply.sentNanos() : 0)
+            .sorted()
+            .toArray();
+    long majorityNanos = sendTimes.length == 0 ? 0 : sendTimes[(sendTimes.length - 1) / 2];
+    if (majorityNanos > renewalNanos) {
+      renewLease(state.version(), majorityNanos);
+    }
+    replies.values().removeIf(reply -> reply.sentNanos() <= renewalNanos);
+  }
+
+  private void handlePoll(NodeIdentity sender, Poll poll) {
+    ClusterState state = applier.getState();
+    // A restarted node has lost what it applied before; its own join is later than all of that.
+    if (poll.clusterUuid() == state.clusterUuid() && findLocalNode(state) != null) {
+      lane.network()
+          .send(
+              sender.address(), new PollReply(sender.bootId(), poll.sentNanos(), state.version()));
+    }
+  }
+
+  private void handleReply(NodeIdentity sender, PollReply reply) {
+    if (reply.receiverBootId() != identity.bootId()) {
+      return;
+    }
+    replies.merge(
+        sender.id(),
+        reply,
+        (known, received) -> received.sentNanos() > known.sentNanos() ? received : known);
+    if (reply.version() > applier.getState().version() && fetchNanos != reply.sentNanos()) {
+      fetchNanos = reply.sentNanos();
+      applier.fetchDeltas(sender.address());
+    }
+    if (!evaluationScheduled) {
+      evaluationScheduled = true;
+      lane.scheduler()
+          .schedule(
+              Nanos.ofMillis(10),
+              () -> {
+                evaluationScheduled = false;
+                evaluateReplies();
+              });
+    }
+  }
+
+  private @Nullable NodeInfo findLocalNode(ClusterState state) {
+    NodeInfo node = state.getNode(identity.id());
+    return node != null && node.identity().equals(identity) ? node : null;
+  }
+}

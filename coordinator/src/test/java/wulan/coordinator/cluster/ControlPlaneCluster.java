@@ -1,0 +1,385 @@
+package wulan.coordinator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import wulan.master.MasterComponent;
+import wulan.master.MasterContext;
+import wulan.master.service.MasterService;
+import wulan.runtime.Callback;
+import wulan.runtime.Disk;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Invariants;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulation.SimulatedMachine;
+import wulan.simulation.SimulatedNetwork;
+import wulan.simulation.Simulation;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
+import wulan.state.MasterClient;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.NodeReport;
+import wulan.state.Settings;
+import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.mapping.Mapping;
+
+/**
+ * Masters and data nodes that run only the control plane, in a simulation. It checks P3 as they
+ * run: one hash for each version, versions in order, and no lease on a state before an acknowledged
+ * one.
+ */
+final class ControlPlaneCluster {
+  static final long TIMEOUT_NANOS = Nanos.ofSeconds(30);
+
+  /** Creates an index unless it exists; the name "defect" makes the component throw. */
+  record AddIndex(IndexUuid uuid, String name, int shardCount) implements MasterRequest {}
+
+  record PutRouting(ShardId shardId, ShardRouting routing) implements MasterRequest {}
+
+  record ReportUnreachable(NodeId peer) implements MasterRequest {}
+
+  /** Applies any changes, to build large states quickly. */
+  record ApplyChanges(List<StateChange> changes) implements MasterRequest {}
+
+  record CountIndices() implements Request<IndexCount> {}
+
+  record IndexCount(int count) implements Message {}
+
+  final class Node {
+    final SimulatedMachine machine;
+    final boolean masterEligible;
+    final boolean dataNode;
+    NodeRuntime runtime;
+    ClusterService service;
+    MasterService master;
+    long walPosition;
+    long pendingSyncNanos;
+
+    Node(String name, boolean masterEligible, boolean dataNode) {
+      this.machine = simulation.addMachine(name);
+      this.masterEligible = masterEligible;
+      this.dataNode = dataNode;
+    }
+
+    void start() {
+      runtime = machine.start();
+      master =
+          masterEligible
+              ? new MasterService(runtime, masterAddresses, TestComponent::create)
+              : null;
+      NodeInfo info =
+          new NodeInfo(
+              runtime.getIdentity(),
+              getAddress().host(),
+              getAddress(),
+              "",
+              masterEligible,
+              dataNode,
+              false,
+              false);
+      service = new ClusterService(runtime, info, masterAddresses);
+      service.getClusterView().addListener(ControlPlaneCluster.this::checkAppliedState);
+      service.start(() -> new NodeReport(walPosition, pendingSyncNanos, new Disk.Usage(100, 50)));
+    }
+
+    void restart() {
+      machine.kill();
+      start();
+    }
+
+    void restartWithDisk(SimulatedDisk disk) {
+      machine.kill();
+      machine.replaceDisk(disk);
+      start();
+    }
+
+    NodeAddress getAddress() {
+      return machine.getAddress();
+    }
+
+    NodeId getId() {
+      return runtime.getIdentity().id();
+    }
+
+    ClusterState getState() {
+      return service.getClusterView().getState();
+    }
+
+    boolean hasLease() {
+      return machine.isRunning() && ((LeasedClusterView) service.getClusterView()).hasLease();
+    }
+
+    /** Returns whether this node's state shows the running process of {@code other} as online. */
+    boolean seesOnline(Node other) {
+      NodeInfo info = getState().getNode(other.getId());
+      return info != null && info.online() && info.identity().equals(other.runtime.getIdentity());
+    }
+
+    boolean isLeader() {
+      return masterEligible && machine.isRunning() && master.getStats().status().equals("leader");
+    }
+
+    ClusterState submit(MasterRequest request, MasterClient.Completion completion) {
+      return simulation.awaitResult(
+          callback ->
+              service.getMasterClient().submit(request, completion, TIMEOUT_NANOS, callback),
+          2 * TIMEOUT_NANOS);
+    }
+
+    /** Starts to add an index; the list gets one element once that is complete. */
+    List<ClusterState> addIndexAsync(String name, MasterClient.Completion completion) {
+      List<ClusterState> results = new ArrayList<>();
+      service
+          .getMasterClient()
+          .submit(
+              createAddIndex(name),
+              completion,
+              TIMEOUT_NANOS,
+              Callback.of(
+                  state -> {
+                    results.add(state);
+                    committedNames.add(name);
+                    if (completion == MasterClient.Completion.ACKNOWLEDGED) {
+                      lastAcknowledgedName = name;
+                    }
+                  },
+                  _ -> {}));
+      return results;
+    }
+
+    void addIndex(String name, MasterClient.Completion completion) {
+      List<ClusterState> results = addIndexAsync(name, completion);
+      simulation.runUntil(() -> !results.isEmpty(), TIMEOUT_NANOS);
+    }
+
+    void addIndex(String name) {
+      addIndex(name, MasterClient.Completion.ACKNOWLEDGED);
+    }
+
+    boolean hasIndex(String name) {
+      return getState().getIndex(name) != null;
+    }
+  }
+
+  private record TestComponent(MasterContext context, AtomicInteger indexCount)
+      implements MasterComponent {
+    static List<MasterComponent> create(MasterContext context) {
+      AtomicInteger indexCount = new AtomicInteger();
+      context.registerQueryHandler(
+          CountIndices.class, (_, _, reply) -> reply.onSuccess(new IndexCount(indexCount.get())));
+      return List.of(new TestComponent(context, indexCount));
+    }
+
+    @Override
+    public boolean executeRequest(
+        StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+      switch (request) {
+        case AddIndex add -> {
+          Invariants.check(!add.name().equals("defect"), "injected defect");
+          IndexState existing = builder.getState().getIndex(add.name());
+          if (existing == null) {
+            builder.apply(new StateChange.PutIndex(createMetadata(add)));
+          } else if (!existing.metadata().uuid().equals(add.uuid())) {
+            throw WulanException.illegalArgument("index " + add.name() + " exists");
+          }
+        }
+        case PutRouting put ->
+            builder.apply(new StateChange.PutShard(put.shardId(), put.routing()));
+        case ApplyChanges apply -> apply.changes().forEach(builder::apply);
+        case ReportUnreachable report -> context.reportUnreachablePeer(sender.id(), report.peer());
+        default -> {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public void reconcile(StateBuilder builder) {
+      indexCount.set(builder.getState().indices().size());
+    }
+  }
+
+  final Simulation simulation;
+  final SimulatedNetwork network;
+  final List<Node> masters = new ArrayList<>();
+  final List<Node> dataNodes = new ArrayList<>();
+  final List<Node> nodes = new ArrayList<>();
+  final Set<String> committedNames = new LinkedHashSet<>();
+  private final List<NodeAddress> masterAddresses = new ArrayList<>();
+  private final Map<List<Long>, Long> hashes = new HashMap<>();
+  private String lastAcknowledgedName;
+  private long nextIndexUuid = 1L << 47;
+
+  /** Creates stopped nodes. With {@code mastersHoldData}, the masters are data nodes as well. */
+  ControlPlaneCluster(long seed, int masterCount, int dataNodeCount, boolean mastersHoldData) {
+    simulation = new Simulation(seed);
+    network = simulation.getNetwork();
+    for (int i = 0; i < masterCount; i++) {
+      masters.add(new Node("master-" + i, true, mastersHoldData));
+      masterAddresses.add(masters.getLast().getAddress());
+    }
+    for (int i = 0; i < dataNodeCount; i++) {
+      dataNodes.add(new Node("data-" + i, false, true));
+    }
+    nodes.addAll(masters);
+    nodes.addAll(dataNodes);
+    if (nodes.size() < 20) {
+      simulation.addInvariant(this::checkLeases);
+    }
+  }
+
+  /** Starts dedicated masters and data nodes, and waits until all have joined. */
+  static ControlPlaneCluster start(long seed, int masterCount, int dataNodeCount) {
+    ControlPlaneCluster cluster = new ControlPlaneCluster(seed, masterCount, dataNodeCount, false);
+    cluster.nodes.forEach(Node::start);
+    cluster.awaitConvergence();
+    cluster.runSeconds(1);
+    return cluster;
+  }
+
+  static IndexMetadata createMetadata(AddIndex add) {
+    return new IndexMetadata(
+        add.uuid(),
+        add.name(),
+        add.shardCount(),
+        1,
+        Settings.EMPTY,
+        Mapping.EMPTY,
+        new TreeMap<>());
+  }
+
+  AddIndex createAddIndex(String name) {
+    return new AddIndex(new IndexUuid(nextIndexUuid++), name, 1);
+  }
+
+  /** Returns the running leader of the highest term, waiting for one if necessary. */
+  Node awaitLeader() {
+    runUntil(() -> masters.stream().anyMatch(Node::isLeader));
+    return masters.stream()
+        .filter(Node::isLeader)
+        .max(Comparator.comparingLong(node -> node.master.getStats().term()))
+        .orElseThrow();
+  }
+
+  List<Node> listFollowers() {
+    Node leader = awaitLeader();
+    return masters.stream().filter(node -> node != leader).toList();
+  }
+
+  long getTerm() {
+    return awaitLeader().master.getStats().term();
+  }
+
+  /** Waits until all running nodes are online, hold a lease and have the master's latest state. */
+  void awaitConvergence() {
+    List<Node> running = nodes.stream().filter(node -> node.machine.isRunning()).toList();
+    long deadlineNanos = simulation.getNanos() + 2 * TIMEOUT_NANOS;
+    do {
+      assertThat(simulation.getNanos()).as(this::describeNodes).isLessThan(deadlineNanos);
+      simulation.runFor(Nanos.ofMillis(50));
+    } while (!isConverged(running));
+    running.forEach(
+        node -> assertThat(node.getState().indexNames().keySet()).containsAll(committedNames));
+  }
+
+  void isolate(Node... isolated) {
+    List<NodeAddress> side = Stream.of(isolated).map(Node::getAddress).toList();
+    network.partition(
+        side,
+        nodes.stream().map(Node::getAddress).filter(address -> !side.contains(address)).toList());
+  }
+
+  void runSeconds(int seconds) {
+    simulation.runFor(Nanos.ofSeconds(seconds));
+  }
+
+  /** Runs until {@code condition} holds, and returns the virtual milliseconds that this took. */
+  long runUntil(BooleanSupplier condition) {
+    long startNanos = simulation.getNanos();
+    assertThat(simulation.tryRunUntil(condition, TIMEOUT_NANOS)).as(this::describeNodes).isTrue();
+    return Nanos.toMillis(simulation.getNanos() - startNanos);
+  }
+
+  private boolean isConverged(List<Node> running) {
+    ClusterState state = running.getFirst().getState();
+    return running.stream()
+            .anyMatch(
+                node ->
+                    node.isLeader()
+                        && node.getId().equals(state.masterId())
+                        && node.master.getStats().term() == state.term()
+                        && node.master.getStats().committedVersion() == state.version())
+        && running.stream()
+            .allMatch(node -> node.hasLease() && node.getState().hash() == state.hash());
+  }
+
+  private String describeNodes() {
+    return nodes.stream()
+        .limit(12)
+        .filter(node -> node.service != null)
+        .map(
+            node ->
+                node.getAddress()
+                    + " running="
+                    + node.machine.isRunning()
+                    + " halt="
+                    + node.machine.getHaltReason()
+                    + " "
+                    + node.service.getStats()
+                    + (node.master == null
+                        ? ""
+                        : " "
+                            + node.master.getStats().status()
+                            + " term="
+                            + node.master.getStats().term()
+                            + " voters="
+                            + node.master.getStats().voters()))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private void checkAppliedState(
+      ClusterState previous, ClusterState current, List<StateChange> changes) {
+    assertThat(current.version()).isGreaterThan(previous.version());
+    assertThat(changes == null || current.version() == previous.version() + 1).isTrue();
+    assertThat(
+            hashes.computeIfAbsent(
+                List.of(current.clusterUuid(), current.version()), _ -> current.hash()))
+        .isEqualTo(current.hash());
+  }
+
+  private void checkLeases() {
+    for (Node node : nodes) {
+      if (lastAcknowledgedName != null && node.hasLease() && !node.hasIndex(lastAcknowledgedName)) {
+        throw new AssertionError(
+            node.getAddress()
+                + " holds a lease without the acknowledged index "
+                + lastAcknowledgedName);
+      }
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package wulan.master.service;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import wulan.master.protocol.Leases;
+import wulan.master.protocol.MasterCalls;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+
+/**
+ * Finds the acknowledged version: no node can serve clients from an earlier one. For one term, on
+ * the state loop.
+ *
+ * <p>A version is acknowledged when every node has applied it, or one lease plus drift after half
+ * of the registered data nodes have, because any witness poll that starts later finds it. A node
+ * whose offline mark is acknowledged can never renew its lease, and is no longer waited for.
+ */
+final class AcknowledgementTracker {
+  private static final long LEASE_WAIT_NANOS = Leases.addClockDrift(Leases.STATE_LEASE_NANOS);
+  private static final long WAITER_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+  private static final int MAX_WAITER_COUNT = 32_768;
+  private static final int MAX_SAMPLE_COUNT = 1024;
+
+  private record TimedVersion(long version, long nanos) {}
+
+  private record Waiter(long version, long deadlineNanos, Callback<Unit> callback) {}
+
+  private final Scheduler scheduler;
+  private final Publisher publisher;
+  private final ProgressLedger ledger;
+  private final Queue<Waiter> waiters =
+      new PriorityQueue<>(Comparator.comparingLong(Waiter::version));
+
+  /** When each version was first seen on half of the data nodes. */
+  private final Deque<TimedVersion> witnessedVersions = new ArrayDeque<>();
+
+  private final Deque<TimedVersion> unappliedCommits = new ArrayDeque<>();
+  private final Deque<Long> publicationNanos = new ArrayDeque<>();
+
+  /** The online node that is furthest behind. Only its progress can complete a publication. */
+  private @Nullable NodeId slowestNode;
+
+  private ClusterState state = ClusterState.EMPTY;
+
+  AcknowledgementTracker(Scheduler scheduler, Publisher publisher, ProgressLedger ledger) {
+    this.scheduler = scheduler;
+    this.publisher = publisher;
+    this.ledger = ledger;
+  }
+
+  List<Long> listPublicationNanos() {
+    return List.copyOf(publicationNanos);
+  }
+
+  void awaitAcknowledgement(long version, Callback<Unit> callback) {
+    if (waiters.size() >= MAX_WAITER_COUNT) {
+      throw MasterCalls.createRetryFailure(MAX_WAITER_COUNT + " acknowledgements are pending");
+    }
+    waiters.add(new Waiter(version, scheduler.getNanos() + WAITER_TIMEOUT_NANOS, callback));
+    acknowledgeVersion(0);
+  }
+
+  /** {@code newState} was committed at {@code commitNanos}, and every new lease now covers it. */
+  void handleCommit(ClusterState newState, long commitNanos) {
+    state = newState;
+    addBounded(unappliedCommits, new TimedVersion(state.version(), commitNanos));
+    checkAllNodes();
+  }
+
+  void handleProgress(NodeId nodeId) {
+    if (nodeId.equals(slowestNode)) {
+      checkAllNodes();
+    }
+  }
+
+  void handleTick() {
+    long now = scheduler.getNanos();
+    if (ledger.getAcknowledgedVersion() < state.version()) {
+      long witnessedVersion = computeWitnessedVersion();
+      if (witnessedVersions.isEmpty() || witnessedVersion > witnessedVersions.getLast().version()) {
+        witnessedVersions.add(new TimedVersion(witnessedVersion, now));
+      }
+      while (!witnessedVersions.isEmpty()
+          && now - witnessedVersions.element().nanos() >= LEASE_WAIT_NANOS) {
+        acknowledgeVersion(witnessedVersions.remove().version());
+      }
+      checkAllNodes();
+    }
+    // The caller has timed out by now, and has sent the call again if it still waits.
+    waiters.removeIf(waiter -> waiter.deadlineNanos() < now);
+    acknowledgeVersion(0);
+  }
+
+  void failWaiters(WulanException failure) {
+    waiters.forEach(waiter -> waiter.callback().onFailure(failure));
+    waiters.clear();
+  }
+
+  private void checkAllNodes() {
+    long onlineVersion = state.version();
+    long offlineVersion = state.version();
+    slowestNode = null;
+    for (NodeInfo node : state.nodes().values()) {
+      long appliedVersion = publisher.getAppliedVersion(node.identity());
+      if (node.online() && appliedVersion <= onlineVersion) {
+        onlineVersion = appliedVersion;
+        slowestNode = appliedVersion < state.version() ? node.id() : null;
+      } else if (!node.online()
+          && node.statusVersion() > ledger.getAcknowledgedVersion()
+          && appliedVersion < node.statusVersion()
+          && !NodeMembership.isReplaced(state, node)) {
+        offlineVersion = Math.min(offlineVersion, appliedVersion);
+      }
+    }
+    while (!unappliedCommits.isEmpty() && unappliedCommits.element().version() <= onlineVersion) {
+      addBounded(publicationNanos, scheduler.getNanos() - unappliedCommits.remove().nanos());
+    }
+    acknowledgeVersion(Math.min(onlineVersion, offlineVersion));
+  }
+
+  /**
+   * Returns the highest version that half of every set of data nodes still in use has applied. A
+   * node polls the data nodes registered in its own version, so these sets are the prefixes of the
+   * registration order, from the acknowledged version on.
+   */
+  private long computeWitnessedVersion() {
+    List<NodeInfo> dataNodes =
+        state.nodes().values().stream()
+            .filter(NodeInfo::dataNode)
+            .sorted(Comparator.comparingLong(NodeInfo::registeredVersion))
+            .toList();
+    List<Long> appliedVersions = new ArrayList<>();
+    long witnessedVersion = state.version();
+    for (int i = 0; i < dataNodes.size(); i++) {
+      NodeInfo node = dataNodes.get(i);
+      appliedVersions.add(
+          NodeMembership.isReplaced(state, node)
+              ? Long.MAX_VALUE
+              : publisher.getAppliedVersion(node.identity()));
+      long setEndVersion =
+          i + 1 < dataNodes.size() ? dataNodes.get(i + 1).registeredVersion() : Long.MAX_VALUE;
+      if (setEndVersion > Math.max(node.registeredVersion(), ledger.getAcknowledgedVersion())) {
+        Collections.sort(appliedVersions);
+        // A node that uses this set already has the version that created it.
+        witnessedVersion =
+            Math.min(
+                witnessedVersion,
+                Math.max(
+                    node.registeredVersion(), appliedVersions.get(appliedVersions.size() / 2)));
+      }
+    }
+    return witnessedVersion;
+  }
+
+  private void acknowledgeVersion(long version) {
+    ledger.recordAcknowledgedVersion(version);
+    while (!waiters.isEmpty() && waiters.element().version() <= ledger.getAcknowledgedVersion()) {
+      waiters.remove().callback().onSuccess(Unit.INSTANCE);
+    }
+  }
+
+  private static <T> void addBounded(Deque<T> deque, T element) {
+    if (deque.size() == MAX_SAMPLE_COUNT) {
+      deque.removeFirst();
+    }
+    deque.addLast(element);
+  }
+}

@@ -1,0 +1,76 @@
+package wulan.master.service;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import wulan.consensus.LogEntry;
+import wulan.consensus.Snapshot;
+import wulan.master.protocol.DeltaHistory;
+import wulan.master.protocol.SnapshotCodec;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.RecordCodec;
+import wulan.state.ClusterState;
+import wulan.state.StateChange;
+import wulan.state.StateDelta;
+
+/** The cluster state that a master builds from the committed Raft log. State loop only. */
+final class CommittedState {
+  private static final long MAX_HISTORY_BYTES = 16L << 20;
+  private static final int ENTRIES_PER_SNAPSHOT = 1000;
+  private static final long LOG_BYTES_PER_SNAPSHOT = 8L << 20;
+  private static final Codec<EntryData> ENTRY_CODEC = RecordCodec.of(EntryData.class);
+
+  /** The data of a Raft entry. Its term and index become those of the delta. */
+  record EntryData(List<StateChange> changes) {}
+
+  private final DeltaHistory history = new DeltaHistory(MAX_HISTORY_BYTES);
+  private ClusterState state = ClusterState.EMPTY;
+  private long snapshotVersion;
+  private long bytesSinceSnapshot;
+
+  static byte[] encodeChanges(List<StateChange> changes) {
+    return ENTRY_CODEC.encode(new EntryData(changes));
+  }
+
+  ClusterState getState() {
+    return state;
+  }
+
+  DeltaHistory getHistory() {
+    return history;
+  }
+
+  void applySnapshot(Snapshot snapshot) {
+    try {
+      state = SnapshotCodec.decodeState(snapshot.data());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    resetSnapshotCounters();
+  }
+
+  void applyEntry(LogEntry entry) {
+    List<StateChange> changes =
+        entry.data().length == 0 ? List.of() : ENTRY_CODEC.decode(entry.data()).changes();
+    StateDelta delta = new StateDelta(entry.term(), entry.index(), state.hash(), changes);
+    state = state.apply(delta);
+    history.addDelta(delta.version(), RecordCodec.of(StateDelta.class).encode(delta));
+    bytesSinceSnapshot += entry.data().length;
+  }
+
+  /** Returns whether the log has grown enough to be compacted, and if so starts counting again. */
+  boolean takeSnapshotDue() {
+    boolean due =
+        state.version() - snapshotVersion >= ENTRIES_PER_SNAPSHOT
+            || bytesSinceSnapshot >= LOG_BYTES_PER_SNAPSHOT;
+    if (due) {
+      resetSnapshotCounters();
+    }
+    return due;
+  }
+
+  private void resetSnapshotCounters() {
+    snapshotVersion = state.version();
+    bytesSinceSnapshot = 0;
+  }
+}

@@ -1,0 +1,88 @@
+package wulan.master.service;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.master.MasterComponent;
+import wulan.runtime.Failure;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.WulanException;
+import wulan.state.MasterRequest;
+import wulan.state.StateBuilder;
+
+/**
+ * Runs the {@link MasterComponent}s of one term. An unexpected exception fails only the request or
+ * the pass in which it is thrown: otherwise the client's retry would stop every master in turn.
+ */
+final class ComponentChain {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ComponentChain.class);
+
+  /** Components that keep answering each other's changes continue in the next batch. */
+  private static final int MAX_PASS_COUNT = 32;
+
+  private final List<MasterComponent> components;
+  private long failureCount;
+
+  ComponentChain(List<MasterComponent> components) {
+    this.components = components;
+  }
+
+  long getFailureCount() {
+    return failureCount;
+  }
+
+  /** Returns the refusal of {@code request}, or null if it succeeded. */
+  @Nullable Failure executeRequest(
+      StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    return runGuarded(
+        request.getClass(),
+        () -> {
+          for (MasterComponent component : components) {
+            if (component.executeRequest(builder, sender, request)) {
+              return;
+            }
+          }
+          throw WulanException.illegalArgument(
+              "the master has no handler for " + request.getClass().getSimpleName());
+        });
+  }
+
+  /** Calls every component in order, and repeats until none adds a change. */
+  void reconcileAll(StateBuilder builder) {
+    int changeCount = -1;
+    for (int pass = 0;
+        pass < MAX_PASS_COUNT && changeCount != builder.getChanges().size();
+        pass++) {
+      changeCount = builder.getChanges().size();
+      for (MasterComponent component : components) {
+        try {
+          component.reconcile(builder);
+        } catch (RuntimeException | StackOverflowError exception) {
+          recordFailure(component.getClass(), exception);
+        }
+      }
+    }
+  }
+
+  /** Runs the handler of {@code requestType}, and returns what it threw, or null. */
+  @Nullable Failure runGuarded(Class<?> requestType, Runnable handler) {
+    try {
+      handler.run();
+      return null;
+    } catch (WulanException refusal) {
+      return refusal.getFailure();
+    } catch (RuntimeException | StackOverflowError exception) {
+      recordFailure(requestType, exception);
+      return WulanException.from(exception).getFailure();
+    }
+  }
+
+  private void recordFailure(Class<?> source, Throwable exception) {
+    // A failing reconcile repeats ten times a second.
+    if (++failureCount <= 10 || failureCount % 100 == 0) {
+      LOGGER.error(
+          "{} failed on the master (failure {})", source.getSimpleName(), failureCount, exception);
+    }
+  }
+}

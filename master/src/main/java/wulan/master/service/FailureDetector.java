@@ -1,0 +1,253 @@
+package wulan.master.service;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wulan.master.protocol.Heartbeat;
+import wulan.master.protocol.Leases;
+import wulan.runtime.Nanos;
+import wulan.runtime.Network;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+
+/**
+ * Decides which online nodes have failed, for one term. Control loop only.
+ *
+ * <p>Time is counted in ticks of that loop, so a pause of the master makes no node look silent. The
+ * timeout grows with the recent lateness of a node's heartbeats or of the whole cluster's, with
+ * repeated evictions of the node, and while most nodes are silent.
+ */
+final class FailureDetector {
+  static final long TICK_NANOS = Nanos.ofMillis(100);
+  private static final int HEARTBEAT_TICKS = (int) (Leases.HEARTBEAT_INTERVAL_NANOS / TICK_NANOS);
+  private static final int SILENCE_TICKS = 15;
+  private static final int MAX_SILENCE_TICKS = 100;
+
+  /** A node that has been silent this long has missed a heartbeat. */
+  private static final int OVERDUE_TICKS = 2 * HEARTBEAT_TICKS;
+
+  private static final double LATENESS_DECAY_PER_TICK = 0.99;
+  private static final int TOLERATED_EVICTION_COUNT = 2;
+  private static final int EVICTION_MEMORY_TICKS = 300;
+  private static final int STUCK_APPLIER_TICKS = 300;
+  private static final long STALLED_SYNC_NANOS = Nanos.ofSeconds(5);
+  private static final int QUARANTINE_TICKS = 100;
+
+  /** What is known of one process. */
+  private static final class Observation {
+    long heartbeatTick;
+    long roundTripTick;
+    long progressTick;
+    long appliedVersion;
+    long pendingSyncNanos;
+    boolean heard;
+    double latenessTicks;
+
+    /** Connection failures since the last heartbeat. */
+    int disconnectCount;
+
+    long watchedStatusVersion;
+    boolean suspected;
+    int evictionCount;
+    long evictionTick;
+    long quarantineEndTick;
+  }
+
+  private final Network network;
+  private final Consumer<Suspicion> onSuspicion;
+  private final Map<NodeIdentity, Observation> observations = new LinkedHashMap<>();
+  private final UnreachablePairs unreachablePairs = new UnreachablePairs();
+  private ClusterState state;
+  private long tick = MAX_SILENCE_TICKS;
+
+  FailureDetector(Network network, ClusterState state, Consumer<Suspicion> onSuspicion) {
+    this.network = network;
+    this.state = state;
+    this.onSuspicion = onSuspicion;
+    for (NodeInfo node : listOnlineNodes()) {
+      Observation observation = watchNode(node);
+      if (node.id().equals(state.masterId())) {
+        // The previous master has already been silent for an election timeout, or answers at once.
+        observation.heartbeatTick -= OVERDUE_TICKS;
+      }
+      network.send(node.address(), new Heartbeat.Probe());
+    }
+  }
+
+  long getTick() {
+    return tick;
+  }
+
+  void setState(ClusterState newState) {
+    state = newState;
+  }
+
+  /** Records {@code heartbeat}, and returns whether its sender may join if it is offline. */
+  boolean handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {
+    Observation observation = observations.computeIfAbsent(sender, _ -> new Observation());
+    long latenessTicks = tick - observation.heartbeatTick - HEARTBEAT_TICKS - 1;
+    if (observation.heard && !observation.suspected && latenessTicks < MAX_SILENCE_TICKS) {
+      observation.latenessTicks = Math.max(observation.latenessTicks, (double) latenessTicks);
+    }
+    observation.heard = true;
+    observation.heartbeatTick = tick;
+    observation.disconnectCount = 0;
+    observation.pendingSyncNanos = heartbeat.report().oldestPendingSyncNanos();
+    if (heartbeat.masterTick() <= tick) {
+      observation.roundTripTick = Math.max(observation.roundTripTick, heartbeat.masterTick());
+    }
+    if (heartbeat.appliedVersion() > observation.appliedVersion
+        || heartbeat.appliedVersion() >= state.version()) {
+      observation.appliedVersion = heartbeat.appliedVersion();
+      observation.progressTick = tick;
+    }
+    return tick >= observation.quarantineEndTick
+        && observation.pendingSyncNanos < STALLED_SYNC_NANOS / 2;
+  }
+
+  /** Reconnects after a first failure, which a live node survives, and suspects at the second. */
+  void handleDisconnect(NodeAddress address) {
+    for (NodeInfo node : state.nodes().values()) {
+      if (node.online() && node.address().equals(address)) {
+        Observation observation = watchNode(node);
+        if (++observation.disconnectCount == 1) {
+          network.send(address, new Heartbeat.Probe());
+        } else {
+          suspectNode(node, "its connection was closed, and a new one failed");
+        }
+      }
+    }
+  }
+
+  void handleUnreachablePeer(NodeId reporter, NodeId peer) {
+    unreachablePairs.addPair(reporter, peer, tick);
+  }
+
+  void handleTick() {
+    tick++;
+    List<NodeInfo> nodes = listOnlineNodes();
+    List<Observation> watched = nodes.stream().map(this::watchNode).toList();
+    long overdueCount =
+        watched.stream()
+            .filter(observation -> tick - observation.heartbeatTick > OVERDUE_TICKS)
+            .count();
+    boolean massSilence = overdueCount > 2 && overdueCount * 2 > watched.size();
+    double clusterLateness = computeClusterLateness(watched);
+    for (int i = 0; i < nodes.size(); i++) {
+      Observation observation = watched.get(i);
+      String reason =
+          findFailure(
+              observation,
+              massSilence ? MAX_SILENCE_TICKS : computeTimeoutTicks(observation, clusterLateness));
+      if (reason != null) {
+        suspectNode(nodes.get(i), reason);
+      } else if (observation.disconnectCount == 1) {
+        network.send(nodes.get(i).address(), new Heartbeat.Probe());
+      }
+      // Lateness is kept while a node is overdue, so that its timeout does not shrink as it waits.
+      observation.latenessTicks *=
+          tick - observation.heartbeatTick > OVERDUE_TICKS ? 1 : LATENESS_DECAY_PER_TICK;
+    }
+    checkUnreachablePairs(nodes);
+    if (tick % MAX_SILENCE_TICKS == 0) {
+      observations
+          .entrySet()
+          .removeIf(
+              entry ->
+                  tick - entry.getValue().heartbeatTick > MAX_SILENCE_TICKS
+                      && NodeMembership.findProcess(state, entry.getKey()) == null);
+    }
+  }
+
+  private @Nullable String findFailure(Observation observation, long timeoutTicks) {
+    if (tick - observation.heartbeatTick > timeoutTicks) {
+      return "no heartbeat for " + Nanos.toMillis(timeoutTicks * TICK_NANOS) + " ms";
+    } else if (tick - observation.roundTripTick > 2 * timeoutTicks
+        && tick - observation.heartbeatTick <= HEARTBEAT_TICKS
+        && observation.heartbeatTick - observation.roundTripTick > MAX_SILENCE_TICKS / 5) {
+      return "it does not receive the master's replies";
+    } else if (observation.pendingSyncNanos > STALLED_SYNC_NANOS) {
+      return "an fsync has been pending for "
+          + Nanos.toMillis(observation.pendingSyncNanos)
+          + " ms";
+    } else if (tick - observation.progressTick > STUCK_APPLIER_TICKS) {
+      return "it is stuck at state version " + observation.appliedVersion;
+    }
+    return null;
+  }
+
+  /** Returns the lateness that a tenth of the nodes, and at least two, have reached. */
+  private static double computeClusterLateness(List<Observation> watched) {
+    double[] latenesses =
+        watched.stream().mapToDouble(observation -> observation.latenessTicks).sorted().toArray();
+    return latenesses.length < 2
+        ? 0
+        : latenesses[latenesses.length - Math.max(2, latenesses.length / 10)];
+  }
+
+  private long computeTimeoutTicks(Observation observation, double clusterLateness) {
+    if (tick - observation.evictionTick > EVICTION_MEMORY_TICKS) {
+      observation.evictionCount = 0;
+    }
+    long timeoutTicks =
+        SILENCE_TICKS + (long) (2 * Math.max(observation.latenessTicks, clusterLateness));
+    return Math.min(
+        MAX_SILENCE_TICKS,
+        timeoutTicks << Math.clamp(observation.evictionCount - TOLERATED_EVICTION_COUNT, 0, 2));
+  }
+
+  private void checkUnreachablePairs(List<NodeInfo> nodes) {
+    if (unreachablePairs.isEmpty()) {
+      return;
+    }
+    int dataNodeCount = (int) nodes.stream().filter(NodeInfo::dataNode).count();
+    NodeId culpritId =
+        unreachablePairs.takeCulprit(
+            tick,
+            dataNodeCount,
+            nodeId -> {
+              NodeInfo node = state.getNode(nodeId);
+              return node == null || !node.online() || watchNode(node).suspected
+                  ? -1
+                  : watchNode(node).heartbeatTick;
+            });
+    NodeInfo culprit = culpritId == null ? null : state.getNode(culpritId);
+    if (culprit != null) {
+      watchNode(culprit).quarantineEndTick = tick + QUARANTINE_TICKS;
+      suspectNode(culprit, "several data nodes cannot exchange messages with it");
+    }
+  }
+
+  /** Returns the observation of an online node, whose timeouts restart with each join. */
+  private Observation watchNode(NodeInfo node) {
+    Observation observation = observations.computeIfAbsent(node.identity(), _ -> new Observation());
+    if (observation.watchedStatusVersion != node.statusVersion()) {
+      observation.watchedStatusVersion = node.statusVersion();
+      observation.suspected = false;
+      observation.disconnectCount = 0;
+      observation.heartbeatTick = tick;
+      observation.roundTripTick = tick;
+      observation.progressTick = tick;
+    }
+    return observation;
+  }
+
+  private void suspectNode(NodeInfo node, String reason) {
+    Observation observation = watchNode(node);
+    if (!observation.suspected) {
+      observation.suspected = true;
+      observation.evictionCount++;
+      observation.evictionTick = tick;
+      onSuspicion.accept(new Suspicion(node.id(), node.statusVersion(), reason));
+    }
+  }
+
+  private List<NodeInfo> listOnlineNodes() {
+    return state.nodes().values().stream().filter(NodeInfo::online).toList();
+  }
+}

@@ -1,0 +1,293 @@
+package wulan.master.service;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wulan.consensus.RaftNode;
+import wulan.master.MasterComponent;
+import wulan.master.MasterContext;
+import wulan.master.protocol.Heartbeat;
+import wulan.master.protocol.MasterCalls;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
+import wulan.runtime.Rpc;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.runtime.codec.MessageTypes;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.state.NodeReport;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+
+/**
+ * The leader loop of one term. State loop only.
+ *
+ * <p>One batch is in flight at a time. It takes every queued request and suspicion, and becomes the
+ * next version. A batch that changes nothing adds no version: a quorum only confirms the term.
+ */
+final class MasterTerm implements MasterContext {
+  /** The parts of {@link MasterService} that outlive a term. */
+  record Dependencies(
+      NodeRuntime runtime,
+      RaftNode raft,
+      HeartbeatServer heartbeatServer,
+      CommittedState committed,
+      ProgressLedger ledger,
+      List<NodeAddress> otherMasters) {}
+
+  private final Dependencies dependencies;
+  private final long term;
+  private final Scheduler scheduler;
+  private final Scheduler controlLoop;
+  private final CommittedState committed;
+  private final Publisher publisher;
+  private final AcknowledgementTracker acknowledgements;
+  private final NodeMembership membership;
+  private final RequestQueue requests = new RequestQueue();
+  private final Map<NodeId, NodeReport> reports = new HashMap<>();
+  private final Map<Class<?>, Rpc.Handler<Message, Message>> queryHandlers = new HashMap<>();
+  private ComponentChain components = new ComponentChain(List.of());
+  private boolean batchInFlight = true;
+  private boolean batchScheduled;
+  private boolean proposalNeeded;
+  private boolean masterNamed;
+  private boolean ended;
+
+  MasterTerm(Dependencies dependencies, long term) {
+    this.dependencies = dependencies;
+    this.term = term;
+    NodeRuntime runtime = dependencies.runtime();
+    Lane lane = runtime.getLane(Lane.Kind.STATE);
+    scheduler = lane.scheduler();
+    controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
+    committed = dependencies.committed();
+    publisher =
+        new Publisher(
+            lane, committed, runtime.getIdentity().address(), dependencies.otherMasters());
+    acknowledgements = new AcknowledgementTracker(scheduler, publisher, dependencies.ledger());
+    membership = new NodeMembership(scheduler, dependencies.ledger());
+  }
+
+  void start(Function<MasterContext, List<MasterComponent>> componentFactory) {
+    components =
+        new ComponentChain(
+            Stream.concat(Stream.of(membership), componentFactory.apply(this).stream()).toList());
+    handleCommit();
+  }
+
+  void end() {
+    ended = true;
+    dependencies.heartbeatServer().endTerm();
+    WulanException failure =
+        MasterCalls.createRetryFailure("this node no longer leads term " + term);
+    requests.failRequests(failure);
+    acknowledgements.failWaiters(failure);
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public @Nullable NodeReport getNodeReport(NodeId nodeId) {
+    return reports.get(nodeId);
+  }
+
+  @Override
+  public void reportUnreachablePeer(NodeId reporter, NodeId peer) {
+    dependencies.heartbeatServer().reportUnreachablePeer(reporter, peer);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <R extends Message, Q extends Request<R>> void registerQueryHandler(
+      Class<Q> type, Rpc.Handler<Q, R> handler) {
+    MessageTypes.register(type)
+        .forEach(
+            concreteType ->
+                queryHandlers.put(
+                    concreteType, (Rpc.Handler<Message, Message>) (Rpc.Handler<?, ?>) handler));
+  }
+
+  void handleSubmit(
+      NodeIdentity sender, MasterCalls.Submit submit, Callback<MasterCalls.Outcome> reply) {
+    requests.addRequest(sender, submit, reply);
+    scheduleBatch();
+  }
+
+  void handleQuery(
+      NodeIdentity sender, MasterCalls.Query query, Callback<MasterCalls.QueryResult> reply) {
+    Message request = query.request().decode(Message.class);
+    Rpc.Handler<Message, Message> handler = queryHandlers.get(request.getClass());
+    if (handler == null) {
+      throw WulanException.illegalArgument(
+          "the master has no handler for " + query.request().className());
+    } else if (!masterNamed) {
+      throw MasterCalls.createRetryFailure("the master is starting term " + term);
+    }
+    Failure failure =
+        components.runGuarded(
+            request.getClass(),
+            () ->
+                handler.handleRequest(
+                    sender,
+                    request,
+                    reply.onResult(
+                        response -> reply.onSuccess(new MasterCalls.QueryResult(response)))));
+    if (failure != null) {
+      throw failure.toException();
+    }
+  }
+
+  void awaitAcknowledgement(long version, Callback<Unit> reply) {
+    acknowledgements.awaitAcknowledgement(version, reply);
+  }
+
+  void handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {
+    if (ended) {
+      return;
+    }
+    NodeInfo registered = committed.getState().getNode(sender.id());
+    if (registered == null || registered.identity().equals(sender) || !registered.online()) {
+      reports.put(sender.id(), heartbeat.report());
+    }
+    if (registered != null && registered.identity().equals(sender)) {
+      dependencies.ledger().recordWalPosition(registered, heartbeat.report().walPosition());
+    }
+    publisher.handleHeartbeat(sender, heartbeat.appliedVersion());
+    acknowledgements.handleProgress(sender.id());
+  }
+
+  void handleApplied(NodeIdentity sender, long version) {
+    publisher.handleApplied(sender, version);
+    acknowledgements.handleProgress(sender.id());
+  }
+
+  void handleSuspicion(Suspicion suspicion) {
+    membership.addSuspicion(suspicion);
+    scheduleBatch();
+  }
+
+  void handleProposalNeeded() {
+    proposalNeeded = true;
+    scheduleBatch();
+  }
+
+  void handleTick() {
+    acknowledgements.handleTick();
+    publisher.expireCursors();
+    runBatch();
+  }
+
+  /** Publishes the batch that has committed, and starts the next. */
+  void handleCommit() {
+    ClusterState state = committed.getState();
+    long commitNanos = scheduler.getNanos();
+    publisher.publishToAll();
+    // A version is acknowledged only after heartbeat replies name it, so later leases cover it.
+    dependencies
+        .heartbeatServer()
+        .setState(
+            this,
+            state,
+            () -> {
+              if (!ended) {
+                acknowledgements.handleCommit(state, commitNanos);
+                completeBatch();
+              }
+            });
+  }
+
+  /** Adds this term's figures to {@code base}. */
+  MasterStats extendStats(MasterStats base) {
+    SortedMap<NodeId, Long> appliedVersions = new TreeMap<>();
+    committed
+        .getState()
+        .nodes()
+        .forEach(
+            (nodeId, node) ->
+                appliedVersions.put(nodeId, publisher.getAppliedVersion(node.identity())));
+    return new MasterStats(
+        base.term(),
+        base.masterId(),
+        base.status(),
+        base.voters(),
+        base.committedVersion(),
+        base.acknowledgedVersion(),
+        appliedVersions,
+        requests.getQueuedCount(),
+        base.publishedBytes() + publisher.getPublishedBytes(),
+        base.snapshotBytes(),
+        acknowledgements.listPublicationNanos(),
+        base.componentFailureCount() + components.getFailureCount());
+  }
+
+  private void completeBatch() {
+    if (!ended) {
+      batchInFlight = false;
+      requests.completeBatch(committed.getState().version());
+      scheduleBatch();
+    }
+  }
+
+  /** Defers the batch by one loop iteration, so that requests that arrived together share it. */
+  private void scheduleBatch() {
+    if (!batchScheduled) {
+      batchScheduled = true;
+      scheduler.execute(
+          () -> {
+            batchScheduled = false;
+            runBatch();
+          });
+    }
+  }
+
+  private void runBatch() {
+    if (batchInFlight || ended) {
+      return;
+    }
+    ClusterState state = committed.getState();
+    StateBuilder builder = new StateBuilder(state);
+    if (!masterNamed) {
+      masterNamed = true;
+      long clusterUuid =
+          state.clusterUuid() != 0 ? state.clusterUuid() : Ids.generateId(scheduler.getRandom());
+      builder.apply(
+          new StateChange.SetMaster(clusterUuid, dependencies.runtime().getIdentity().id()));
+      // The components examine the whole state before they see a request.
+      components.reconcileAll(builder);
+    }
+    membership.reconcile(builder);
+    boolean hasRequests =
+        requests.executeBatch(
+            (sender, request) -> components.executeRequest(builder, sender, request));
+    components.reconcileAll(builder);
+    RaftNode raft = dependencies.raft();
+    if (!builder.getChanges().isEmpty() || proposalNeeded) {
+      batchInFlight = true;
+      proposalNeeded = false;
+      byte[] data = CommittedState.encodeChanges(builder.getChanges());
+      controlLoop.execute(() -> raft.propose(term, data));
+    } else if (hasRequests) {
+      batchInFlight = true;
+      controlLoop.execute(
+          () -> raft.confirmLeadership(term, () -> scheduler.execute(this::completeBatch)));
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package wulan.master.service;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.master.MasterComponent;
+import wulan.master.protocol.JoinRequest;
+import wulan.runtime.Ids;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.Scheduler;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.ForgetNodeRequest;
+import wulan.state.MarkShuttingDownRequest;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+
+/** Decides the changes to the registered nodes: joins, offline marks and removals. */
+final class NodeMembership implements MasterComponent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMembership.class);
+  private static final long CLEANUP_INTERVAL_NANOS = Nanos.ofSeconds(5);
+
+  private final Scheduler scheduler;
+  private final ProgressLedger ledger;
+  private final Map<NodeId, Suspicion> suspicions = new TreeMap<>();
+  private long nextCleanupNanos;
+
+  NodeMembership(Scheduler scheduler, ProgressLedger ledger) {
+    this.scheduler = scheduler;
+    this.ledger = ledger;
+  }
+
+  /** Returns the node that {@code identity} is the registered process of, or null. */
+  static @Nullable NodeInfo findProcess(ClusterState state, NodeIdentity identity) {
+    NodeInfo node = state.getNode(identity.id());
+    return node != null && node.identity().equals(identity) ? node : null;
+  }
+
+  /**
+   * Returns whether another node has since joined at the address of {@code node}, so it is dead.
+   */
+  static boolean isReplaced(ClusterState state, NodeInfo node) {
+    return !node.online()
+        && state.nodes().values().stream()
+            .anyMatch(other -> other.online() && other.address().equals(node.address()));
+  }
+
+  void addSuspicion(Suspicion suspicion) {
+    suspicions.put(suspicion.nodeId(), suspicion);
+  }
+
+  @Override
+  public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    switch (request) {
+      case JoinRequest join -> joinNode(builder, join);
+      case ForgetNodeRequest(NodeId nodeId) -> forgetNode(builder, nodeId);
+      case MarkShuttingDownRequest _ -> {
+        NodeInfo node = findProcess(builder.getState(), sender);
+        if (node != null && !node.shuttingDown()) {
+          LOGGER.info("node {} is shutting down", node.name());
+          builder.apply(new StateChange.PutNode(node.withShuttingDown()));
+        }
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void reconcile(StateBuilder builder) {
+    for (Suspicion suspicion : suspicions.values()) {
+      NodeInfo node = builder.getState().getNode(suspicion.nodeId());
+      if (node != null && node.online() && node.statusVersion() == suspicion.statusVersion()) {
+        markOffline(builder, node, suspicion.reason());
+      }
+    }
+    suspicions.clear();
+    if (scheduler.getNanos() >= nextCleanupNanos) {
+      nextCleanupNanos = scheduler.getNanos() + CLEANUP_INTERVAL_NANOS;
+      ClusterState state = builder.getState();
+      for (NodeInfo node : state.nodes().values()) {
+        if (isReplaced(state, node) && !holdsCopy(state, node.id())) {
+          forgetNode(builder, node.id());
+        }
+      }
+    }
+  }
+
+  private void joinNode(StateBuilder builder, JoinRequest join) {
+    ClusterState state = builder.getState();
+    NodeInfo node = join.node();
+    NodeInfo registered = state.getNode(node.id());
+    long version = builder.getBaseState().version() + 1;
+    if (join.clusterUuid() != state.clusterUuid()) {
+      throw WulanException.illegalArgument(
+          "node " + node.name() + " belongs to cluster " + Ids.formatId(join.clusterUuid()));
+    } else if (registered != null && registered.identity().equals(node.identity())) {
+      if (registered.online()) {
+        return;
+      }
+      node = registered;
+    } else if (join.registeredBootId()
+        != (registered == null ? 0 : registered.identity().bootId())) {
+      throw WulanException.illegalArgument(
+          "another process of node " + node.name() + " has joined");
+    } else if (registered == null) {
+      node = node.withRegistration(false, version);
+    } else if (registered.online() && !registered.address().equals(node.address())) {
+      throw WulanException.illegalArgument(
+          "node ID "
+              + node.id()
+              + " is in use at "
+              + registered.address()
+              + "; was the data directory copied?");
+    } else {
+      boolean oldDisk =
+          !join.diskHasRegisteredBoot() || join.walPosition() < ledger.getWalPosition(registered);
+      node =
+          node.withRegistration(
+              oldDisk,
+              node.dataNode() && !registered.dataNode() ? version : registered.registeredVersion());
+    }
+    for (NodeInfo other : state.nodes().values()) {
+      if (other.online()
+          && other.address().equals(node.address())
+          && !other.id().equals(node.id())) {
+        markOffline(builder, other, "a node with another data directory joined at its address");
+      }
+    }
+    LOGGER.info(
+        "node {} ({}) joins from {}{}",
+        node.name(),
+        node.id(),
+        node.address(),
+        node.oldDisk() ? " with an old disk" : "");
+    builder.apply(new StateChange.PutNode(node.withStatus(true, version)));
+  }
+
+  private static void markOffline(StateBuilder builder, NodeInfo node, String reason) {
+    LOGGER.warn("marking node {} ({}) offline: {}", node.name(), node.id(), reason);
+    builder.apply(
+        new StateChange.PutNode(node.withStatus(false, builder.getBaseState().version() + 1)));
+  }
+
+  private static void forgetNode(StateBuilder builder, NodeId nodeId) {
+    NodeInfo node = builder.getState().getNode(nodeId);
+    if (node == null) {
+      return;
+    } else if (node.online()) {
+      throw WulanException.illegalArgument(
+          "node [" + node.name() + "] is online; stop it before forgetting it");
+    }
+    LOGGER.info("forgetting node {} ({})", node.name(), nodeId);
+    builder.apply(new StateChange.RemoveNode(nodeId));
+  }
+
+  private static boolean holdsCopy(ClusterState state, NodeId nodeId) {
+    return state.indices().values().stream()
+        .flatMap(index -> index.shards().stream())
+        .anyMatch(shard -> shard.findCopy(nodeId) != null);
+  }
+}

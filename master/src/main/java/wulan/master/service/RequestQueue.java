@@ -1,0 +1,101 @@
+package wulan.master.service;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.master.protocol.MasterCalls;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.WulanException;
+import wulan.state.MasterRequest;
+
+/**
+ * The requests of one term, from arrival to outcome. A repeated request is executed once and gets
+ * the same outcome, while it is among the latest. State loop only.
+ */
+final class RequestQueue {
+  /** Beyond this, senders are told to retry. */
+  private static final int CAPACITY = 32_768;
+
+  private static final int RETAINED_OUTCOME_COUNT = 16_384;
+
+  /** Executes a request, and returns its refusal or null. */
+  @FunctionalInterface
+  interface RequestExecutor {
+    @Nullable Failure executeRequest(NodeIdentity sender, MasterRequest request);
+  }
+
+  private record Key(NodeIdentity sender, long requestId) {}
+
+  private static final class PendingRequest {
+    final MasterRequest request;
+    final List<Callback<MasterCalls.Outcome>> replies = new ArrayList<>(1);
+    @Nullable Failure refusal;
+
+    PendingRequest(MasterRequest request) {
+      this.request = request;
+    }
+  }
+
+  private final LinkedHashMap<Key, MasterCalls.Outcome> outcomes = new LinkedHashMap<>();
+  private Map<Key, PendingRequest> queued = new LinkedHashMap<>();
+  private Map<Key, PendingRequest> executed = new LinkedHashMap<>();
+
+  int getQueuedCount() {
+    return queued.size();
+  }
+
+  void addRequest(
+      NodeIdentity sender, MasterCalls.Submit submit, Callback<MasterCalls.Outcome> reply) {
+    Key key = new Key(sender, submit.requestId());
+    MasterCalls.Outcome outcome = outcomes.get(key);
+    if (outcome != null) {
+      reply.onSuccess(outcome);
+      return;
+    }
+    PendingRequest pending = executed.getOrDefault(key, queued.get(key));
+    if (pending == null) {
+      if (queued.size() >= CAPACITY) {
+        throw MasterCalls.createRetryFailure("the master's queue holds " + CAPACITY + " requests");
+      }
+      pending = new PendingRequest(submit.request().decode(MasterRequest.class));
+      queued.put(key, pending);
+    }
+    pending.replies.add(reply);
+  }
+
+  /** Executes all queued requests in order, and returns whether there was one. */
+  boolean executeBatch(RequestExecutor executor) {
+    executed = queued;
+    queued = new LinkedHashMap<>();
+    executed.forEach(
+        (key, pending) -> pending.refusal = executor.executeRequest(key.sender(), pending.request));
+    return !executed.isEmpty();
+  }
+
+  /** Answers the executed requests, whose outcome is in the committed {@code version}. */
+  void completeBatch(long version) {
+    executed.forEach(
+        (key, pending) -> {
+          MasterCalls.Outcome outcome = new MasterCalls.Outcome(version, pending.refusal);
+          outcomes.put(key, outcome);
+          if (outcomes.size() > RETAINED_OUTCOME_COUNT) {
+            outcomes.pollFirstEntry();
+          }
+          pending.replies.forEach(reply -> reply.onSuccess(outcome));
+        });
+    executed.clear();
+  }
+
+  void failRequests(WulanException failure) {
+    for (Map<Key, PendingRequest> requests : List.of(executed, queued)) {
+      requests
+          .values()
+          .forEach(pending -> pending.replies.forEach(reply -> reply.onFailure(failure)));
+      requests.clear();
+    }
+  }
+}
