@@ -18,14 +18,17 @@ final class ChainAnalyzer extends Analyzer {
   record Stage<T>(String name, String type, UnaryOperator<T> wrapper, boolean normalizing) {}
 
   private final List<Stage<Reader>> charFilters;
+  private final String tokenizerName;
   private final Supplier<Tokenizer> tokenizerFactory;
   private final List<Stage<TokenStream>> tokenFilters;
 
   ChainAnalyzer(
       List<Stage<Reader>> charFilters,
+      String tokenizerName,
       Supplier<Tokenizer> tokenizerFactory,
       List<Stage<TokenStream>> tokenFilters) {
     this.charFilters = List.copyOf(charFilters);
+    this.tokenizerName = tokenizerName;
     this.tokenizerFactory = tokenizerFactory;
     this.tokenFilters = List.copyOf(tokenFilters);
   }
@@ -34,12 +37,16 @@ final class ChainAnalyzer extends Analyzer {
     return charFilters;
   }
 
+  String getTokenizerName() {
+    return tokenizerName;
+  }
+
   List<Stage<TokenStream>> getTokenFilters() {
     return tokenFilters;
   }
 
   ChainAnalyzer withTokenFilters(List<Stage<TokenStream>> newTokenFilters) {
-    return new ChainAnalyzer(charFilters, tokenizerFactory, newTokenFilters);
+    return new ChainAnalyzer(charFilters, tokenizerName, tokenizerFactory, newTokenFilters);
   }
 
   @Override

@@ -234,6 +234,7 @@ public final class IndexAnalyzers {
       ChainAnalyzer chain =
           new ChainAnalyzer(
               readerStages,
+              getComponentName(tokenizer),
               createComponent(
                   "tokenizer",
                   tokenizer,
@@ -283,7 +284,7 @@ public final class IndexAnalyzers {
     return component;
   }
 
-  static String getComponentName(JsonNode reference) {
+  private static String getComponentName(JsonNode reference) {
     return reference.isObject()
         ? "__anonymous__" + reference.path("type").asText()
         : reference.asText();

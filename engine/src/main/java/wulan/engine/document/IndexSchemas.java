@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import wulan.engine.analysis.AnalysisSettings;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.state.IndexMetadata;
+import wulan.state.Settings;
 
 /**
  * The schemas of a node's indices. Thread-safe. An entry lives as long as its metadata instance.
@@ -22,8 +23,11 @@ public final class IndexSchemas {
     return schemas.get(index);
   }
 
+  IndexAnalyzers getAnalyzers(Settings settings) {
+    return analyzers.get(AnalysisSettings.of(settings));
+  }
+
   private IndexSchema createSchema(IndexMetadata index) {
-    return new IndexSchema(
-        index.mapping(), index.settings(), analyzers.get(AnalysisSettings.of(index.settings())));
+    return new IndexSchema(index.mapping(), index.settings(), getAnalyzers(index.settings()));
   }
 }

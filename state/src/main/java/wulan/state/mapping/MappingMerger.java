@@ -178,9 +178,18 @@ final class MappingMerger {
       }
     }
     List<FieldMapping.Revision> revisions = new ArrayList<>(existing.revisions());
+    FieldMapping.Revision previous = revisions.removeLast();
+    if (affectsIndexing) {
+      // A superseded revision must not refer to a search analyzer that can be deleted.
+      SortedMap<String, JsonNode> indexingParameters = new TreeMap<>(previous.parameters());
+      supported.stream()
+          .filter(parameter -> parameter.update() == MappingParameter.Update.UNVERSIONED)
+          .forEach(parameter -> indexingParameters.remove(parameter.name()));
+      revisions.add(new FieldMapping.Revision(previous.sinceVersion(), indexingParameters));
+    }
     revisions.add(
         new FieldMapping.Revision(
-            affectsIndexing ? nextVersion : revisions.removeLast().sinceVersion(), parameters));
+            affectsIndexing ? nextVersion : previous.sinceVersion(), parameters));
     return new FieldMapping(path, type, multiField, List.copyOf(revisions));
   }
 

@@ -1,0 +1,51 @@
+package wulan.engine.document;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.AnalyzeRequest;
+import wulan.coordinator.document.TextAnalyzer;
+import wulan.engine.analysis.AnalysisReport;
+import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexSettings;
+import wulan.state.Settings;
+import wulan.state.mapping.FieldType;
+
+/** Serves {@code _analyze} from the schema of an index. Thread-safe. */
+public final class SchemaTextAnalyzer implements TextAnalyzer {
+  private final IndexSchemas schemas;
+
+  public SchemaTextAnalyzer(IndexSchemas schemas) {
+    this.schemas = schemas;
+  }
+
+  @Override
+  public JsonNode analyzeText(@Nullable IndexMetadata index, AnalyzeRequest request) {
+    Settings settings = index == null ? Settings.EMPTY : index.settings();
+    AnalysisReport report =
+        new AnalysisReport(
+            schemas.getAnalyzers(settings),
+            request,
+            IndexSettings.MAX_ANALYZED_TOKEN_COUNT.get(settings));
+    if (request.field() == null) {
+      return report.analyzeWithComponents();
+    }
+    if (index == null) {
+      throw WulanException.illegalArgument("analysis based on a specific field requires an index");
+    }
+    SchemaField field = schemas.getSchema(index).findField(request.field());
+    if (field == null
+        || request.analyzer() != null
+        || request.tokenizer() != null
+        || request.normalizer() != null) {
+      return report.analyzeWithComponents();
+    }
+    if (field.getType() != FieldType.TEXT && field.getType() != FieldType.KEYWORD) {
+      throw WulanException.illegalArgument(
+          "Can't process field ["
+              + request.field()
+              + "], Analysis requests are only supported on tokenized fields");
+    }
+    return report.analyzeWith(field.getIndexAnalyzer(), field.getPositionIncrementGap());
+  }
+}
