@@ -105,8 +105,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads that send and check. Default: 1.")
-  int threadCount = 1;
+      description = "Threads that send and check. Default: 2.")
+  int threadCount = 2;
 
   @Option(
       names = "--load-concurrency",
@@ -308,6 +308,7 @@ public final class BenchCommand implements Callable<Integer> {
                       true));
           steps.add(step);
           printLine("STEP " + TextReport.formatPairs(step.createSummary()));
+          benchmark.getLoader().refreshIndices(); // Drains the server's indexing backlog.
           return step.isWithinBounds();
         });
     Measurement best =

@@ -14,7 +14,7 @@ public enum Counter {
   PARTIAL_SEARCHES,
   /** Errors of writes that the server may have applied. */
   UNKNOWN_WRITES,
-  /** This counter and the next two include the warm-up and the final verification. */
+  /** Includes the warm-up and the final verification. */
   WRONG_ANSWERS,
   STALE_HITS,
   LOST_WRITES,

@@ -42,17 +42,24 @@ public final class Loader {
   }
 
   /**
-   * Creates the indices that do not exist, with one replica unless the cluster has one data node,
-   * and waits until they are green.
+   * Creates the indices that do not exist, by default with one replica, and waits until they are
+   * green.
    *
    * @param settingOverrides index settings, with or without the prefix {@code index.}
    */
   public void createIndices(Map<String, String> settingOverrides) {
     ObjectNode settings = JsonNodeFactory.instance.objectNode();
     settings.put("number_of_shards", dataset.shardCount());
-    settings.put("number_of_replicas", fetchDataNodeCount(client) > 1 ? 1 : 0);
+    settings.put("number_of_replicas", 1);
     settingOverrides.forEach(
         (key, value) -> settings.put(key.replaceFirst("^index\\.", ""), value));
+    int replicaCount = settings.path("number_of_replicas").asInt();
+    int dataNodeCount = fetchDataNodeCount(client);
+    if (replicaCount >= dataNodeCount) {
+      throw new IllegalStateException(
+          "number_of_replicas must be less than the number of data nodes, %d, but was %d"
+              .formatted(dataNodeCount, replicaCount));
+    }
     String body =
         "{\"settings\":{\"index\":" + settings + "},\"mappings\":" + Listing.MAPPINGS + "}";
     sendToEachIndex("PUT", "", body, "resource_already_exists_exception");
@@ -120,7 +127,7 @@ public final class Loader {
         .allMatch(response -> response.path("count").asLong() == partition.getLoadedCount());
   }
 
-  private void refreshIndices() {
+  public void refreshIndices() {
     sendToEachIndex("POST", "/_refresh", "", "none");
   }
 

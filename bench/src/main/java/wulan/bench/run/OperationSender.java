@@ -90,7 +90,12 @@ final class OperationSender {
               query.kind(),
               answer.isPartial() ? Counter.PARTIAL_SEARCHES : Counter.SUCCESSFUL,
               completion);
-          recordViolation(checker.checkSearch(query, answer, startMillis));
+          Violation violation = checker.checkSearch(query, answer, startMillis);
+          // Staleness is a timing bound and, like latency, does not apply to the warm-up.
+          boolean isStale = violation != null && violation.reason() == Violation.Reason.STALE_HIT;
+          if (!isStale || run.isMeasured(scheduledNanos)) {
+            recordViolation(violation);
+          }
         });
   }
 

@@ -98,6 +98,7 @@ final class VisibilityProber {
 
   private boolean isVisible(Write write, HttpResult result) {
     if (!result.isSuccess()) {
+      run.measurement.recordErrorExample("visibility probe: " + result);
       return false;
     }
     SearchAnswer answer;

@@ -1,15 +1,9 @@
 package wulan.bench.workload;
 
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/**
- * The categories, cities and vocabulary of the generated site, each in order of popularity. Every
- * word is a single lowercase token under the standard analyzer.
- */
+/** The categories and cities of the generated site, each in order of popularity. */
 final class Catalog {
   record Category(String name, long medianPrice, List<String> nouns) {
     Category(String name, long medianPrice, String nouns) {
@@ -67,21 +61,6 @@ final class Catalog {
           new City("manado", "sulawesi-utara", 1.47, 124.84),
           new City("jayapura", "papua", -2.59, 140.67));
 
-  /** The most frequent words of a description. Titles and queries do not contain them. */
-  private static final List<String> STOP_WORDS =
-      List.of("dan di yang bisa ada untuk dengan masih sudah tidak".split(" "));
-
-  private static final List<String> COMMON_WORDS =
-      List.of(
-          ("dijual murah mulus bekas baru nego original lengkap kondisi siap pakai garansi bagus"
-                  + " normal harga cepat hitam putih resmi terawat istimewa pajak hidup jarang"
-                  + " pribadi merah biru besar kecil asli promo kredit tukar tambah antik langka"
-                  + " strategis minimalis kayu jati gratis kirim lokasi dekat surat warna ukuran")
-              .split(" "));
-
-  private static final int VOCABULARY_SIZE = 30_000;
-  private static final String[] WORDS = createVocabulary();
-  private static final Zipf WORD_RANKS = new Zipf(VOCABULARY_SIZE, 1);
   private static final Zipf CATEGORY_RANKS = new Zipf(CATEGORIES.size(), 0.8);
   private static final Zipf CITY_RANKS = new Zipf(CITIES.size(), 1);
 
@@ -93,36 +72,5 @@ final class Catalog {
 
   static City sampleCity(RandomGenerator random) {
     return CITIES.get(CITY_RANKS.sampleRank(random));
-  }
-
-  static String sampleWord(RandomGenerator random) {
-    return WORDS[WORD_RANKS.sampleRank(random)];
-  }
-
-  /** Samples a word that is not a stop word. */
-  static String sampleKeyword(RandomGenerator random) {
-    int rank;
-    do {
-      rank = WORD_RANKS.sampleRank(random);
-    } while (rank < STOP_WORDS.size());
-    return WORDS[rank];
-  }
-
-  private static String[] createVocabulary() {
-    String[] onsets = "b c d g h j k l m n p r s t w y ng ny".split(" ");
-    String[] vowels = "a a a i u e o".split(" ");
-    String[] endings = ",,,n,ng,r,s,t,k,h,kan,an,nya".split(",");
-    Set<String> words = new LinkedHashSet<>(STOP_WORDS);
-    words.addAll(COMMON_WORDS);
-    SplittableRandom random = new SplittableRandom(0);
-    while (words.size() < VOCABULARY_SIZE) {
-      StringBuilder word = new StringBuilder();
-      for (int remaining = random.nextInt(2, 4); remaining > 0; remaining--) {
-        word.append(onsets[random.nextInt(onsets.length)]);
-        word.append(vowels[random.nextInt(vowels.length)]);
-      }
-      words.add(word.append(endings[random.nextInt(endings.length)]).toString());
-    }
-    return words.toArray(String[]::new);
   }
 }

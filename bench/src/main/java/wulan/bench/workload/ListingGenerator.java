@@ -99,8 +99,10 @@ public final class ListingGenerator {
     return new Listing(
         id,
         revision,
-        generateTitle(category.sampleNoun(attributes), text),
-        generateDescription(text),
+        category.sampleNoun(attributes)
+            + " "
+            + Vocabulary.generateKeywords(text.nextInt(3, 7), text),
+        Vocabulary.generateText(text.nextInt(15, 46), text),
         category.name(),
         attributes.nextInt(4) == 0 ? "baru" : "bekas",
         city.name(),
@@ -153,21 +155,5 @@ public final class ListingGenerator {
   private long hash(int index, int id, int revision, Aspect aspect) {
     return mixHash(
         mixHash(dataset.seed(), ((long) index << 32) + id), revision * 8L + aspect.ordinal());
-  }
-
-  private static String generateTitle(String noun, SplittableRandom random) {
-    StringBuilder title = new StringBuilder(64).append(noun);
-    for (int remaining = random.nextInt(3, 7); remaining > 0; remaining--) {
-      title.append(' ').append(Catalog.sampleKeyword(random));
-    }
-    return title.toString();
-  }
-
-  private static String generateDescription(SplittableRandom random) {
-    StringBuilder description = new StringBuilder(384).append(Catalog.sampleWord(random));
-    for (int remaining = random.nextInt(14, 45); remaining > 0; remaining--) {
-      description.append(' ').append(Catalog.sampleWord(random));
-    }
-    return description.toString();
   }
 }

@@ -116,13 +116,13 @@ public final class QueryGenerator {
 
   private static Keywords generateKeywords(Category category, SplittableRandom random) {
     String noun = category.sampleNoun(random);
-    String word = Catalog.sampleKeyword(random);
+    String word = Vocabulary.generateKeywords(1, random);
     return switch (random.nextInt(5)) {
       case 0 -> new Keywords(List.of(noun), false);
       case 1 -> new Keywords(List.of(word), false);
       case 2 -> new Keywords(List.of(noun, word), true);
       case 3 -> new Keywords(List.of(noun, word), false);
-      default -> new Keywords(List.of(noun, word, Catalog.sampleKeyword(random)), false);
+      default -> new Keywords(List.of(noun, word, Vocabulary.generateKeywords(1, random)), false);
     };
   }
 }

@@ -7,8 +7,10 @@ import java.util.random.RandomGenerator;
  * in constant time by the alias method. Immutable.
  */
 public final class Zipf {
-  private final float[] thresholds;
-  private final int[] aliases;
+  private static final long LOW_BITS = 0xFFFFFFFFL;
+
+  /** Each column's threshold in the low 32 bits and its alias in the high 32 bits. */
+  private final long[] columns;
 
   public Zipf(int size, double exponent) {
     double[] weights = new double[size];
@@ -20,18 +22,15 @@ public final class Zipf {
     for (int rank = 0; rank < size; rank++) {
       weights[rank] *= size / totalWeight;
     }
-    thresholds = new float[size];
-    aliases = new int[size];
+    columns = new long[size];
     // Weights decrease with rank, so the highest-ranked unfinished column is always the one to
     // fill, and a donor that drops below 1 is filled from the next rank.
     int donor = 0;
     for (int column = size - 1; column >= donor; column--) {
-      thresholds[column] = (float) weights[column];
-      aliases[column] = donor;
+      columns[column] = packColumn(weights[column], donor);
       weights[donor] -= 1 - weights[column];
       while (weights[donor] < 1 && donor + 1 < column) {
-        thresholds[donor] = (float) weights[donor];
-        aliases[donor] = donor + 1;
+        columns[donor] = packColumn(weights[donor], donor + 1);
         weights[donor + 1] -= 1 - weights[donor];
         donor++;
       }
@@ -40,7 +39,14 @@ public final class Zipf {
 
   public int sampleRank(RandomGenerator random) {
     long bits = random.nextLong();
-    int column = (int) (((bits >>> 32) * thresholds.length) >>> 32);
-    return (bits & 0xFFFFFF) * 0x1p-24f < thresholds[column] ? column : aliases[column];
+    long column = ((bits >>> 32) * columns.length) >>> 32;
+    long entry = columns[(int) column];
+    // Selects by a mask, because the comparison is an unpredictable branch.
+    long columnMask = ((bits & LOW_BITS) - (entry & LOW_BITS)) >> 63;
+    return (int) ((column & columnMask) | ((entry >>> 32) & ~columnMask));
+  }
+
+  private static long packColumn(double probability, int alias) {
+    return ((long) alias << 32) | Math.clamp((long) (probability * 0x1p32), 0, LOW_BITS);
   }
 }
