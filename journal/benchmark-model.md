@@ -38,6 +38,12 @@ The two changes were not measured separately.
 
 ## Evidence
 
-OpenSearch 3.5 gave no violation on any profile, with two generators, or with a data node killed (15
-writes with unknown outcome). Unit tests alter a right answer in each way that the checker claims to
+OpenSearch 3.5 gave no wrong answer and no lost write on any profile, with two generators, or with a data
+node killed (15 writes with unknown outcome). One overloaded run on a cold cluster gave 13 stale hits,
+while the probes measured 7.8 s. Unit tests alter a right answer in each way that the checker claims to
 catch, and run the generator against a store that drops acknowledged writes or applies rejected ones.
+
+## A mistake
+
+The loader first chose no replica when the cluster had one data node. Against a cluster that was still
+forming, it silently created an unreplicated index, which would have inflated a result. It now refuses.
