@@ -19,6 +19,9 @@ public record IndexOptions(
   /** The defaults of most APIs, search included. */
   public static final IndexOptions DEFAULT = new IndexOptions(false, true, true, false);
 
+  /** The defaults of listings: wildcards match hidden indices too. */
+  public static final IndexOptions STRICT_WITH_HIDDEN = new IndexOptions(false, true, true, true);
+
   /** Selects whatever exists, hidden or not. */
   public static final IndexOptions LENIENT = new IndexOptions(true, true, true, true);
 

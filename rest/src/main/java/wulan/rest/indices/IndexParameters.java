@@ -1,8 +1,14 @@
 package wulan.rest.indices;
 
 import java.util.List;
+import java.util.function.Function;
 import wulan.rest.http.RestRequest;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Wildcards;
+import wulan.state.ClusterState;
 import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+import wulan.state.IndexState;
 
 /** Parses the request parameters that select indices. */
 public final class IndexParameters {
@@ -18,5 +24,30 @@ public final class IndexParameters {
             defaults.expandHidden());
     List<String> expandWildcards = request.getList("expand_wildcards");
     return expandWildcards.isEmpty() ? options : options.withExpandWildcards(expandWildcards);
+  }
+
+  /** Reads the {@code index} expression and its options, to be resolved against a state later. */
+  public static Function<ClusterState, List<IndexState>> parseIndices(
+      RestRequest request, IndexOptions defaults) {
+    List<String> expression = request.getList("index");
+    IndexOptions options = parseOptions(request, defaults);
+    return state -> IndexResolver.resolveIndices(state, expression, options);
+  }
+
+  /** Matches {@code name} against wildcards, {@code _all} and exclusions. No patterns match all. */
+  public static boolean matchName(List<String> patterns, String name) {
+    boolean matched = patterns.isEmpty();
+    for (String pattern : patterns) {
+      if (pattern.startsWith("-")) {
+        matched &= !Wildcards.matches(pattern.substring(1), name);
+      } else {
+        matched |= pattern.equals("_all") || Wildcards.matches(pattern, name);
+      }
+    }
+    return matched;
+  }
+
+  static List<IndexUuid> listUuids(List<IndexState> indices) {
+    return indices.stream().map(index -> index.metadata().uuid()).toList();
   }
 }

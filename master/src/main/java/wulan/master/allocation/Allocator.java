@@ -1,0 +1,94 @@
+package wulan.master.allocation;
+
+import java.util.List;
+import wulan.master.MasterComponent;
+import wulan.master.MasterContext;
+import wulan.master.shard.ShardSupervisor;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.Scheduler;
+import wulan.runtime.WulanException;
+import wulan.state.MasterRequest;
+import wulan.state.ShardCopy;
+import wulan.state.StateBuilder;
+import wulan.state.admin.AllocationExplanation;
+import wulan.state.admin.ExplainAllocationRequest;
+import wulan.state.admin.MoveCopyRequest;
+
+/**
+ * Decides which nodes hold the copies of each shard. It adds empty copies and asks for needless
+ * ones to be retired; terms and in-sync sets belong to {@link ShardSupervisor}.
+ */
+public final class Allocator implements MasterComponent {
+  private static final long PERIODIC_CHECK_NANOS = Nanos.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final PlacementTracker tracker;
+  private final PlacementRules rules;
+  private final CopyScheduler copyScheduler;
+  private long nextPeriodicCheckNanos;
+  private boolean nodesChanged;
+
+  public Allocator(MasterContext context) {
+    scheduler = context.getScheduler();
+    tracker = new PlacementTracker(scheduler);
+    rules = new PlacementRules(context, tracker);
+    DemandAssessor assessor = new DemandAssessor(tracker, rules, scheduler);
+    copyScheduler = new CopyScheduler(tracker, rules, assessor, scheduler);
+    AllocationExplainer explainer = new AllocationExplainer(context, tracker, rules, assessor);
+    context.registerQueryHandler(
+        ExplainAllocationRequest.class,
+        (_, request, reply) -> reply.onSuccess(explainer.explainAllocation(request)));
+  }
+
+  @Override
+  public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    if (!(request instanceof MoveCopyRequest move)) {
+      return false;
+    }
+    synchronize(builder, false);
+    moveCopy(move);
+    return true;
+  }
+
+  @Override
+  public void reconcile(StateBuilder builder) {
+    boolean periodic = scheduler.getNanos() >= nextPeriodicCheckNanos;
+    if (periodic) {
+      nextPeriodicCheckNanos = scheduler.getNanos() + PERIODIC_CHECK_NANOS;
+    }
+    synchronize(builder, periodic);
+    copyScheduler.scheduleCopies(nodesChanged);
+    nodesChanged = false;
+  }
+
+  private void synchronize(StateBuilder builder, boolean checkDisks) {
+    tracker.synchronize(builder);
+    nodesChanged |= rules.refresh(checkDisks);
+  }
+
+  private void moveCopy(MoveCopyRequest request) {
+    TrackedShard shard = tracker.findShard(request.shardId());
+    TrackedNode target = tracker.findNode(request.target());
+    if (shard == null || target == null) {
+      throw WulanException.illegalArgument("[move] the index or the target node no longer exists");
+    }
+    TrackedShard.Copy source =
+        shard.findCopy(copy -> copy.routing().allocationId() == request.allocationId());
+    ShardCopy targetCopy = shard.routing.findCopy(request.target());
+    if (targetCopy != null
+        && (source == null || targetCopy.replacedAllocationId() == request.allocationId())) {
+      return; // An earlier attempt has started or finished this move.
+    }
+    if (source == null || !source.active() || source.leaving()) {
+      throw WulanException.illegalArgument(
+          "[move] the copy is not started, or is already relocating");
+    }
+    AllocationExplanation.Rejection rejection = rules.createTargetTest(shard, source).apply(target);
+    if (rejection != null) {
+      throw WulanException.illegalArgument(
+          "[move] to node [" + target.info.name() + "] is not allowed: " + rejection.explanation());
+    }
+    tracker.addCopies(shard, List.of(target), source);
+  }
+}

@@ -1,0 +1,141 @@
+package wulan.master.allocation;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterSettings;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexSettings;
+
+/** Meets the demands of shards: new shards at once, recoveries by priority within node limits. */
+final class CopyScheduler {
+  /** Bounds the work of one pass while every target is busy. */
+  private static final int MAX_THROTTLED_ATTEMPTS = 64;
+
+  private record QueueEntry(long rank, ShardId shardId) {}
+
+  private static final Comparator<QueueEntry> QUEUE_ORDER =
+      Comparator.comparingLong(QueueEntry::rank).thenComparing(QueueEntry::shardId);
+
+  private final PlacementTracker tracker;
+  private final DemandAssessor assessor;
+  private final TargetSelector selector;
+  private final GroupPlanner groupPlanner;
+  private final Scheduler scheduler;
+
+  /** Shards that wait for a recovery slot, ranked by priority. Entries are checked when used. */
+  private final TreeSet<QueueEntry> recoveryQueue = new TreeSet<>(QUEUE_ORDER);
+
+  /** Shards that wait for a time, ranked by it. */
+  private final TreeSet<QueueEntry> timers = new TreeSet<>(QUEUE_ORDER);
+
+  private final Set<ShardId> shardsWithoutTarget = new LinkedHashSet<>();
+
+  CopyScheduler(
+      PlacementTracker tracker,
+      PlacementRules rules,
+      DemandAssessor assessor,
+      Scheduler scheduler) {
+    this.tracker = tracker;
+    this.assessor = assessor;
+    this.scheduler = scheduler;
+    selector = new TargetSelector(rules, scheduler.getRandom());
+    groupPlanner = new GroupPlanner(tracker, rules, scheduler.getRandom());
+  }
+
+  /** Handles the dirty and due shards, and with {@code nodesChanged} those that had no target. */
+  void scheduleCopies(boolean nodesChanged) {
+    if (nodesChanged) {
+      shardsWithoutTarget.forEach(tracker::markDirty);
+      shardsWithoutTarget.clear();
+    }
+    while (!timers.isEmpty() && timers.first().rank() <= scheduler.getNanos()) {
+      tracker.markDirty(timers.removeFirst().shardId());
+    }
+    tracker.drainDirtyShards().forEach(this::reconcileShard);
+    startRecoveries();
+  }
+
+  boolean hasQueuedRecoveries() {
+    return !recoveryQueue.isEmpty();
+  }
+
+  private void reconcileShard(TrackedShard shard) {
+    ShardDemand demand = assessor.assessShard(shard);
+    while (demand instanceof ShardDemand.RetireCopy(var copy) && tracker.retireCopy(shard, copy)) {
+      demand = assessor.assessShard(shard);
+    }
+    switch (demand) {
+      case ShardDemand.AddCopy _ when shard.isNew() -> placeNewShard(shard);
+      case ShardDemand.AddCopy add -> recoveryQueue.add(new QueueEntry(add.priority(), shard.id));
+      case ShardDemand.Deferred deferred ->
+          timers.add(new QueueEntry(deferred.dueNanos(), shard.id));
+      case ShardDemand.Satisfied _
+          when shard.copies.stream().allMatch(TrackedShard.Copy::active) && !shard.isNew() -> {
+        shard.failureCount = 0;
+        shard.lastFailedNode = null;
+      }
+      case ShardDemand.Satisfied _, ShardDemand.Blocked _, ShardDemand.RetireCopy _ -> {}
+    }
+  }
+
+  private void placeNewShard(TrackedShard shard) {
+    IndexMetadata index = tracker.getMetadata(shard.id.index());
+    Layout layout = Layout.of(tracker.getState());
+    boolean placesReplicas =
+        ClusterSettings.ALLOCATION_ENABLE.get(tracker.getState()).equals("all");
+    if (placesReplicas
+        && shard.id.number() == 0
+        && (layout != Layout.SPREAD || IndexSettings.GROUP_SIZE.get(index.settings()) > 0)
+        && tracker.getShards(index.uuid()).stream()
+            .allMatch(other -> other.isNew() && other.copies.isEmpty())) {
+      groupPlanner.placeIndex(index, layout);
+    }
+    while (assessor.assessShard(shard) instanceof ShardDemand.AddCopy) {
+      TrackedNode target = selector.selectTarget(shard, selector.listAllowedNodes(shard, null), 1);
+      if (target == null) {
+        shardsWithoutTarget.add(shard.id);
+        return;
+      }
+      tracker.addCopies(shard, List.of(target), null);
+    }
+  }
+
+  private void startRecoveries() {
+    if (recoveryQueue.isEmpty()) {
+      return;
+    }
+    int limit = ClusterSettings.NODE_CONCURRENT_RECOVERIES.get(tracker.getState());
+    int throttledCount = 0;
+    Iterator<QueueEntry> entries = recoveryQueue.iterator();
+    while (entries.hasNext() && throttledCount < MAX_THROTTLED_ATTEMPTS) {
+      QueueEntry entry = entries.next();
+      TrackedShard shard = tracker.findShard(entry.shardId());
+      TrackedShard.Copy primary = shard == null ? null : shard.findActivePrimary();
+      if (primary != null && primary.node().outgoingRecoveryCount >= limit) {
+        continue;
+      }
+      if (shard != null
+          && assessor.assessShard(shard)
+              instanceof ShardDemand.AddCopy(var replacedCopy, int priority)
+          && priority == entry.rank()) {
+        List<TrackedNode> allowedNodes = selector.listAllowedNodes(shard, replacedCopy);
+        TrackedNode target = selector.selectTarget(shard, allowedNodes, limit);
+        if (target != null) {
+          tracker.addCopies(shard, List.of(target), replacedCopy);
+        } else if (allowedNodes.isEmpty()) {
+          shardsWithoutTarget.add(shard.id);
+        } else {
+          throttledCount++;
+          continue;
+        }
+      }
+      entries.remove();
+    }
+  }
+}

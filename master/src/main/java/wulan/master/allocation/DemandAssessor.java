@@ -1,0 +1,116 @@
+package wulan.master.allocation;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.master.shard.ShardSupervisor;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.Scheduler;
+import wulan.state.ClusterSettings;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexSettings;
+
+/** Compares a shard's copies with what its index and the placement rules ask for. */
+final class DemandAssessor {
+  /** Evictions rank behind the rebuild of any missing copy. */
+  private static final int EVICTION_PRIORITY = Integer.MAX_VALUE;
+
+  private final PlacementTracker tracker;
+  private final PlacementRules rules;
+  private final Scheduler scheduler;
+
+  DemandAssessor(PlacementTracker tracker, PlacementRules rules, Scheduler scheduler) {
+    this.tracker = tracker;
+    this.rules = rules;
+    this.scheduler = scheduler;
+  }
+
+  ShardDemand assessShard(TrackedShard shard) {
+    if (!shard.isNew() && shard.findActivePrimary() == null) {
+      return new ShardDemand.Blocked(
+          "no_valid_shard_copy",
+          ShardSupervisor.explainMissingPrimary(tracker.getState(), shard.id));
+    }
+    IndexMetadata index = tracker.getMetadata(shard.id.index());
+    List<TrackedShard.Copy> copies = shard.listStayingCopies();
+    TrackedShard.Copy uselessCopy = shard.findCopy(copy -> isUseless(shard, copy));
+    if (uselessCopy != null) {
+      return new ShardDemand.RetireCopy(uselessCopy);
+    }
+    if (copies.size() > 1 + index.replicaCount()) {
+      return new ShardDemand.RetireCopy(selectSurplusCopy(shard, copies));
+    }
+    int activeCount = (int) shard.copies.stream().filter(TrackedShard.Copy::active).count();
+    if (copies.size() < 1 + index.replicaCount()) {
+      return demandCopy(shard, null, activeCount);
+    }
+    ShardDemand demand = new ShardDemand.Satisfied();
+    for (TrackedShard.Copy copy : copies) {
+      if (!copy.node().info.online()) {
+        long dueNanos = computeRebuildNanos(copy.node(), index);
+        if (dueNanos <= scheduler.getNanos()) {
+          return demandCopy(shard, copy, activeCount);
+        }
+        if (!(demand instanceof ShardDemand.Deferred earlier && earlier.dueNanos() < dueNanos)) {
+          demand =
+              new ShardDemand.Deferred(
+                  dueNanos,
+                  "allocation_delayed",
+                  "waiting for node [%s] to return, see [%s]"
+                      .formatted(copy.node().info.name(), IndexSettings.NODE_LEFT_DELAY.key()));
+        }
+      }
+    }
+    TrackedShard.Copy evictedCopy =
+        shard.findCopy(copy -> copy.active() && rules.findEvictionReason(shard, copy) != null);
+    return demand instanceof ShardDemand.Satisfied && evictedCopy != null && !shard.isRelocating()
+        ? demandCopy(shard, evictedCopy, EVICTION_PRIORITY)
+        : demand;
+  }
+
+  private ShardDemand demandCopy(
+      TrackedShard shard, TrackedShard.@Nullable Copy replacedCopy, int priority) {
+    String mode = ClusterSettings.ALLOCATION_ENABLE.get(tracker.getState());
+    if (!mode.equals("all") && (mode.equals("none") || !shard.copies.isEmpty())) {
+      return new ShardDemand.Blocked(
+          "no", "setting [" + ClusterSettings.ALLOCATION_ENABLE.key() + "] is [" + mode + "]");
+    }
+    if (shard.retryNanos > scheduler.getNanos()) {
+      return new ShardDemand.Deferred(
+          shard.retryNanos,
+          "throttled",
+          "backing off after " + shard.failureCount + " failed copies");
+    }
+    return new ShardDemand.AddCopy(replacedCopy, priority);
+  }
+
+  /** Returns whether {@code copy} has never been complete, and its node cannot complete it. */
+  private static boolean isUseless(TrackedShard shard, TrackedShard.Copy copy) {
+    long replacedId = copy.routing().replacedAllocationId();
+    boolean replacesCopy =
+        shard.findCopy(other -> other.routing().allocationId() == replacedId) != null;
+    return !copy.routing().isInSync()
+        && (!copy.node().info.online() || !copy.node().info.dataNode())
+        && (shard.isNew() || replacesCopy);
+  }
+
+  private TrackedShard.Copy selectSurplusCopy(TrackedShard shard, List<TrackedShard.Copy> copies) {
+    return Collections.min(
+        copies,
+        Comparator.comparing(TrackedShard.Copy::active)
+            .thenComparing(copy -> copy.node().info.online())
+            .thenComparing(TrackedShard.Copy::primary)
+            .thenComparing(copy -> rules.findEvictionReason(shard, copy) == null)
+            .thenComparingInt(copy -> -copy.node().copyCount));
+  }
+
+  /** A node whose address now has another node ID has lost its disk, and is not waited for. */
+  private long computeRebuildNanos(TrackedNode offlineNode, IndexMetadata index) {
+    NodeAddress address = offlineNode.info.address();
+    boolean replaced =
+        rules.getAvailableNodes().stream().anyMatch(node -> node.info.address().equals(address));
+    return offlineNode.offlineSinceNanos
+        + (replaced ? 0 : IndexSettings.NODE_LEFT_DELAY.get(index.settings()));
+  }
+}

@@ -1,0 +1,92 @@
+package wulan.master.allocation;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import wulan.state.IndexMetadata;
+
+/** Places a whole new index in groups of shards, so that few nodes cover it. */
+final class GroupPlanner {
+  private final PlacementTracker tracker;
+  private final PlacementRules rules;
+  private final RandomGenerator random;
+
+  GroupPlanner(PlacementTracker tracker, PlacementRules rules, RandomGenerator random) {
+    this.tracker = tracker;
+    this.rules = rules;
+    this.random = random;
+  }
+
+  /**
+   * Gives copies to the shards of {@code index}, which have none. With unequal zones some can still
+   * be missing afterwards.
+   */
+  void placeIndex(IndexMetadata index, Layout layout) {
+    List<TrackedNode> nodes = selectNodes(index, layout);
+    int shardCount = index.shardCount();
+    int copySetCount = Math.min(1 + index.replicaCount(), nodes.size());
+    int zoneLimit = rules.getZoneLimit(index.uuid());
+    List<List<TrackedNode>> targetsByShard =
+        Stream.<List<TrackedNode>>generate(ArrayList::new).limit(shardCount).toList();
+    List<List<Integer>> shardOrders =
+        IntStream.range(0, copySetCount)
+            .mapToObj(set -> layout.orderShards(shardCount, set))
+            .toList();
+    int slotCount = shardCount * copySetCount;
+    List<TrackedNode> nodesByZone = new ArrayList<>(nodes);
+    nodesByZone.sort(Comparator.comparing(node -> node.info.zone()));
+    for (TrackedNode node : nodesByZone) {
+      // The emptiest nodes take the remainder. Filling the shards with the fewest copies first
+      // leaves every later node enough shards that it does not hold yet.
+      int quota =
+          slotCount / nodes.size() + (nodes.indexOf(node) < slotCount % nodes.size() ? 1 : 0);
+      for (int copySet = 0; copySet < copySetCount; copySet++) {
+        for (int number : shardOrders.get(copySet)) {
+          List<TrackedNode> targets = targetsByShard.get(number);
+          if (quota > 0
+              && targets.size() == copySet
+              && !targets.contains(node)
+              && countInZone(targets, node) < zoneLimit) {
+            targets.add(node);
+            quota--;
+          }
+        }
+      }
+    }
+    for (TrackedShard shard : tracker.getShards(index.uuid())) {
+      List<TrackedNode> targets = targetsByShard.get(shard.id.number());
+
+      if (!targets.isEmpty()) {
+        tracker.addCopies(shard, targets, null);
+      }
+    }
+  }
+
+  /** Returns the emptiest nodes, emptiest first. Random ties keep node pairs from repeating. */
+  private List<TrackedNode> selectNodes(IndexMetadata index, Layout layout) {
+    List<TrackedNode> candidates = new ArrayList<>(rules.getAvailableNodes());
+    int copySetCount = 1 + index.replicaCount();
+    if (candidates.stream().filter(node -> !node.aboveLowWatermark).count() >= copySetCount) {
+      candidates.removeIf(node -> node.aboveLowWatermark);
+    }
+    Collections.shuffle(candidates, random);
+    candidates.sort(Comparator.comparingInt(node -> node.copyCount));
+    int nodeCount = layout.countInitialNodes(index, candidates.size());
+    int nodesPerZone = Math.ceilDiv(nodeCount * rules.getZoneLimit(index.uuid()), copySetCount);
+    List<TrackedNode> selected = new ArrayList<>();
+    for (TrackedNode node : candidates) {
+      if (selected.size() < nodeCount && countInZone(selected, node) < nodesPerZone) {
+        selected.add(node);
+      }
+    }
+    return selected;
+  }
+
+  private static long countInZone(List<TrackedNode> nodes, TrackedNode member) {
+    return nodes.stream().filter(node -> node.info.zone().equals(member.info.zone())).count();
+  }
+}

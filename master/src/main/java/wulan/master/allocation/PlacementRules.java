@@ -1,0 +1,150 @@
+package wulan.master.allocation;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wulan.master.MasterContext;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Wildcards;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+import wulan.state.DiskWatermark;
+import wulan.state.NodeReport;
+import wulan.state.Settings;
+import wulan.state.admin.AllocationExplanation.Rejection;
+
+/** The constraints on where a copy can be: one per node, zones, disk watermarks and exclusions. */
+final class PlacementRules {
+  private static final Rejection SAME_SHARD =
+      new Rejection("same_shard", "a copy of this shard is already on this node");
+  private static final Rejection UNAVAILABLE =
+      new Rejection("node_unavailable", "the node is offline, shutting down or not a data node");
+  private static final Rejection EXCLUDED =
+      new Rejection("filter", "the node matches [cluster.routing.allocation.exclude.*]");
+  private static final Rejection ZONE_FULL =
+      new Rejection("awareness", "the node's zone has its share of this shard's copies");
+  private static final Rejection DISK_FULL =
+      new Rejection("disk_threshold", "the node's disk usage is above the low watermark");
+
+  private final MasterContext context;
+  private final PlacementTracker tracker;
+  private List<Settings> seenSettings = List.of();
+  private long seenNodeChangeCount = -1;
+  private List<TrackedNode> availableNodes = List.of();
+  private int zoneCount;
+
+  PlacementRules(MasterContext context, PlacementTracker tracker) {
+    this.context = context;
+    this.tracker = tracker;
+  }
+
+  /**
+   * Follows changes of nodes and settings, and with {@code checkDisks} of disk usage. Returns
+   * whether a copy that had no allowed node might now have one.
+   */
+  boolean refresh(boolean checkDisks) {
+    ClusterState state = tracker.getState();
+    List<Settings> settings = List.of(state.persistentSettings(), state.transientSettings());
+    boolean settingsChanged = !settings.equals(seenSettings);
+    if (!settingsChanged && seenNodeChangeCount == tracker.getNodeChangeCount()) {
+      return checkDisks && refreshWatermarks(state);
+    }
+    seenSettings = settings;
+    seenNodeChangeCount = tracker.getNodeChangeCount();
+    refreshExclusions(state);
+    refreshWatermarks(state);
+    availableNodes = tracker.getNodes().stream().filter(TrackedNode::isAvailable).toList();
+    int previousZoneCount = zoneCount;
+    zoneCount = (int) availableNodes.stream().map(node -> node.info.zone()).distinct().count();
+    if (settingsChanged || zoneCount > previousZoneCount) {
+      tracker.markAllDirty();
+    }
+    return true;
+  }
+
+  List<TrackedNode> getAvailableNodes() {
+    return availableNodes;
+  }
+
+  /** Returns how many copies of one shard of {@code index} a zone can hold. */
+  int getZoneLimit(IndexUuid index) {
+    return Math.ceilDiv(1 + tracker.getMetadata(index).replicaCount(), Math.max(1, zoneCount));
+  }
+
+  /**
+   * Returns the test for a new copy of {@code shard}, which replaces {@code replacedCopy} if not
+   * null. It gives the violated rule, or null. An empty shard needs no disk space.
+   */
+  Function<TrackedNode, @Nullable Rejection> createTargetTest(
+      TrackedShard shard, TrackedShard.@Nullable Copy replacedCopy) {
+    int zoneLimit = getZoneLimit(shard.id.index());
+    return node -> {
+      if (!node.isAvailable()) {
+        return node.excluded ? EXCLUDED : UNAVAILABLE;
+      }
+      for (TrackedShard.Copy copy : shard.copies) {
+        if (copy.node().equals(node)) {
+          return SAME_SHARD;
+        }
+      }
+      if (zoneCount > 1 && countZoneCopies(shard, node, replacedCopy) >= zoneLimit) {
+        return ZONE_FULL;
+      }
+      return node.aboveLowWatermark && !shard.isNew() ? DISK_FULL : null;
+    };
+  }
+
+  /** Returns why {@code copy} has to leave its node, or null. */
+  @Nullable Rejection findEvictionReason(TrackedShard shard, TrackedShard.Copy copy) {
+    if (copy.node().excluded || !copy.node().info.dataNode()) {
+      return copy.node().excluded ? EXCLUDED : UNAVAILABLE;
+    }
+    boolean zoneOverfull =
+        zoneCount > 1 && countZoneCopies(shard, copy.node(), null) > getZoneLimit(shard.id.index());
+    return zoneOverfull && !copy.primary() ? ZONE_FULL : null;
+  }
+
+  private static int countZoneCopies(
+      TrackedShard shard, TrackedNode node, TrackedShard.@Nullable Copy ignoredCopy) {
+    int copyCount = 0;
+    for (TrackedShard.Copy copy : shard.copies) {
+      if (!copy.leaving()
+          && !copy.equals(ignoredCopy)
+          && copy.node().info.zone().equals(node.info.zone())) {
+        copyCount++;
+      }
+    }
+    return copyCount;
+  }
+
+  private void refreshExclusions(ClusterState state) {
+    List<String> names = ClusterSettings.EXCLUDED_NAMES.get(state);
+    List<String> ids = ClusterSettings.EXCLUDED_IDS.get(state);
+    List<String> hosts = ClusterSettings.EXCLUDED_IPS.get(state);
+    List<String> zones = ClusterSettings.EXCLUDED_ZONES.get(state);
+    for (TrackedNode node : tracker.getNodes()) {
+      node.excluded =
+          Wildcards.matchesAny(names, node.info.name())
+              || Wildcards.matchesAny(ids, node.getId().toString())
+              || Wildcards.matchesAny(hosts, node.info.address().host())
+              || Wildcards.matchesAny(zones, node.info.zone());
+    }
+  }
+
+  private boolean refreshWatermarks(ClusterState state) {
+    boolean enabled = ClusterSettings.DISK_THRESHOLD_ENABLED.get(state);
+    DiskWatermark lowWatermark = ClusterSettings.LOW_WATERMARK.get(state);
+    DiskWatermark highWatermark = ClusterSettings.HIGH_WATERMARK.get(state);
+    boolean spaceFreed = false;
+    for (TrackedNode node : tracker.getNodes()) {
+      NodeReport report = enabled ? context.getNodeReport(node.getId()) : null;
+      boolean wasAboveLowWatermark = node.aboveLowWatermark;
+      node.aboveHighWatermark = report != null && highWatermark.isExceededBy(report.diskUsage());
+      node.aboveLowWatermark =
+          node.aboveHighWatermark
+              || (report != null && lowWatermark.isExceededBy(report.diskUsage()));
+      spaceFreed |= wasAboveLowWatermark && !node.aboveLowWatermark;
+    }
+    return spaceFreed;
+  }
+}

@@ -1,0 +1,281 @@
+package wulan.master.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import wulan.master.ChangeCursor;
+import wulan.master.shard.ShardSupervisor;
+import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+
+/**
+ * The routing table indexed by node, updated in time proportional to each change, and the one place
+ * where the allocator changes a shard's copies. State loop only.
+ */
+final class PlacementTracker {
+  private static final long FIRST_RETRY_DELAY_NANOS = Nanos.ofMillis(250);
+  private static final long MAX_RETRY_DELAY_NANOS = Nanos.ofSeconds(30);
+
+  private final Scheduler scheduler;
+  private final ChangeCursor cursor = new ChangeCursor();
+  private final Map<NodeId, TrackedNode> nodes = new LinkedHashMap<>();
+  private final Map<IndexUuid, List<TrackedShard>> shardsByIndex = new LinkedHashMap<>();
+  private final Set<ShardId> dirtyShards = new LinkedHashSet<>();
+  private StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+  private ClusterState state = ClusterState.EMPTY;
+  private boolean initialized;
+  private long nodeChangeCount;
+
+  PlacementTracker(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Catches up with {@code newBuilder}, which then receives the allocator's changes. */
+  void synchronize(StateBuilder newBuilder) {
+    builder = newBuilder;
+    state = newBuilder.getState();
+    Set<NodeId> changedNodes = new LinkedHashSet<>();
+    Set<IndexUuid> changedIndices = new LinkedHashSet<>();
+    Set<ShardId> changedShards = new LinkedHashSet<>();
+    if (!initialized) {
+      initialized = true;
+      changedNodes.addAll(state.nodes().keySet());
+      changedIndices.addAll(state.indices().keySet());
+    }
+    for (StateChange change : cursor.readChanges(newBuilder)) {
+      switch (change) {
+        case StateChange.PutNode(NodeInfo node) -> changedNodes.add(node.id());
+        case StateChange.RemoveNode(NodeId nodeId) -> changedNodes.add(nodeId);
+        case StateChange.PutIndex(IndexMetadata metadata) -> changedIndices.add(metadata.uuid());
+        case StateChange.RemoveIndex(IndexUuid uuid) -> changedIndices.add(uuid);
+        case StateChange.PutShard(ShardId shardId, _) -> changedShards.add(shardId);
+        default -> {}
+      }
+    }
+    changedNodes.forEach(nodeId -> updateNode(nodeId, changedShards));
+    changedIndices.forEach(uuid -> updateIndex(uuid, changedShards));
+    for (ShardId shardId : changedShards) {
+      TrackedShard shard = findShard(shardId);
+      if (shard != null) {
+        ShardRouting routing = requireNonNull(state.getShard(shardId));
+        recordFailures(shard, routing);
+        updateShard(shard, routing);
+        dirtyShards.add(shardId);
+      }
+    }
+  }
+
+  ClusterState getState() {
+    return state;
+  }
+
+  /** Returns a number that grows whenever a node joins, leaves or changes. */
+  long getNodeChangeCount() {
+    return nodeChangeCount;
+  }
+
+  Collection<TrackedNode> getNodes() {
+    return nodes.values();
+  }
+
+  @Nullable TrackedNode findNode(NodeId nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  @Nullable TrackedShard findShard(ShardId shardId) {
+    List<TrackedShard> shards = shardsByIndex.get(shardId.index());
+    return shards == null ? null : shards.get(shardId.number());
+  }
+
+  List<TrackedShard> getShards(IndexUuid index) {
+    return requireNonNull(shardsByIndex.get(index));
+  }
+
+  IndexMetadata getMetadata(IndexUuid index) {
+    return requireNonNull(state.getIndex(index)).metadata();
+  }
+
+  void markDirty(ShardId shardId) {
+    dirtyShards.add(shardId);
+  }
+
+  void markAllDirty() {
+    shardsByIndex.values().forEach(shards -> shards.forEach(shard -> markDirty(shard.id)));
+  }
+
+  /** Returns the existing shards that need another look, and forgets them. */
+  List<TrackedShard> drainDirtyShards() {
+    List<TrackedShard> shards =
+        dirtyShards.stream().map(this::findShard).filter(Objects::nonNull).toList();
+    dirtyShards.clear();
+    return shards;
+  }
+
+  /** Adds an empty copy on each of {@code targets}, to replace {@code replacedCopy} if not null. */
+  void addCopies(
+      TrackedShard shard, List<TrackedNode> targets, TrackedShard.@Nullable Copy replacedCopy) {
+    List<ShardCopy> copies = new ArrayList<>(shard.routing.copies());
+    long replacedId = replacedCopy == null ? 0 : replacedCopy.routing().allocationId();
+    for (TrackedNode target : targets) {
+      copies.add(
+          new ShardCopy(Ids.generateId(scheduler.getRandom()), target.getId(), 0, replacedId));
+    }
+    if (shard.isNew()) {
+      // The first copy of a new shard becomes its primary.
+      copies.sort(Comparator.comparingInt(copy -> countOtherPrimaries(shard, copy.nodeId())));
+    }
+    putRouting(shard, shard.routing.withCopies(List.copyOf(copies)));
+  }
+
+  /** Removes {@code copy} unless that is unsafe now, and returns whether it did. */
+  boolean retireCopy(TrackedShard shard, TrackedShard.Copy copy) {
+    ShardRouting routing =
+        ShardSupervisor.retireCopy(state, shard.routing, copy.routing().allocationId());
+    if (routing.equals(shard.routing)) {
+      return false;
+    }
+    putRouting(shard, routing);
+    return true;
+  }
+
+  private int countOtherPrimaries(TrackedShard shard, NodeId nodeId) {
+    TrackedNode node = nodes.get(nodeId);
+    boolean holdsPrimary =
+        shard.findCopy(copy -> copy.primary() && copy.node().equals(node)) != null;
+    return node == null ? Integer.MAX_VALUE : node.primaryCount - (holdsPrimary ? 1 : 0);
+  }
+
+  private void putRouting(TrackedShard shard, ShardRouting routing) {
+    builder.apply(new StateChange.PutShard(shard.id, routing));
+    state = builder.getState();
+    updateShard(shard, routing);
+  }
+
+  private void updateNode(NodeId nodeId, Set<ShardId> changedShards) {
+    nodeChangeCount++;
+    NodeInfo info = state.getNode(nodeId);
+    TrackedNode node = nodes.get(nodeId);
+    if (node != null) {
+      changedShards.addAll(node.shards);
+    }
+    if (info == null) {
+      nodes.remove(nodeId);
+      return;
+    }
+    boolean wasOnline = node == null || node.info.online();
+    node = nodes.computeIfAbsent(nodeId, _ -> new TrackedNode(info));
+    node.info = info;
+    if (wasOnline && !info.online()) {
+      node.offlineSinceNanos = scheduler.getNanos();
+    }
+    for (TrackedNode other : nodes.values()) {
+      if (!other.info.online() && other.info.address().equals(info.address())) {
+        changedShards.addAll(other.shards);
+      }
+    }
+  }
+
+  private void updateIndex(IndexUuid uuid, Set<ShardId> changedShards) {
+    IndexState index = state.getIndex(uuid);
+    if (index == null) {
+      shardsByIndex
+          .getOrDefault(uuid, List.of())
+          .forEach(shard -> updateShard(shard, ShardRouting.UNASSIGNED));
+      shardsByIndex.remove(uuid);
+      return;
+    }
+    shardsByIndex
+        .computeIfAbsent(
+            uuid,
+            _ ->
+                IntStream.range(0, index.shards().size())
+                    .mapToObj(number -> new TrackedShard(new ShardId(uuid, number)))
+                    .toList())
+        .forEach(shard -> changedShards.add(shard.id));
+  }
+
+  /** Starts a backoff for each copy that another component dropped from a node that is online. */
+  private void recordFailures(TrackedShard shard, ShardRouting routing) {
+    for (TrackedShard.Copy copy : shard.copies) {
+      NodeId nodeId = copy.node().getId();
+      if (!copy.leaving() && copy.node().info.online() && routing.findCopy(nodeId) == null) {
+        long delayNanos = FIRST_RETRY_DELAY_NANOS << Math.min(shard.failureCount++, 16);
+        shard.retryNanos = scheduler.getNanos() + Math.min(delayNanos, MAX_RETRY_DELAY_NANOS);
+        shard.lastFailedNode = nodeId;
+      }
+    }
+  }
+
+  private void updateShard(TrackedShard shard, ShardRouting routing) {
+    shard.copies.forEach(copy -> countCopy(shard.id, copy, -1));
+    if (shard.lastChangeMillis == 0 || !routing.equals(shard.routing)) {
+      shard.lastChangeMillis = scheduler.getWallMillis();
+    }
+    shard.routing = routing;
+    ShardCopy primary = routing.findActivePrimary(state);
+    TrackedNode primaryNode = primary == null ? null : nodes.get(primary.nodeId());
+    List<TrackedShard.Copy> copies = new ArrayList<>(routing.copies().size());
+    for (ShardCopy copy : routing.copies()) {
+      TrackedNode node = nodes.get(copy.nodeId());
+      if (node != null) {
+        long id = copy.allocationId();
+        boolean active = copy.isActive(state);
+        copies.add(
+            new TrackedShard.Copy(
+                copy,
+                node,
+                shard.isNew() ? copies.isEmpty() : id == routing.primaryAllocationId(),
+                active,
+                routing.copies().stream().anyMatch(other -> other.replacedAllocationId() == id),
+                !active && node.info.online() ? primaryNode : null));
+      }
+    }
+    shard.copies = copies;
+    copies.forEach(copy -> countCopy(shard.id, copy, 1));
+  }
+
+  private static void countCopy(ShardId shardId, TrackedShard.Copy copy, int sign) {
+    TrackedNode node = copy.node();
+    if (sign > 0) {
+      node.shards.add(shardId);
+    } else {
+      node.shards.remove(shardId);
+    }
+    if (copy.recoverySource() != null) {
+      node.incomingRecoveryCount += sign;
+      copy.recoverySource().outgoingRecoveryCount += sign;
+    }
+    if (!copy.leaving()) {
+      node.copyCount += sign;
+      node.primaryCount += copy.primary() ? sign : 0;
+      BitSet group = node.groups.computeIfAbsent(shardId.index(), _ -> new BitSet());
+      group.set(shardId.number(), sign > 0);
+      if (group.isEmpty()) {
+        node.groups.remove(shardId.index());
+      }
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package wulan.rest;
+
+import java.util.List;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.NodeStats;
+import wulan.rest.cat.CatRoutes;
+import wulan.rest.cluster.AllocationExplainHandler;
+import wulan.rest.cluster.ClusterStateHandler;
+import wulan.rest.cluster.ForgetNodeHandler;
+import wulan.rest.cluster.GetClusterSettingsHandler;
+import wulan.rest.cluster.HealthHandler;
+import wulan.rest.cluster.InfoHandler;
+import wulan.rest.cluster.NodesInfoHandler;
+import wulan.rest.cluster.PutClusterSettingsHandler;
+import wulan.rest.cluster.RerouteHandler;
+import wulan.rest.http.Access;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRouter;
+import wulan.rest.indices.CreateIndexHandler;
+import wulan.rest.indices.DeleteIndexHandler;
+import wulan.rest.indices.GetAliasesHandler;
+import wulan.rest.indices.GetIndexHandler;
+import wulan.rest.indices.GetIndexHandler.Section;
+import wulan.rest.indices.MaintenanceHandler;
+import wulan.rest.indices.PutIndexSettingsHandler;
+import wulan.rest.indices.PutMappingHandler;
+import wulan.rest.indices.UpdateAliasesHandler;
+
+/** The endpoints that manage indices and the cluster. */
+public final class AdminRoutes {
+  private AdminRoutes() {}
+
+  /** Registers the routes, and the handler by which other nodes read this node's statistics. */
+  public static void register(
+      RestRouter router,
+      AdminContext context,
+      String nodeName,
+      String luceneVersion,
+      long maxBodyBytes) {
+    NodeStats.registerHandler(context);
+    router.register("GET,HEAD", null, new InfoHandler(context, nodeName, luceneVersion), "/");
+    router.register(
+        "GET",
+        null,
+        new NodesInfoHandler(context, maxBodyBytes),
+        "/_nodes",
+        "/_nodes/{node}",
+        "/_nodes/{node}/{metric}");
+    registerIndexRoutes(router, context);
+    registerAliasRoutes(router, context);
+    registerClusterRoutes(router, context);
+    CatRoutes.register(router, context);
+  }
+
+  private static void registerIndexRoutes(RestRouter router, AdminContext context) {
+    router.register("PUT", Access.ADMIN, new CreateIndexHandler(context), "/{index}");
+    router.register("DELETE", Access.ADMIN, new DeleteIndexHandler(context), "/{index}");
+    router.register(
+        "GET,HEAD",
+        Access.READ,
+        new GetIndexHandler(context, List.of(Section.values())),
+        "/{index}");
+    router.register(
+        "GET",
+        Access.READ,
+        new GetIndexHandler(context, List.of(Section.MAPPINGS)),
+        "/_mapping",
+        "/_mappings",
+        "/{index}/_mapping",
+        "/{index}/_mappings");
+    router.register(
+        "PUT,POST",
+        Access.ADMIN,
+        new PutMappingHandler(context),
+        "/{index}/_mapping",
+        "/{index}/_mappings");
+    router.register(
+        "GET",
+        Access.READ,
+        new GetIndexHandler(context, List.of(Section.SETTINGS)),
+        "/_settings",
+        "/_settings/{name}",
+        "/{index}/_settings",
+        "/{index}/_settings/{name}");
+    router.register(
+        "PUT",
+        Access.ADMIN,
+        new PutIndexSettingsHandler(context),
+        "/_settings",
+        "/{index}/_settings");
+    router.register(
+        "GET,POST",
+        Access.WRITE,
+        new MaintenanceHandler(context, _ -> MaintenanceHandler.REFRESH),
+        "/_refresh",
+        "/{index}/_refresh");
+    router.register(
+        "GET,POST",
+        Access.ADMIN,
+        new MaintenanceHandler(context, MaintenanceHandler::planFlush),
+        "/_flush",
+        "/{index}/_flush");
+    router.register(
+        "POST",
+        Access.ADMIN,
+        new MaintenanceHandler(context, MaintenanceHandler::planForceMerge),
+        "/_forcemerge",
+        "/{index}/_forcemerge");
+  }
+
+  private static void registerAliasRoutes(RestRouter router, AdminContext context) {
+    RestHandler putHandler = new UpdateAliasesHandler(context, UpdateAliasesHandler::parsePut);
+    router.register(
+        "GET,HEAD",
+        Access.READ,
+        new GetAliasesHandler(context),
+        "/_alias",
+        "/_aliases",
+        "/_alias/{name}",
+        "/{index}/_alias",
+        "/{index}/_alias/{name}");
+    router.register(
+        "POST",
+        null,
+        new UpdateAliasesHandler(context, UpdateAliasesHandler::parseActionList),
+        "/_aliases");
+    router.register(
+        "PUT,POST",
+        null,
+        putHandler,
+        "/_alias/{name}",
+        "/_aliases/{name}",
+        "/{index}/_alias/{name}",
+        "/{index}/_aliases/{name}");
+    router.register("PUT", null, putHandler, "/_alias", "/{index}/_alias", "/{index}/_aliases");
+    router.register(
+        "DELETE",
+        Access.ADMIN,
+        new UpdateAliasesHandler(context, UpdateAliasesHandler::parseDelete),
+        "/{index}/_alias/{name}",
+        "/{index}/_aliases/{name}");
+  }
+
+  private static void registerClusterRoutes(RestRouter router, AdminContext context) {
+    router.register(
+        "GET",
+        Access.READ,
+        new HealthHandler(context),
+        "/_cluster/health",
+        "/_cluster/health/{index}");
+    router.register(
+        "GET",
+        Access.READ,
+        new ClusterStateHandler(context),
+        "/_cluster/state",
+        "/_cluster/state/{metric}",
+        "/_cluster/state/{metric}/{index}");
+    router.register(
+        "GET", Access.READ, new GetClusterSettingsHandler(context), "/_cluster/settings");
+    router.register(
+        "PUT", Access.ADMIN, new PutClusterSettingsHandler(context), "/_cluster/settings");
+    router.register(
+        "GET,POST",
+        Access.READ,
+        new AllocationExplainHandler(context),
+        "/_cluster/allocation/explain");
+    router.register("POST", Access.ADMIN, new RerouteHandler(context), "/_cluster/reroute");
+
+    router.register("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
+  }
+}

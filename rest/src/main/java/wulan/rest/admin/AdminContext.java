@@ -1,0 +1,203 @@
+package wulan.rest.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.runtime.Callback;
+import wulan.runtime.Ids;
+import wulan.runtime.Json;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Units;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+
+/** What the administrative handlers use of their node. Methods that take a request parse it. */
+public record AdminContext(
+    NodeRuntime runtime,
+    ClusterView clusterView,
+    MasterClient masterClient,
+    BooleanSupplier masterReachable) {
+  public static final String CLUSTER_NAME = "wulan";
+  private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+
+  /** The part of a request that runs on the data loop once a cluster state is available. */
+  @FunctionalInterface
+  public interface StateAction {
+    void execute(ClusterState state, Callback<RestResponse> callback);
+  }
+
+  /** Returns a callback that runs {@code nextStep} and sends any exception to {@code callback}. */
+  public static <T> Callback<T> continueWith(
+      Callback<RestResponse> callback, Consumer<T> nextStep) {
+    return callback.onResult(
+        result -> {
+          try {
+            nextStep.accept(result);
+          } catch (RuntimeException exception) {
+            callback.onFailure(WulanException.from(exception));
+          }
+        });
+  }
+
+  public static long parseTimeout(RestRequest request) {
+    return parseTimeout(request, "timeout", DEFAULT_TIMEOUT_NANOS);
+  }
+
+  public static long parseMasterTimeout(RestRequest request) {
+    return parseTimeout(
+        request,
+        "cluster_manager_timeout",
+        parseTimeout(request, "master_timeout", DEFAULT_TIMEOUT_NANOS));
+  }
+
+  private static long parseTimeout(RestRequest request, String name, long defaultNanos) {
+    long nanos = request.getNanos(name, defaultNanos);
+    return nanos < 0 ? Units.MAX_NANOS : nanos;
+  }
+
+  /** Answers a committed change. It is not {@code acknowledged} if some node may lack it yet. */
+  public static RestResponse createAcknowledgement(boolean acknowledged, ObjectNode otherFields) {
+    ObjectNode json = Json.createObject().put("acknowledged", acknowledged);
+    return RestResponse.ofJson(200, json.<JsonNode>setAll(otherFields));
+  }
+
+  public Lane getLane() {
+    return runtime.getLane(Lane.Kind.DATA);
+  }
+
+  public Scheduler getScheduler() {
+    return getLane().scheduler();
+  }
+
+  /** Runs {@code action} under the state lease, or at once with {@code local=true}. */
+  public RestHandler.Action prepareAction(RestRequest request, StateAction action) {
+    boolean local = request.getMethod().matches("GET|HEAD") && request.getBoolean("local", false);
+    long timeoutNanos = parseMasterTimeout(request);
+    return callback -> {
+      if (local) {
+        action.execute(clusterView.getState(), callback);
+      } else {
+        clusterView.awaitLease(
+            timeoutNanos, continueWith(callback, state -> action.execute(state, callback)));
+      }
+    };
+  }
+
+  /** Answers with the JSON that {@code render} makes of the current state. */
+  public RestHandler.Action prepareRead(
+      RestRequest request, Function<ClusterState, JsonNode> render) {
+    return prepareAction(
+        request,
+        (state, callback) -> callback.onSuccess(RestResponse.ofJson(200, render.apply(state))));
+  }
+
+  /** Submits the master request that {@code build} returns, and acknowledges it. */
+  public RestHandler.Action prepareUpdate(
+      RestRequest request, Function<ClusterState, MasterRequest> build) {
+    return prepareUpdate(
+        request,
+        build,
+        (acknowledged, callback) ->
+            callback.onSuccess(createAcknowledgement(acknowledged, Json.createObject())));
+  }
+
+  /** Submits the master request that {@code build} returns, and then runs {@code respond}. */
+  public RestHandler.Action prepareUpdate(
+      RestRequest request,
+      Function<ClusterState, MasterRequest> build,
+      BiConsumer<Boolean, Callback<RestResponse>> respond) {
+    // Reaching the master and being acknowledged are one step here, which gets the longer timeout.
+    long timeoutNanos =
+        Math.max(
+            parseMasterTimeout(request),
+            request.getString("timeout") == null ? 0 : parseTimeout(request));
+    return prepareAction(
+        request,
+        (state, callback) ->
+            submitUpdate(
+                build.apply(state),
+                timeoutNanos,
+                continueWith(callback, acknowledged -> respond.accept(acknowledged, callback))));
+  }
+
+  /** Submits {@code request}, and once it is committed passes on whether it was acknowledged. */
+  public void submitUpdate(MasterRequest request, long timeoutNanos, Callback<Boolean> callback) {
+    masterClient.submit(
+        request,
+        MasterClient.Completion.ACKNOWLEDGED,
+        timeoutNanos,
+        Callback.of(
+            _ -> callback.onSuccess(true),
+            failure -> {
+              if (failure.hasType(MasterClient.NOT_ACKNOWLEDGED)) {
+                callback.onSuccess(false);
+              } else {
+                callback.onFailure(failure);
+              }
+            }));
+  }
+
+  /** Returns a random ID. Data loop only. */
+  public long generateId() {
+    return Ids.generateId(getScheduler().getRandom());
+  }
+
+  /**
+   * Sends a request to each of {@code nodes}, and passes on the responses that arrive within {@code
+   * timeoutNanos}. Data loop only.
+   */
+  public <R extends Message> void collectResponses(
+      Collection<NodeInfo> nodes,
+      Request<R> request,
+      long timeoutNanos,
+      Callback<Map<NodeId, R>> callback) {
+    Map<NodeId, R> responses = new TreeMap<>();
+    Set<NodeId> pendingNodes =
+        nodes.stream().map(NodeInfo::id).collect(Collectors.toCollection(HashSet::new));
+    if (nodes.isEmpty()) {
+      callback.onSuccess(responses);
+    }
+    for (NodeInfo node : nodes) {
+      Runnable completeNode =
+          () -> {
+            if (pendingNodes.remove(node.id()) && pendingNodes.isEmpty()) {
+              callback.onSuccess(responses);
+            }
+          };
+      getLane()
+          .rpc()
+          .call(
+              node.address(),
+              request,
+              timeoutNanos,
+              Callback.of(
+                  response -> {
+                    responses.put(node.id(), response);
+                    completeNode.run();
+                  },
+                  _ -> completeNode.run()));
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package wulan.rest.admin;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexState;
+
+/** The copy counts and status of a shard, an index or the cluster. */
+public record Health(
+    Status status,
+    int activePrimaryCount,
+    int activeCount,
+    int relocatingCount,
+    int initializingCount,
+    int unassignedCount,
+    int delayedCount) {
+  public static final Health EMPTY = new Health(Status.GREEN, 0, 0, 0, 0, 0, 0);
+
+  /** From best to worst. */
+  public enum Status {
+    GREEN,
+    YELLOW,
+    RED;
+
+    public static Status parse(String text) {
+      return Arrays.stream(values())
+          .filter(status -> status.name().equalsIgnoreCase(text))
+          .findFirst()
+          .orElseThrow(
+              () -> WulanException.illegalArgument("unknown cluster health status [" + text + "]"));
+    }
+
+    public boolean isWorseThan(Status other) {
+      return compareTo(other) > 0;
+    }
+
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public static Health ofShard(ClusterState state, IndexState index, int number) {
+    List<CopyView> copies = CopyView.listCopies(state, index, number);
+    int activeCount = countCopies(copies, CopyView::isActive);
+    CopyView primary = copies.getFirst();
+    Status status = activeCount > index.metadata().replicaCount() ? Status.GREEN : Status.YELLOW;
+    return new Health(
+        primary.state() == CopyView.State.UNASSIGNED ? Status.RED : status,
+        primary.isActive() ? 1 : 0,
+        activeCount,
+        countCopies(copies, copy -> copy.state() == CopyView.State.RELOCATING),
+        countCopies(copies, copy -> copy.state() == CopyView.State.INITIALIZING),
+        countCopies(copies, copy -> copy.state() == CopyView.State.UNASSIGNED),
+        countCopies(
+            copies, copy -> !copy.primary() && copy.node() != null && !copy.node().online()));
+  }
+
+  public static Health ofIndices(ClusterState state, Collection<IndexState> indices) {
+    Health health = EMPTY;
+    for (IndexState index : indices) {
+      for (int number = 0; number < index.shards().size(); number++) {
+        health = health.add(ofShard(state, index, number));
+      }
+    }
+    return health;
+  }
+
+  public Health add(Health other) {
+    return new Health(
+        other.status.isWorseThan(status) ? other.status : status,
+        activePrimaryCount + other.activePrimaryCount,
+        activeCount + other.activeCount,
+        relocatingCount + other.relocatingCount,
+        initializingCount + other.initializingCount,
+        unassignedCount + other.unassignedCount,
+        delayedCount + other.delayedCount);
+  }
+
+  public double getActivePercent() {
+    int totalCount = activeCount + initializingCount + unassignedCount;
+    return totalCount == 0 ? 100 : 100.0 * activeCount / totalCount;
+  }
+
+  private static int countCopies(List<CopyView> copies, Predicate<CopyView> condition) {
+    int copyCount = 0;
+    for (CopyView copy : copies) {
+      copyCount += condition.test(copy) ? 1 : 0;
+    }
+    return copyCount;
+  }
+}

@@ -1,0 +1,182 @@
+package wulan.rest.cluster;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.CopyView;
+import wulan.rest.admin.JsonFields;
+import wulan.rest.admin.Nodes;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.runtime.Disk;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+import wulan.state.IndexState;
+import wulan.state.NodeInfo;
+import wulan.state.admin.AllocationExplanation;
+import wulan.state.admin.ExplainAllocationRequest;
+
+/** {@code GET /_cluster/allocation/explain}. */
+public record AllocationExplainHandler(AdminContext context) implements RestHandler {
+  @Override
+  public Action prepare(RestRequest request) {
+    ObjectNode body = request.getJsonBody();
+    JsonFields.checkKeys(
+        body, "allocation explain", List.of("index", "shard", "primary", "current_node"));
+    boolean includeYes = request.getBoolean("include_yes_decisions", false);
+    boolean includeDisks = request.getBoolean("include_disk_info", false);
+    long timeoutNanos = AdminContext.parseMasterTimeout(request);
+    return context.prepareAction(
+        request,
+        (state, callback) -> {
+          CopyView view = selectCopy(state, body);
+          NodeInfo node = view.getAssignedNode();
+          context
+              .masterClient()
+              .query(
+                  new ExplainAllocationRequest(view.getShardId(), node == null ? null : node.id()),
+                  timeoutNanos,
+                  AdminContext.continueWith(
+                      callback,
+                      explanation -> {
+                        ObjectNode json = renderExplanation(state, view, explanation);
+                        renderNodes(json, state, explanation, includeYes, includeDisks);
+                        callback.onSuccess(RestResponse.ofJson(200, json));
+                      }));
+        });
+  }
+
+  private static CopyView selectCopy(ClusterState state, ObjectNode body) {
+    if (body.isEmpty()) {
+      return CopyView.listCopies(
+              state, IndexResolver.resolveIndices(state, List.of(), IndexOptions.LENIENT))
+          .stream()
+          .filter(copy -> copy.state() == CopyView.State.UNASSIGNED)
+          .min(Comparator.comparing(copy -> !copy.primary()))
+          .orElseThrow(
+              () ->
+                  WulanException.illegalArgument(
+                      "unable to find any unassigned shards to explain; name one with [index], [shard] and [primary]"));
+    }
+    IndexState index =
+        IndexResolver.resolveReadTarget(state, JsonFields.requireString(body, "index"), null)
+            .index();
+    int number = JsonFields.requireShardId(body, index).number();
+    JsonFields.requireString(body, "primary");
+    boolean primary = Boolean.TRUE.equals(JsonFields.findBoolean(body, "primary"));
+    String nodeName = JsonFields.findString(body, "current_node");
+    NodeInfo node = nodeName == null ? null : Nodes.resolveNode(state, nodeName, true);
+    return CopyView.listCopies(state, index, number).stream()
+        .filter(copy -> copy.primary() == primary && (node == null || node.equals(copy.node())))
+        .min(Comparator.comparing(copy -> copy.state() != CopyView.State.UNASSIGNED))
+        .orElseThrow(
+            () ->
+                WulanException.illegalArgument("unable to find a shard copy that matches " + body));
+  }
+
+  private static ObjectNode renderExplanation(
+      ClusterState state, CopyView view, AllocationExplanation explanation) {
+    ObjectNode json =
+        Json.createObject()
+            .put("index", view.index().name())
+            .put("shard", view.shardNumber())
+            .put("primary", view.primary())
+            .put("current_state", view.state().name().toLowerCase(Locale.ROOT));
+    NodeInfo node = view.getAssignedNode();
+    if (node == null) {
+      json.putObject("unassigned_info")
+          .put(
+              "reason",
+              explanation.failureCount() > 0 ? "ALLOCATION_FAILED" : view.unassignedReason())
+          .put("at", Instant.ofEpochMilli(explanation.lastChangeMillis()).toString())
+          .put("failed_allocation_attempts", explanation.failureCount())
+          .put("last_allocation_status", explanation.decision());
+      return json.put("can_allocate", explanation.decision())
+          .put("allocate_explanation", explanation.explanation());
+    }
+    Nodes.renderNode(json.putObject("current_node").put("id", node.id().toString()), node);
+    if (view.state() != CopyView.State.STARTED) {
+      NodeInfo target = view.relocationTarget();
+      return json.put(
+          "explanation",
+          target == null
+              ? "the copy is recovering"
+              : "the copy is relocating to node [" + target.name() + "]");
+    }
+    AllocationExplanation.Rejection eviction = explanation.evictionReason();
+    json.put("can_remain_on_current_node", eviction == null ? "yes" : "no");
+    if (eviction != null) {
+      renderRejection(json.putArray("can_remain_decisions"), eviction);
+      return json.put("can_move_to_other_node", explanation.decision())
+          .put("move_explanation", explanation.explanation());
+    }
+    boolean enabled = ClusterSettings.REBALANCE_ENABLE.get(state).equals("all");
+    return json.put("can_rebalance_cluster", enabled ? "yes" : "no")
+        .put(
+            "can_rebalance_to_other_node",
+            enabled && explanation.decision().equals("yes") ? "yes" : "no")
+        .put("rebalance_explanation", explanation.explanation());
+  }
+
+  private static void renderNodes(
+      ObjectNode json,
+      ClusterState state,
+      AllocationExplanation explanation,
+      boolean includeYes,
+      boolean includeDisks) {
+    ArrayNode decisions = json.putArray("node_allocation_decisions");
+    ObjectNode disks =
+        includeDisks ? json.putObject("cluster_info").putObject("nodes") : Json.createObject();
+    for (AllocationExplanation.NodeDecision decision : explanation.nodes()) {
+      NodeInfo node = state.getNode(decision.nodeId());
+      if (node == null) {
+        continue;
+      }
+      ObjectNode nodeJson =
+          decisions
+              .addObject()
+              .put("node_id", node.id().toString())
+              .put("node_name", node.name())
+              .put("transport_address", node.address().toString())
+              .put("node_decision", decision.rejection() == null ? "yes" : "no");
+      nodeJson.set(
+          "node_attributes", Nodes.renderNode(Json.createObject(), node).get("attributes"));
+      ArrayNode deciders = nodeJson.putArray("deciders");
+      if (decision.rejection() != null) {
+        renderRejection(deciders, decision.rejection());
+      } else if (includeYes) {
+        deciders
+            .addObject()
+            .put("decider", "all")
+            .put("decision", "YES")
+            .put("explanation", "no rule rejects this node");
+      }
+      Disk.Usage usage = decision.diskUsage();
+      if (usage != null) {
+        disks
+            .putObject(node.id().toString())
+            .put("node_name", node.name())
+            .putObject("least_available")
+            .put("total_bytes", usage.totalBytes())
+            .put("used_bytes", usage.totalBytes() - usage.freeBytes())
+            .put("free_bytes", usage.freeBytes());
+      }
+    }
+  }
+
+  private static void renderRejection(ArrayNode json, AllocationExplanation.Rejection rejection) {
+    json.addObject()
+        .put("decider", rejection.rule())
+        .put("decision", "NO")
+        .put("explanation", rejection.explanation());
+  }
+}

@@ -1,0 +1,171 @@
+package wulan.rest.cluster;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import wulan.master.shard.ShardSupervisor;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.CopyView;
+import wulan.rest.admin.Health;
+import wulan.rest.admin.Nodes;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.rest.indices.IndexParameters;
+import wulan.runtime.Callback;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.runtime.Unit;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+import wulan.state.IndexState;
+
+/** {@code GET /_cluster/health}. */
+public record HealthHandler(AdminContext context) implements RestHandler {
+  /** Health takes time proportional to the cluster, so a wait samples states at this interval. */
+  private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(25);
+
+  private static final int MAX_EXPLAINED_SHARDS = 10;
+  private static final List<String> LEVELS = List.of("cluster", "indices", "shards");
+
+  private record Query(
+      List<String> expression, IndexOptions options, HealthCondition condition, String level) {}
+
+  @Override
+  public Action prepare(RestRequest request) {
+    String level = request.getString("level", "cluster");
+    if (!LEVELS.contains(level)) {
+      throw WulanException.illegalArgument(
+          "[level] must be one of " + LEVELS + ", but was [" + level + "]");
+    }
+    Query query =
+        new Query(
+            request.getList("index"),
+            IndexParameters.parseOptions(request, IndexOptions.LENIENT),
+            HealthCondition.parse(request),
+            level);
+    long timeoutNanos = AdminContext.parseTimeout(request);
+    // An explicit timeout also bounds the wait for the state lease.
+    long leaseTimeoutNanos =
+        request.getString("timeout") != null
+            ? timeoutNanos
+            : AdminContext.parseMasterTimeout(request);
+    AdminContext.parseMasterTimeout(request);
+    boolean local = request.getBoolean("local", false);
+    return callback -> {
+      long deadlineNanos = context.getScheduler().getNanos() + timeoutNanos;
+      Callback<ClusterState> start =
+          AdminContext.continueWith(callback, _ -> pollHealth(query, -1, deadlineNanos, callback));
+      if (local) {
+        start.onSuccess(context.clusterView().getState());
+      } else {
+        context.clusterView().awaitLease(leaseTimeoutNanos, start);
+      }
+    };
+  }
+
+  private void pollHealth(
+      Query query, long checkedVersion, long deadlineNanos, Callback<RestResponse> callback) {
+    ClusterState state = context.clusterView().getState();
+    long remainingNanos = deadlineNanos - context.getScheduler().getNanos();
+    if (state.version() != checkedVersion || remainingNanos <= 0) {
+      List<IndexState> indices =
+          IndexResolver.resolveIndices(state, query.expression(), query.options());
+      boolean indexMissing = query.expression().stream().anyMatch(name -> isMissing(state, name));
+      Health health =
+          Health.ofIndices(state, indices)
+              .add(indexMissing ? new Health(Health.Status.RED, 0, 0, 0, 0, 0, 0) : Health.EMPTY);
+      boolean met =
+          !indexMissing && query.condition().isMet(health, Nodes.listOnlineNodes(state).size());
+      if (met || remainingNanos <= 0) {
+        callback.onSuccess(
+            RestResponse.ofJson(
+                met ? 200 : 408, renderHealth(state, indices, health, !met, query.level())));
+        return;
+      }
+    }
+    Callback<Unit> nextPoll =
+        AdminContext.continueWith(
+            callback, _ -> pollHealth(query, state.version(), deadlineNanos, callback));
+    context
+        .getScheduler()
+        .schedule(
+            Math.min(POLL_INTERVAL_NANOS, remainingNanos), () -> nextPoll.onSuccess(Unit.INSTANCE));
+  }
+
+  private static boolean isMissing(ClusterState state, String name) {
+    return !Wildcards.isPattern(name)
+        && !name.equals("_all")
+        && !name.startsWith("-")
+        && state.getIndex(name) == null
+        && !state.aliasIndices().containsKey(name);
+  }
+
+  private ObjectNode renderHealth(
+      ClusterState state, List<IndexState> indices, Health health, boolean timedOut, String level) {
+    ObjectNode json = Json.createObject().put("cluster_name", AdminContext.CLUSTER_NAME);
+    json.put("status", health.status().getLabel())
+        .put("timed_out", timedOut)
+        .put("number_of_nodes", Nodes.listOnlineNodes(state).size())
+        .put("number_of_data_nodes", Nodes.listOnlineDataNodes(state).size())
+        .put("discovered_master", context.masterReachable().getAsBoolean())
+        .put("discovered_cluster_manager", context.masterReachable().getAsBoolean())
+        .put("active_primary_shards", health.activePrimaryCount());
+    renderCounts(json, health)
+        .put("delayed_unassigned_shards", health.delayedCount())
+        .put("number_of_pending_tasks", 0)
+        .put("number_of_in_flight_fetch", 0)
+        .put("task_max_waiting_in_queue_millis", 0)
+        .put("active_shards_percent_as_number", health.getActivePercent());
+    if (health.status() == Health.Status.RED) {
+      explainUnavailableShards(json.putArray("waiting_for"), state, indices);
+    }
+    if (!level.equals("cluster")) {
+      ObjectNode indicesJson = json.putObject("indices");
+      indices.forEach(
+          index ->
+              renderIndex(indicesJson.putObject(index.metadata().name()), state, index, level));
+    }
+    return json;
+  }
+
+  private static void explainUnavailableShards(
+      ArrayNode json, ClusterState state, List<IndexState> indices) {
+    CopyView.listCopies(state, indices).stream()
+        .filter(copy -> copy.primary() && copy.state() == CopyView.State.UNASSIGNED)
+        .limit(MAX_EXPLAINED_SHARDS)
+        .forEach(
+            copy ->
+                json.addObject()
+                    .put("index", copy.index().name())
+                    .put("shard", copy.shardNumber())
+                    .put(
+                        "reason", ShardSupervisor.explainMissingPrimary(state, copy.getShardId())));
+  }
+
+  private static void renderIndex(
+      ObjectNode json, ClusterState state, IndexState index, String level) {
+    Health health = Health.ofIndices(state, List.of(index));
+    renderCounts(json, health)
+        .put("number_of_shards", index.metadata().shardCount())
+        .put("number_of_replicas", index.metadata().replicaCount())
+        .put("active_primary_shards", health.activePrimaryCount());
+    for (int number = 0; level.equals("shards") && number < index.shards().size(); number++) {
+      Health shardHealth = Health.ofShard(state, index, number);
+      renderCounts(
+              json.withObjectProperty("shards").putObject(Integer.toString(number)), shardHealth)
+          .put("primary_active", shardHealth.activePrimaryCount() > 0);
+    }
+  }
+
+  private static ObjectNode renderCounts(ObjectNode json, Health health) {
+    return json.put("status", health.status().getLabel())
+        .put("active_shards", health.activeCount())
+        .put("relocating_shards", health.relocatingCount())
+        .put("initializing_shards", health.initializingCount())
+        .put("unassigned_shards", health.unassignedCount());
+  }
+}

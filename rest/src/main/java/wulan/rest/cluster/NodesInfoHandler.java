@@ -1,0 +1,101 @@
+package wulan.rest.cluster;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.stream.Stream;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.Nodes;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.indices.IndexParameters;
+import wulan.runtime.Json;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+
+/** {@code GET /_nodes/{node}/{metric}}: the addresses that clients sniff. */
+public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implements RestHandler {
+  private static final List<String> METRICS = List.of("_all", "http", "transport");
+
+  @Override
+  public Action prepare(RestRequest request) {
+    List<String> firstSegment = request.getList("node");
+    boolean metricsOnly = request.getString("metric") == null && METRICS.containsAll(firstSegment);
+    List<String> filters = metricsOnly ? List.of() : firstSegment;
+    List<String> metrics = metricsOnly ? firstSegment : request.getList("metric");
+    if (!METRICS.containsAll(metrics) || filters.contains("stats")) {
+      throw WulanException.illegalArgument(
+          "only the node metrics " + METRICS + " are supported; see /_metrics and /_cat/nodes");
+    }
+    // No node is contacted and no setting is shown, so neither parameter has anything to change.
+    AdminContext.parseTimeout(request);
+    request.getBoolean("flat_settings", false);
+    return context.prepareRead(
+        request,
+        state -> {
+          List<NodeInfo> nodes =
+              Nodes.listOnlineNodes(state).stream()
+                  .filter(node -> matchFilters(state, node, filters))
+                  .toList();
+          ObjectNode json = Json.createObject();
+          json.putObject("_nodes")
+              .put("total", nodes.size())
+              .put("successful", nodes.size())
+              .put("failed", 0);
+          ObjectNode nodesJson =
+              json.put("cluster_name", AdminContext.CLUSTER_NAME).putObject("nodes");
+          nodes.forEach(
+              node -> renderNode(nodesJson.putObject(node.id().toString()), node, metrics));
+          return json;
+        });
+  }
+
+  private boolean matchFilters(ClusterState state, NodeInfo node, List<String> filters) {
+    boolean selected = filters.isEmpty();
+    for (String filter : filters) {
+      selected =
+          switch (filter) {
+            case "_all" -> true;
+            case "_local" -> selected || node.id().equals(context.runtime().getIdentity().id());
+            case "_master", "_cluster_manager" -> selected || node.id().equals(state.masterId());
+            case "data:true" -> selected || node.dataNode();
+            case "data:false" -> selected && !node.dataNode();
+            case "master:true", "cluster_manager:true" -> selected || node.masterEligible();
+            case "master:false", "cluster_manager:false" -> selected && !node.masterEligible();
+            default ->
+                selected
+                    || Stream.of(
+                            node.id().toString(),
+                            node.name(),
+                            node.address().host(),
+                            "zone:" + node.zone())
+                        .anyMatch(label -> Wildcards.matches(filter, label));
+          };
+    }
+    return selected;
+  }
+
+  private void renderNode(ObjectNode json, NodeInfo node, List<String> metrics) {
+    Nodes.renderNode(json, node)
+        .put("host", node.address().host())
+        .put("ip", node.address().host())
+        .put("version", InfoHandler.API_VERSION)
+        .put("build_type", "wulan")
+        .put("build_hash", "unknown");
+    Nodes.listRoles(node).forEach(json.putArray("roles")::add);
+    if (IndexParameters.matchName(metrics, "http")) {
+      renderAddress(json.putObject("http"), node.httpAddress())
+          .put("max_content_length_in_bytes", maxBodyBytes);
+    }
+    if (IndexParameters.matchName(metrics, "transport")) {
+      renderAddress(json.putObject("transport"), node.address()).putObject("profiles");
+    }
+  }
+
+  private static ObjectNode renderAddress(ObjectNode json, NodeAddress address) {
+    json.putArray("bound_address").add(address.toString());
+    return json.put("publish_address", address.toString());
+  }
+}

@@ -1,0 +1,87 @@
+package wulan.rest.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wulan.rest.admin.JsonFields;
+import wulan.runtime.WulanException;
+import wulan.state.Alias;
+import wulan.state.IndexNames;
+import wulan.state.admin.AliasAction;
+
+/** Parses alias definitions and actions. */
+final class AliasParser {
+  private static final List<String> DEFINITION_KEYS =
+      List.of(
+          "filter", "routing", "index_routing", "search_routing", "is_write_index", "is_hidden");
+  private static final List<String> TARGET_KEYS = List.of("index", "indices", "alias", "aliases");
+
+  private AliasParser() {}
+
+  /** Parses a definition that can also have {@code otherKeys}. */
+  static Alias parseAlias(String name, JsonNode json, List<String> otherKeys) {
+    IndexNames.validateAliasName(name);
+    ObjectNode fields = JsonFields.requireObject(json, name);
+    JsonFields.checkKeys(
+        fields,
+        "alias [" + name + "]",
+        Stream.concat(DEFINITION_KEYS.stream(), otherKeys.stream()).toList());
+    ObjectNode filter = JsonFields.requireObject(fields.path("filter"), "filter");
+    return new Alias(
+        name,
+        filter.isEmpty() ? null : filter,
+        findRouting(fields, "index_routing"),
+        findRouting(fields, "search_routing"),
+        JsonFields.findBoolean(fields, "is_write_index"),
+        JsonFields.findBoolean(fields, "is_hidden"));
+  }
+
+  static List<AliasAction> parseAction(String type, JsonNode json) {
+    ObjectNode fields = JsonFields.requireObject(json, type);
+    List<String> indices = parseNames(fields, "index", "indices");
+    switch (type) {
+      case "add" -> {
+        return parseNames(fields, "alias", "aliases").stream()
+            .<AliasAction>map(
+                name -> new AliasAction.Add(indices, parseAlias(name, fields, TARGET_KEYS)))
+            .toList();
+      }
+      case "remove" -> {
+        JsonFields.checkKeys(
+            fields, type, List.of("index", "indices", "alias", "aliases", "must_exist"));
+        return List.of(
+            new AliasAction.Remove(
+                indices,
+                parseNames(fields, "alias", "aliases"),
+                JsonFields.findBoolean(fields, "must_exist")));
+      }
+      case "remove_index" -> {
+        JsonFields.checkKeys(fields, type, List.of("index", "indices"));
+        return List.of(new AliasAction.RemoveIndex(indices));
+      }
+      default ->
+          throw WulanException.parsing(
+              "alias action must be add, remove or remove_index, but was [" + type + "]");
+    }
+  }
+
+  private static List<String> parseNames(ObjectNode fields, String singular, String plural) {
+    if (fields.has(singular) == fields.has(plural)) {
+      throw WulanException.illegalArgument(
+          "exactly one of [" + singular + "] and [" + plural + "] is required");
+    }
+    String key = fields.has(singular) ? singular : plural;
+    List<String> names = JsonFields.parseStrings(fields.path(key), key);
+    if (names.isEmpty() || names.contains("")) {
+      throw WulanException.illegalArgument("[" + key + "] can't be empty");
+    }
+    return names;
+  }
+
+  private static @Nullable String findRouting(ObjectNode fields, String key) {
+    String routing = JsonFields.findString(fields, fields.hasNonNull(key) ? key : "routing");
+    return routing == null || routing.isEmpty() ? null : routing;
+  }
+}

@@ -1,0 +1,115 @@
+package wulan.rest.indices;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.CopyView;
+import wulan.rest.admin.JsonFields;
+import wulan.rest.admin.SettingsJson;
+import wulan.rest.http.Access;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
+import wulan.state.Alias;
+import wulan.state.ClusterState;
+import wulan.state.CreateIndexRequest;
+import wulan.state.IndexNames;
+import wulan.state.IndexSettings;
+import wulan.state.IndexState;
+import wulan.state.Settings;
+
+/** {@code PUT /{index}}. */
+public record CreateIndexHandler(AdminContext context) implements RestHandler {
+  /** How long the response waits for assigned replicas beyond {@code wait_for_active_shards}. */
+  private static final long REPLICA_WAIT_NANOS = Nanos.ofSeconds(2);
+
+  @Override
+  public Action prepare(RestRequest request) {
+    String name = request.getRequiredString("index");
+    IndexNames.validateIndexName(name);
+    ObjectNode body = request.getJsonBody();
+    JsonFields.checkKeys(body, "create index", List.of("settings", "mappings", "aliases"));
+    Settings settings = SettingsJson.parseSettings(body.path("settings"), "index.");
+    ObjectNode mapping = JsonFields.requireObject(body.path("mappings"), "mappings");
+    List<Alias> aliases = new ArrayList<>();
+    for (var alias : JsonFields.requireObject(body.path("aliases"), "aliases").properties()) {
+      request.getAuthorizer().authorize(Access.ADMIN, alias.getKey());
+      aliases.add(AliasParser.parseAlias(alias.getKey(), alias.getValue(), List.of()));
+    }
+    int requiredCount =
+        parseRequiredCopyCount(
+            request, 1 + IndexSettings.REPLICA_COUNT.get(Settings.EMPTY.applyChanges(settings)));
+    long timeoutNanos = AdminContext.parseTimeout(request);
+    return context.prepareUpdate(
+        request,
+        _ ->
+            new CreateIndexRequest(
+                new IndexUuid(context.generateId()), name, settings, mapping, aliases),
+        (acknowledged, callback) ->
+            awaitCopies(
+                name,
+                requiredCount,
+                timeoutNanos,
+                started ->
+                    callback.onSuccess(
+                        AdminContext.createAcknowledgement(
+                            acknowledged,
+                            Json.createObject()
+                                .put("shards_acknowledged", started)
+                                .put("index", name)))));
+  }
+
+  private void awaitCopies(
+      String name, int requiredCount, long timeoutNanos, Consumer<Boolean> respond) {
+    Predicate<List<CopyView>> hasRequiredCopies =
+        copies ->
+            requiredCount == 0
+                || (copies.getFirst().isActive()
+                    && copies.stream().filter(CopyView::isActive).count() >= requiredCount);
+    Predicate<List<CopyView>> isSettled =
+        copies ->
+            requiredCount == 0
+                || copies.stream().noneMatch(copy -> copy.state() == CopyView.State.INITIALIZING);
+    context
+        .clusterView()
+        .awaitState(
+            state -> matchAllShards(state, name, hasRequiredCopies),
+            timeoutNanos,
+            Callback.of(
+                _ ->
+                    context
+                        .clusterView()
+                        .awaitState(
+                            state -> matchAllShards(state, name, isSettled),
+                            Math.min(timeoutNanos, REPLICA_WAIT_NANOS),
+                            Callback.of(_ -> respond.accept(true), _ -> respond.accept(true))),
+                _ -> respond.accept(false)));
+  }
+
+  private static boolean matchAllShards(
+      ClusterState state, String name, Predicate<List<CopyView>> condition) {
+    IndexState index = state.getIndex(name);
+    return index == null
+        || IntStream.range(0, index.shards().size())
+            .allMatch(number -> condition.test(CopyView.listCopies(state, index, number)));
+  }
+
+  private static int parseRequiredCopyCount(RestRequest request, int copyCount) {
+    String name = "wait_for_active_shards";
+    int requiredCount = "all".equals(request.getString(name)) ? copyCount : request.getInt(name, 1);
+    if (requiredCount < 0 || requiredCount > copyCount) {
+      throw WulanException.illegalArgument(
+          "invalid %s[%s]: must be from 0 to the number of shard copies [%s]"
+              .formatted(name, requiredCount, copyCount));
+    }
+    return requiredCount;
+  }
+}

@@ -1,0 +1,28 @@
+package wulan.rest.indices;
+
+import java.util.List;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.runtime.WulanException;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+import wulan.state.admin.MetadataRequest;
+
+/** {@code DELETE /{index}}. */
+public record DeleteIndexHandler(AdminContext context) implements RestHandler {
+  @Override
+  public Action prepare(RestRequest request) {
+    List<String> expression = request.getList("index");
+    if (expression.isEmpty()) {
+      throw WulanException.validation("index / indices is missing");
+    }
+    IndexOptions options = IndexParameters.parseOptions(request, IndexOptions.DEFAULT);
+    return context.prepareUpdate(
+        request,
+        state ->
+            new MetadataRequest.DeleteIndices(
+                IndexParameters.listUuids(
+                    IndexResolver.resolveConcreteIndices(state, expression, options))));
+  }
+}

@@ -1,0 +1,223 @@
+package wulan.rest.indices;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.MaintenanceResponse;
+import wulan.replication.protocol.ShardFailures;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.CopyView;
+import wulan.rest.http.FailureWriter;
+import wulan.rest.http.RestResponse;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Failure;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.IndexResolver;
+import wulan.state.IndexState;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+
+/**
+ * Runs one maintenance action on every shard of some indices, with one request for each node, and
+ * follows failovers. A shard without a primary counts as failed. Data loop only.
+ */
+final class MaintenanceBroadcast {
+  private static final long RETRY_INTERVAL_NANOS = Nanos.ofMillis(50);
+
+  /** How long a shard can have no node to send to: enough for an election and a promotion. */
+  private static final long FAILOVER_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+
+  /** The action on one shard's primary, whichever that is, or on one replica. */
+  private static final class Task {
+    final CopyView view;
+    final int copyCount;
+    long firstFailureNanos;
+
+    Task(CopyView view, int copyCount) {
+      this.view = view;
+      this.copyCount = copyCount;
+    }
+  }
+
+  private record Call(List<Task> tasks, Cancellable handle) {}
+
+  private final AdminContext context;
+  private final MaintenanceHandler.Plan plan;
+  private final Callback<RestResponse> callback;
+  private final boolean refresh;
+  private final long deadlineNanos;
+  private final List<Task> waitingTasks = new ArrayList<>();
+  private final Map<NodeInfo, Call> callsByNode = new LinkedHashMap<>();
+  private final List<Map.Entry<CopyView, Failure>> failures = new ArrayList<>();
+  private @Nullable Cancellable retryTimer;
+  private int totalCount;
+  private int successfulCount;
+  private int failedCount;
+
+  MaintenanceBroadcast(
+      AdminContext context, MaintenanceHandler.Plan plan, Callback<RestResponse> callback) {
+    this.context = context;
+    this.plan = plan;
+    this.callback = callback;
+    refresh = plan.action() instanceof MaintenanceRequest.Refresh;
+    deadlineNanos = context.getScheduler().getNanos() + plan.timeoutNanos();
+  }
+
+  void start(ClusterState state, List<IndexState> indices) {
+    for (CopyView view : CopyView.listCopies(state, indices)) {
+      if (view.primary() || !plan.primaryOnly()) {
+        totalCount++;
+        if (view.primary() || (!refresh && view.isActive())) {
+          waitingTasks.add(new Task(view, refresh ? 1 + view.index().replicaCount() : 1));
+        }
+      }
+    }
+    sendTasks();
+  }
+
+  private void sendTasks() {
+    ClusterState state = context.clusterView().getState();
+    cancelObsoleteCalls(state);
+    Map<NodeInfo, List<Task>> tasksByNode = new LinkedHashMap<>();
+    List<Task> tasks = List.copyOf(waitingTasks);
+    waitingTasks.clear();
+    for (Task task : tasks) {
+      NodeInfo node = findNode(state, task);
+      if (state.getIndex(task.view.index().uuid()) == null) {
+        failTask(task, IndexResolver.createIndexNotFound(task.view.index().name()).getFailure());
+      } else if (node == null) {
+        retryTask(
+            task,
+            ShardFailures.createNotPrimary(task.view.getShardId(), "no active copy to send to"));
+      } else if (callsByNode.containsKey(node)) {
+        waitingTasks.add(task);
+      } else {
+        tasksByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(task);
+      }
+    }
+    tasksByNode.forEach((node, nodeTasks) -> sendCall(state, node, nodeTasks));
+    retryTimer = context.getScheduler().schedule(RETRY_INTERVAL_NANOS, this::sendTasks);
+    respondIfComplete();
+  }
+
+  /** Takes tasks back from a node that has lost their copies, because it may never answer. */
+  private void cancelObsoleteCalls(ClusterState state) {
+    for (NodeInfo node : List.copyOf(callsByNode.keySet())) {
+      NodeInfo current = state.getNode(node.id());
+      if (current == null || !current.online() || !current.identity().equals(node.identity())) {
+        Call call = requireNonNull(callsByNode.remove(node));
+        call.handle().cancel();
+        waitingTasks.addAll(call.tasks());
+      }
+    }
+  }
+
+  private @Nullable NodeInfo findNode(ClusterState state, Task task) {
+    ShardRouting routing = state.getShard(task.view.getShardId());
+    if (routing == null) {
+      return null;
+    }
+    ShardCopy copy =
+        task.view.primary()
+            ? routing.findActivePrimary(state)
+            : routing.findCopy(requireNonNull(task.view.node()).id());
+    return copy != null && copy.isActive(state) ? state.getNode(copy.nodeId()) : null;
+  }
+
+  private void sendCall(ClusterState state, NodeInfo node, List<Task> tasks) {
+    long timeoutNanos = Math.max(1, deadlineNanos - context.getScheduler().getNanos());
+    List<ShardId> shardIds = tasks.stream().map(task -> task.view.getShardId()).toList();
+    Cancellable handle =
+        context
+            .getLane()
+            .rpc()
+            .call(
+                node.address(),
+                new MaintenanceRequest(state.version(), timeoutNanos, plan.action(), shardIds),
+                timeoutNanos,
+                Callback.of(
+                    response -> completeCall(node, response.shards()),
+                    failure ->
+                        completeCall(
+                            node,
+                            Collections.nCopies(
+                                tasks.size(),
+                                new MaintenanceResponse.Outcome(0, failure.getFailure())))));
+    callsByNode.put(node, new Call(tasks, handle));
+  }
+
+  private void completeCall(NodeInfo node, List<MaintenanceResponse.Outcome> outcomes) {
+    List<Task> tasks = requireNonNull(callsByNode.remove(node)).tasks();
+    for (int i = 0; i < tasks.size(); i++) {
+      Task task = tasks.get(i);
+      Failure failure = outcomes.get(i).failure();
+      if (failure == null) {
+        successfulCount += Math.min(task.copyCount, outcomes.get(i).successfulCopyCount());
+      } else if (failure.status() == 503 || failure.status() == 429) {
+        retryTask(task, failure);
+      } else {
+        failTask(task, failure);
+      }
+    }
+    respondIfComplete();
+  }
+
+  private void retryTask(Task task, Failure failure) {
+    long nowNanos = context.getScheduler().getNanos();
+    if (task.firstFailureNanos == 0) {
+      task.firstFailureNanos = nowNanos;
+    }
+    if (nowNanos < Math.min(deadlineNanos, task.firstFailureNanos + FAILOVER_TIMEOUT_NANOS)) {
+      waitingTasks.add(task);
+    } else {
+      failTask(task, failure);
+    }
+  }
+
+  private void failTask(Task task, Failure failure) {
+    failedCount += task.copyCount;
+    failures.add(Map.entry(task.view, failure));
+  }
+
+  private void respondIfComplete() {
+    if (waitingTasks.isEmpty() && callsByNode.isEmpty()) {
+      requireNonNull(retryTimer).cancel();
+      int status = failures.isEmpty() ? 200 : failures.getFirst().getValue().status();
+      callback.onSuccess(RestResponse.ofJson(status, this::writeResponse));
+    }
+  }
+
+  private void writeResponse(JsonGenerator generator) throws IOException {
+    generator.writeStartObject();
+    generator.writeObjectFieldStart("_shards");
+    generator.writeNumberField("total", totalCount);
+    generator.writeNumberField("successful", successfulCount);
+    generator.writeNumberField("failed", failedCount);
+    if (!failures.isEmpty()) {
+      generator.writeArrayFieldStart("failures");
+      for (Map.Entry<CopyView, Failure> failure : failures) {
+        generator.writeStartObject();
+        generator.writeNumberField("shard", failure.getKey().shardNumber());
+        generator.writeStringField("index", failure.getKey().index().name());
+        generator.writeFieldName("reason");
+        FailureWriter.writeFailure(generator, failure.getValue());
+        generator.writeEndObject();
+      }
+      generator.writeEndArray();
+    }
+    generator.writeEndObject();
+    generator.writeEndObject();
+  }
+}

@@ -1,0 +1,46 @@
+package wulan.rest.indices;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+import wulan.state.PutMappingRequest;
+
+/** {@code PUT /{index}/_mapping}. */
+public record PutMappingHandler(AdminContext context) implements RestHandler {
+  @Override
+  public Action prepare(RestRequest request) {
+    if (request.getBody().length == 0) {
+      throw new WulanException(400, "parse_exception", "request body is required");
+    }
+    ObjectNode patch = request.getJsonBody();
+    List<String> expression = request.getList("index");
+    IndexOptions options =
+        IndexParameters.parseOptions(request, new IndexOptions(false, false, true, false));
+    boolean writeIndexOnly = request.getBoolean("write_index_only", false);
+    return context.prepareUpdate(
+        request,
+        state -> {
+          List<String> names =
+              writeIndexOnly ? replaceByWriteIndices(state, expression) : expression;
+          return new PutMappingRequest(
+              IndexParameters.listUuids(IndexResolver.resolveIndices(state, names, options)),
+              patch);
+        });
+  }
+
+  private static List<String> replaceByWriteIndices(ClusterState state, List<String> expression) {
+    List<String> names = new ArrayList<>();
+    for (String name : expression) {
+      IndexResolver.DocumentTarget target = IndexResolver.findWriteTarget(state, name, null);
+      names.add(target == null ? name : target.index().metadata().name());
+    }
+    return names;
+  }
+}

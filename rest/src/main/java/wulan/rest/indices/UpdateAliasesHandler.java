@@ -1,0 +1,73 @@
+package wulan.rest.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.JsonFields;
+import wulan.rest.http.Access;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.runtime.WulanException;
+import wulan.state.admin.AliasAction;
+import wulan.state.admin.MetadataRequest;
+
+/**
+ * Changes aliases atomically. The three forms of the request differ only in how they are parsed.
+ */
+public record UpdateAliasesHandler(
+    AdminContext context, Function<RestRequest, List<AliasAction>> parser) implements RestHandler {
+  @Override
+  public Action prepare(RestRequest request) {
+    List<AliasAction> actions = parser.apply(request);
+    for (AliasAction action : actions) {
+      request.getAuthorizer().authorize(Access.ADMIN, String.join(",", action.indexExpression()));
+      if (action instanceof AliasAction.Add add) {
+        request.getAuthorizer().authorize(Access.ADMIN, add.alias().name());
+      }
+    }
+    return context.prepareUpdate(
+        request, _ -> new MetadataRequest.UpdateAliases(context.generateId(), actions));
+  }
+
+  /** Parses {@code POST /_aliases}. */
+  public static List<AliasAction> parseActionList(RestRequest request) {
+    ObjectNode body = request.getJsonBody();
+    JsonFields.checkKeys(body, "aliases", List.of("actions"));
+    JsonNode elements = body.path("actions");
+    if (!elements.isArray() || elements.isEmpty()) {
+      throw WulanException.illegalArgument(
+          "No action specified: [actions] must be a non-empty array");
+    }
+    List<AliasAction> actions = new ArrayList<>();
+    for (JsonNode element : elements) {
+      var action = JsonFields.requireSingleField(element, "actions");
+      actions.addAll(AliasParser.parseAction(action.getKey(), action.getValue()));
+    }
+    return actions;
+  }
+
+  /** Parses {@code PUT /{index}/_alias/{name}}. Names in the body override those in the path. */
+  public static List<AliasAction> parsePut(RestRequest request) {
+    ObjectNode fields = request.getJsonBody();
+    List<String> indices = request.getList("index");
+    String name = request.getString("name");
+    if (!fields.has("index") && !fields.has("indices") && !indices.isEmpty()) {
+      indices.forEach(fields.putArray("indices")::add);
+    }
+    if (!fields.has("alias") && !fields.has("aliases") && name != null) {
+      fields.put("alias", name);
+    }
+    return AliasParser.parseAction("add", fields);
+  }
+
+  /** Parses {@code DELETE /{index}/_alias/{name}}. */
+  public static List<AliasAction> parseDelete(RestRequest request) {
+    if (request.getList("index").isEmpty()) {
+      throw WulanException.validation("index is missing");
+    }
+    return List.of(new AliasAction.Remove(request.getList("index"), request.getList("name"), null));
+  }
+}
