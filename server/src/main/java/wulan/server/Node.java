@@ -15,7 +15,6 @@ import wulan.rest.security.CredentialGuard;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Units;
 import wulan.server.runtime.DataDirectory;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.server.security.SecurityDirectory;
@@ -39,7 +38,7 @@ public final class Node implements Closeable {
   /** Starts a node. {@code haltAction} ends it abruptly after a failed fsync or a defect. */
   public Node(NodeOptions options, Runnable haltAction) throws IOException {
     options.validate();
-    long maxBodyBytes = Units.parseBytes("--max-content-length", options.maxContentLength);
+
     SecurityDirectory security =
         options.securityDirectory == null ? null : new SecurityDirectory(options.securityDirectory);
     runtime =
@@ -71,7 +70,7 @@ public final class Node implements Closeable {
             guard,
             (_, _, _, _) -> {},
             security == null ? null : security.createHttpContext(),
-            maxBodyBytes);
+            options.getMaxBodyBytes());
     ChannelFuture transportBinding = runtime.getTransport().bind(options.getTransportBindAddress());
     ChannelFuture httpBinding =
         httpServer.bind(options.getHttpBindAddress(), httpLoops, EventLoops.getServerChannelType());

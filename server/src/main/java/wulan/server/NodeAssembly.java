@@ -2,11 +2,33 @@ package wulan.server;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.util.Version;
+import org.jspecify.annotations.Nullable;
 import wulan.coordinator.cluster.ClusterService;
+import wulan.coordinator.document.DocumentCoordinator;
+import wulan.coordinator.search.SearchCoordinator;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.document.SchemaTextAnalyzer;
+import wulan.engine.document.SchemaValidator;
+import wulan.master.allocation.Allocator;
+import wulan.master.metadata.CredentialComponent;
+import wulan.master.metadata.MetadataComponent;
+import wulan.master.service.MasterService;
+import wulan.master.shard.ShardSupervisor;
+import wulan.rest.AdminRoutes;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.document.AnalyzeHandler;
+import wulan.rest.document.DocumentRoutes;
 import wulan.rest.http.RestRouter;
+import wulan.rest.query.QueryParser;
+import wulan.rest.search.SearchRoutes;
+import wulan.rest.security.CredentialRoutes;
 import wulan.runtime.Disk;
+import wulan.runtime.Lane;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.state.ClusterView;
+import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
 import wulan.state.NodeReport;
 
@@ -14,8 +36,10 @@ import wulan.state.NodeReport;
 final class NodeAssembly implements Closeable {
   private final RestRouter router = new RestRouter();
   private final ClusterService clusterService;
+  private final @Nullable MasterService masterService;
 
   NodeAssembly(ProcessRuntime runtime, NodeOptions options) throws IOException {
+    IndexSchemas schemas = new IndexSchemas();
     NodeInfo localNode =
         new NodeInfo(
             runtime.getIdentity(),
@@ -26,7 +50,20 @@ final class NodeAssembly implements Closeable {
             options.isDataNode(),
             true,
             false);
+    masterService =
+        options.isMasterEligible()
+            ? new MasterService(
+                runtime,
+                options.getMasterAddresses(),
+                context ->
+                    List.of(
+                        new MetadataComponent(context, new SchemaValidator(schemas)),
+                        new CredentialComponent(),
+                        new Allocator(context),
+                        new ShardSupervisor(context)))
+            : null;
     clusterService = new ClusterService(runtime, localNode, options.getMasterAddresses());
+    registerRoutes(runtime, options, schemas);
     Disk.Usage usage = runtime.getDisk().getUsage();
     clusterService.start(() -> new NodeReport(0, 0, usage));
   }
@@ -39,8 +76,31 @@ final class NodeAssembly implements Closeable {
     return router;
   }
 
-  void handOverDuties() {}
+  void handOverDuties() {
+    if (masterService != null) {
+      masterService.handOverLeadership(() -> {});
+    }
+  }
 
   @Override
   public void close() throws IOException {}
+
+  private void registerRoutes(ProcessRuntime runtime, NodeOptions options, IndexSchemas schemas) {
+    ClusterView view = clusterService.getClusterView();
+    MasterClient masterClient = clusterService.getMasterClient();
+    AdminContext adminContext =
+        new AdminContext(
+            runtime, view, masterClient, () -> clusterService.getStats().masterAddress() != null);
+    AdminRoutes.register(
+        router, adminContext, options.name, Version.LATEST.toString(), options.getMaxBodyBytes());
+    DocumentRoutes.register(
+        router,
+        new DocumentCoordinator(runtime, view, masterClient, Runtime.getRuntime().maxMemory() / 8));
+    SearchRoutes.register(router, new SearchCoordinator(runtime, view, QueryParser::parseQuery));
+    AnalyzeHandler.register(router, runtime, view, new SchemaTextAnalyzer(schemas));
+    if (options.securityDirectory != null) {
+      new CredentialRoutes(view, masterClient, runtime.getScheduler(Lane.Kind.DATA))
+          .register(router);
+    }
+  }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.Units;
 
 /** The options of {@code wulan node}. Each can also come from the environment or a YAML file. */
 public final class NodeOptions {
@@ -109,6 +110,10 @@ public final class NodeOptions {
     return masterAddresses.isEmpty()
         ? List.of(transportAddress)
         : masterAddresses.stream().distinct().toList();
+  }
+
+  long getMaxBodyBytes() {
+    return Units.parseBytes("--max-content-length", maxContentLength);
   }
 
   boolean isMasterEligible() {
