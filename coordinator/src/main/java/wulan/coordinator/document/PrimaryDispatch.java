@@ -85,9 +85,8 @@ abstract class PrimaryDispatch<I, R extends Message> {
     return 0;
   }
 
-  /** Adds an item to its shard's batch. Throws a 400 if the index requires a routing value. */
-  protected final void addItem(
-      IndexResolver.DocumentTarget target, String id, int itemIndex, I item) {
+  /** Returns the custom routing value or the ID. Throws a 400 if the index requires the former. */
+  static String getRoutingValue(IndexResolver.DocumentTarget target, String id) {
     IndexMetadata index = target.index().metadata();
     if (target.routing() == null && index.mapping().isRoutingRequired()) {
       throw new Failure(
@@ -97,11 +96,16 @@ abstract class PrimaryDispatch<I, R extends Message> {
           .withDetail("index", index.name())
           .toException();
     }
+    return target.routing() == null ? id : target.routing();
+  }
+
+  /** Adds an item to its shard's batch, or throws as {@link #getRoutingValue} does. */
+  protected final void addItem(
+      IndexResolver.DocumentTarget target, String id, int itemIndex, I item) {
+    IndexMetadata index = target.index().metadata();
     ShardId shardId =
         new ShardId(
-            index.uuid(),
-            DocumentRouting.computeShardNumber(
-                index, target.routing() == null ? id : target.routing()));
+            index.uuid(), DocumentRouting.computeShardNumber(index, getRoutingValue(target, id)));
     ShardBatch<I> batch = batches.computeIfAbsent(shardId, _ -> new ShardBatch<>(shardId, index));
     batch.items.add(item);
     batch.itemIndices.add(itemIndex);

@@ -5,20 +5,17 @@ import java.util.function.Function;
 import wulan.api.document.DocumentRead;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.ReadOutcome;
+import wulan.coordinator.document.RefreshedReader;
+import wulan.coordinator.search.Preference;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
+import wulan.runtime.Callback;
 
 /**
  * Executes gets as their {@code realtime}, {@code refresh} and {@code preference} parameters ask.
  */
-final class DocumentReader {
-  private final DocumentCoordinator coordinator;
-
-  DocumentReader(DocumentCoordinator coordinator) {
-    this.coordinator = coordinator;
-  }
-
+record DocumentReader(DocumentCoordinator coordinator, RefreshedReader refreshedReader) {
   /** Reads the parameters, and returns the action that passes the outcomes to {@code responder}. */
   RestHandler.Action prepareReads(
       RestRequest request,
@@ -26,14 +23,17 @@ final class DocumentReader {
       Function<List<ReadOutcome>, RestResponse> responder) {
     List<DocumentRead> reads = gets.stream().map(GetSpec::read).toList();
     boolean refresh = request.getBoolean("refresh", false);
-    // Every copy would give the primary's answer, so a preference among copies changes nothing.
-    request.getString("preference");
+    boolean realtime = request.getBoolean("realtime", true);
+    // A realtime get has one right answer, which only the primary can give, whatever the
+    // preference.
+    Preference preference = Preference.parse(request.getString("preference"));
     return callback -> {
+      Callback<List<ReadOutcome>> respond =
+          callback.onResult(outcomes -> callback.onSuccess(responder.apply(outcomes)));
       Runnable readDocuments =
-          () ->
-              coordinator.readDocuments(
-                  reads,
-                  callback.onResult(outcomes -> callback.onSuccess(responder.apply(outcomes))));
+          realtime
+              ? () -> coordinator.readDocuments(reads, respond)
+              : () -> refreshedReader.readDocuments(reads, preference, respond);
       if (refresh) {
         coordinator.refreshShards(reads, callback.onResult(_ -> readDocuments.run()));
       } else {

@@ -1,14 +1,24 @@
 package wulan.rest.document;
 
 import wulan.coordinator.document.DocumentCoordinator;
+import wulan.coordinator.document.RefreshedReader;
+import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestRouter;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeRuntime;
+import wulan.state.ClusterView;
 
 /** The routes of the document API. */
 public final class DocumentRoutes {
   private DocumentRoutes() {}
 
-  public static void register(RestRouter router, DocumentCoordinator coordinator) {
+  public static void register(
+      RestRouter router,
+      NodeRuntime runtime,
+      ClusterView clusterView,
+      DocumentCoordinator coordinator,
+      SearchCoordinator searchCoordinator) {
     WriteHandler indexHandler = new WriteHandler(coordinator, "index");
     router.register("PUT,POST", Access.WRITE, indexHandler, "/{index}/_doc/{id}");
     router.register("POST", Access.WRITE, indexHandler, "/{index}/_doc");
@@ -20,9 +30,17 @@ public final class DocumentRoutes {
         "DELETE", Access.WRITE, new WriteHandler(coordinator, "delete"), "/{index}/_doc/{id}");
     router.register("PUT,POST", null, new BulkHandler(coordinator), "/_bulk", "/{index}/_bulk");
 
-    DocumentReader reader = new DocumentReader(coordinator);
+    DocumentReader reader =
+        new DocumentReader(
+            coordinator, new RefreshedReader(runtime, clusterView, searchCoordinator));
     router.register("GET,HEAD", Access.READ, new GetHandler(reader, false), "/{index}/_doc/{id}");
     router.register("GET,HEAD", Access.READ, new GetHandler(reader, true), "/{index}/_source/{id}");
     router.register("GET,POST", null, new MultiGetHandler(reader), "/_mget", "/{index}/_mget");
+
+    ScrollJobs jobs =
+        new ScrollJobs(runtime.getLane(Lane.Kind.DATA).scheduler(), searchCoordinator, coordinator);
+    router.register(
+        "POST", Access.WRITE, new DeleteByQueryHandler(jobs), "/{index}/_delete_by_query");
+    router.register("POST", null, new ReindexHandler(jobs, clusterView), "/_reindex");
   }
 }

@@ -19,7 +19,7 @@ import wulan.runtime.WulanException;
 import wulan.state.IndexOptions;
 
 /** Parses the URL parameters of a search, which {@code _msearch} takes from each header line. */
-final class SearchParameters {
+public final class SearchParameters {
   /** The parameters that replace the body's key of the same name. */
   private static final List<String> SCALAR_BODY_KEYS =
       List.of("from", "size", "timeout", "terminate_after", "track_total_hits");
@@ -65,7 +65,7 @@ final class SearchParameters {
     return overrides;
   }
 
-  static SearchScope parseScope(RestRequest request) {
+  public static SearchScope parseScope(RestRequest request) {
     request.getBoolean("ignore_throttled", true); // No index is throttled.
     return new SearchScope(
         request.getList("index"),

@@ -14,14 +14,14 @@ import wulan.runtime.WulanException;
 import wulan.state.mapping.GeoPoint;
 
 /** Parses the {@code sort} of a search. Malformed input is a 400. */
-final class SortParser {
+public final class SortParser {
   /** The most keys of one sort. */
   private static final int MAX_KEY_COUNT = 64;
 
   private SortParser() {}
 
   /** Parses a key or an array of keys. */
-  static List<SortKey> parseSort(@Nullable JsonNode json) {
+  public static List<SortKey> parseSort(@Nullable JsonNode json) {
     List<SortKey> keys = new ArrayList<>();
     for (JsonNode element : JsonOptions.toList(json, Function.identity())) {
       if (element.isTextual()) {

@@ -1,0 +1,121 @@
+package wulan.coordinator.document;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import wulan.api.document.DocumentRead;
+import wulan.api.document.SourceFilter;
+import wulan.api.query.Query;
+import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchBody;
+import wulan.coordinator.search.Preference;
+import wulan.coordinator.search.SearchCoordinator;
+import wulan.coordinator.search.SearchRequest;
+import wulan.coordinator.search.SearchScope;
+import wulan.replication.StoredDocument;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterView;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+
+/** Serves gets with {@code realtime=false}, which see what a search sees. Data loop only. */
+public final class RefreshedReader {
+  private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
+  private static final HitsRequest ONE_HIT =
+      new HitsRequest(0, 1, List.of(), false, ScrollWriter.createFetchOptions(SourceFilter.ALL));
+
+  private final Scheduler scheduler;
+  private final ClusterView clusterView;
+  private final SearchCoordinator searchCoordinator;
+
+  public RefreshedReader(
+      NodeRuntime runtime, ClusterView clusterView, SearchCoordinator searchCoordinator) {
+    this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    this.clusterView = clusterView;
+    this.searchCoordinator = searchCoordinator;
+  }
+
+  /** Reads the documents one after another, and calls back with one outcome for each. */
+  public void readDocuments(
+      List<DocumentRead> reads, Preference preference, Callback<List<ReadOutcome>> callback) {
+    clusterView.awaitLease(
+        LEASE_TIMEOUT_NANOS,
+        callback.onResult(_ -> readRemaining(reads, preference, new ArrayList<>(), callback)));
+  }
+
+  private void readRemaining(
+      List<DocumentRead> reads,
+      Preference preference,
+      List<ReadOutcome> outcomes,
+      Callback<List<ReadOutcome>> callback) {
+    if (outcomes.size() == reads.size()) {
+      callback.onSuccess(outcomes);
+      return;
+    }
+    readDocument(
+        reads.get(outcomes.size()),
+        preference,
+        outcome -> {
+          outcomes.add(outcome);
+          scheduler.execute(() -> readRemaining(reads, preference, outcomes, callback));
+        });
+  }
+
+  private void readDocument(DocumentRead read, Preference preference, Consumer<ReadOutcome> next) {
+    IndexResolver.DocumentTarget target;
+    String routingValue;
+    try {
+      target =
+          IndexResolver.resolveReadTarget(clusterView.getState(), read.index(), read.routing());
+      routingValue = PrimaryDispatch.getRoutingValue(target, read.id());
+    } catch (WulanException failure) {
+      next.accept(new ReadOutcome(null, null, failure.getFailure()));
+      return;
+    }
+    IndexMetadata index = target.index().metadata();
+    SearchScope scope =
+        new SearchScope(
+            List.of(index.name()), IndexOptions.DEFAULT, List.of(routingValue), preference);
+    SearchRequest request =
+        new SearchRequest(
+            scope,
+            SearchBody.of(new Query.Ids(List.of(read.id())), ONE_HIT),
+            SearchRequest.DEFAULT_TIMEOUT_NANOS,
+            false,
+            false);
+    searchCoordinator.search(
+        request,
+        Callback.of(
+            response ->
+                next.accept(
+                    new ReadOutcome(
+                        index,
+                        response.hits().hits().stream()
+                            .findFirst()
+                            .map(RefreshedReader::toDocument)
+                            .orElse(null),
+                        null)),
+            failure -> next.accept(new ReadOutcome(index, null, failure.getFailure()))));
+  }
+
+  private static StoredDocument toDocument(Hit hit) {
+    HitContent content = requireNonNull(hit.content());
+    return new StoredDocument(
+        content.primaryTerm(),
+        hit.seqNo(),
+        content.version(),
+        false,
+        content.routing(),
+        content.source());
+  }
+}

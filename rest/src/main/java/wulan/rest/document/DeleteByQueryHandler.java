@@ -1,0 +1,58 @@
+package wulan.rest.document;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import wulan.api.document.DocumentWrite;
+import wulan.api.document.SourceFilter;
+import wulan.api.query.Query;
+import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
+import wulan.api.write.WriteItem;
+import wulan.coordinator.search.SearchRequest;
+import wulan.rest.http.Access;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.query.JsonOptions;
+import wulan.rest.query.QueryParser;
+import wulan.rest.search.SearchParameters;
+import wulan.runtime.WulanException;
+
+/**
+ * Serves {@code _delete_by_query}. A document that changed after the search is a conflict, and is
+ * kept.
+ */
+record DeleteByQueryHandler(ScrollJobs jobs) implements RestHandler {
+  @Override
+  public Action prepare(RestRequest request) {
+    request.getAuthorizer().authorize(Access.READ, request.getRequiredString("index"));
+    JsonOptions body = new JsonOptions("delete_by_query", request.getJsonBody());
+    JsonNode bodyQuery = body.findNode("query");
+    Query query = QueryParser.parseUriQuery(request);
+    if (query == null) {
+      if (bodyQuery == null) {
+        throw WulanException.validation("query is missing");
+      }
+      query = QueryParser.parseQuery(bodyQuery);
+    }
+    SearchRequest search =
+        ScrollJobs.createSearch(
+            SearchParameters.parseScope(request),
+            query,
+            body.findNode("sort"),
+            request.getInt("scroll_size", ScrollJobs.DEFAULT_BATCH_SIZE),
+            SourceFilter.NONE);
+    return jobs.prepareJob(request, body, search, DeleteByQueryHandler::toDelete, false);
+  }
+
+  private static DocumentWrite toDelete(Hit hit) {
+    HitContent content = requireNonNull(hit.content());
+    return new DocumentWrite(
+        content.index(),
+        content.id(),
+        content.routing(),
+        new WriteItem.Delete(),
+        new WriteItem.IfSeqNo(hit.seqNo(), content.primaryTerm()),
+        false);
+  }
+}

@@ -1,0 +1,126 @@
+package wulan.rest.document;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.stream.Stream;
+import wulan.api.document.DocumentWrite;
+import wulan.api.document.SourceFilter;
+import wulan.api.query.Query;
+import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
+import wulan.api.write.WriteItem;
+import wulan.coordinator.search.SearchRequest;
+import wulan.coordinator.search.SearchScope;
+import wulan.rest.http.Access;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.query.JsonOptions;
+import wulan.rest.query.QueryParser;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+
+/** Serves {@code _reindex} within this cluster. */
+record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestHandler {
+  /**
+   * The {@code dest} object. {@code routing} is {@code keep}, {@code discard} or {@code =value}.
+   */
+  private record Destination(
+      String index, boolean createOnly, String versionType, String routing, boolean requireAlias) {
+    DocumentWrite toWrite(Hit hit) {
+      HitContent content = requireNonNull(hit.content());
+      byte[] source = requireNonNull(content.source());
+      String newRouting =
+          routing.equals("keep")
+              ? content.routing()
+              : routing.equals("discard") ? null : routing.substring(1);
+      WriteItem.Condition condition =
+          versionType.equals("internal")
+              ? WriteItem.Condition.NONE
+              : new WriteItem.ExternalVersion(
+                  content.version(), versionType.equals("external_gte"));
+      return new DocumentWrite(
+          index,
+          content.id(),
+          newRouting,
+          createOnly ? new WriteItem.Create(source) : new WriteItem.Index(source),
+          condition,
+          requireAlias);
+    }
+  }
+
+  @Override
+  public Action prepare(RestRequest request) {
+    JsonOptions body = new JsonOptions("reindex", request.getJsonBody());
+    SearchRequest search = parseSource(new JsonOptions("source", body.getNode("source")));
+    Destination destination =
+        parseDestination(
+            new JsonOptions("dest", body.getNode("dest")),
+            request.getBoolean("require_alias", false));
+    request.getAuthorizer().authorize(Access.READ, search.scope().toIndexExpression());
+    request.getAuthorizer().authorize(Access.WRITE, destination.index());
+    Action job = jobs.prepareJob(request, body, search, destination::toWrite, true);
+    return callback -> {
+      ClusterState state = clusterView.getState();
+      IndexResolver.DocumentTarget target =
+          IndexResolver.findWriteTarget(state, destination.index(), null);
+      if (target != null
+          && IndexResolver.resolveIndices(state, search.scope().indices(), IndexOptions.LENIENT)
+              .stream()
+              .anyMatch(source -> source == target.index())) {
+        throw WulanException.validation(
+            "reindex cannot write into an index its reading from ["
+                + target.index().metadata().name()
+                + "]");
+      }
+      job.execute(callback);
+    };
+  }
+
+  private static SearchRequest parseSource(JsonOptions source) {
+    List<String> indices =
+        source.getStrings("index").stream().flatMap(names -> Stream.of(names.split(","))).toList();
+    JsonNode query = source.findNode("query");
+    JsonNode sourceJson = source.findNode("_source");
+    SourceFilter filter = sourceJson == null ? SourceFilter.ALL : SourceFilter.parse(sourceJson);
+    if (indices.isEmpty() || !filter.enabled()) {
+      throw WulanException.validation(
+          indices.isEmpty()
+              ? "use _all if you really want to copy from all existing indexes"
+              : "_source:false is not supported in this context");
+    }
+    SearchRequest search =
+        ScrollJobs.createSearch(
+            SearchScope.of(indices),
+            query == null ? new Query.MatchAll() : QueryParser.parseQuery(query),
+            source.findNode("sort"),
+            source.getInt("size", ScrollJobs.DEFAULT_BATCH_SIZE, 1),
+            filter);
+    source.checkFullyRead();
+    return search;
+  }
+
+  private static Destination parseDestination(JsonOptions dest, boolean requireAlias) {
+    Destination destination =
+        new Destination(
+            dest.getString("index"),
+            dest.getChoice("op_type", "index", "create").equals("create"),
+            dest.getChoice("version_type", "internal", "external", "external_gt", "external_gte"),
+            dest.getString("routing", "keep"),
+            requireAlias);
+    dest.checkFullyRead();
+    if (!destination.routing().matches("(?s)keep|discard|=.+")) {
+      throw WulanException.validation(
+          "routing must be unset, [keep], [discard] or [=<some new value>]");
+    }
+    if (destination.createOnly() && !destination.versionType().equals("internal")) {
+      throw WulanException.validation(
+          "create operations only support internal versioning. use index instead");
+    }
+    return destination;
+  }
+}
