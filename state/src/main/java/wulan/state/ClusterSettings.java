@@ -64,6 +64,15 @@ public final class ClusterSettings {
   public static final Setting<Long> RECOVERY_MAX_BYTES_PER_SECOND =
       REGISTRY.register(ofBytes("indices.recovery.max_bytes_per_sec", "0b"));
 
+  /**
+   * {@code feedback} follows search latency up to the ceiling. {@code fixed} (the ceiling) and
+   * {@code none} recover faster but slow searches down; see journal/recovery-throttle.md.
+   */
+  public static final Setting<String> RECOVERY_THROTTLE =
+      REGISTRY.register(
+          Setting.ofChoice(
+              "cluster.routing.recovery.throttle", "feedback", "feedback", "fixed", "none"));
+
   // Search.
   public static final Setting<Integer> MAX_BUCKETS =
       REGISTRY.register(ofInt("search.max_buckets", 65_535, 0));

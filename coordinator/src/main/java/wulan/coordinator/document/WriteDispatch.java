@@ -37,6 +37,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private final WriteOptions options;
   private final Callback<List<WriteOutcome>> callback;
   private final long requestId;
+  private int attemptCount;
   private final long startNanos;
   private WriteOutcome[] outcomes = {};
 
@@ -140,6 +141,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
           new WriteRequest.Shard(
               batch.shardId,
               batch.primaryTerm,
+              ++attemptCount,
               batch.possiblyExecuted,
               batch.knownCommitPoint,
               batch.items));

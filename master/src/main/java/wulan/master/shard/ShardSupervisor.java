@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.master.ChangeCursor;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.runtime.Ids;
@@ -47,8 +48,8 @@ public final class ShardSupervisor implements MasterComponent {
   private final ShardLocations locations = new ShardLocations();
   private final Map<ShardId, RestartElection> elections = new TreeMap<>();
   private final Set<ShardId> dirtyShards = new TreeSet<>();
-  private @Nullable StateBuilder examinedBuilder;
-  private int examinedChangeCount;
+  private final ChangeCursor changeCursor = new ChangeCursor();
+  private boolean scanned;
   private long nextElectionCheckNanos;
 
   /** The addresses of online nodes; computed on demand, and dropped when a node changes. */
@@ -143,22 +144,19 @@ public final class ShardSupervisor implements MasterComponent {
       }
     }
     dirtyShards.clear();
-    examinedChangeCount = builder.getChanges().size();
   }
 
   private void collectChanges(StateBuilder builder) {
     ClusterState state = builder.getState();
-    if (examinedBuilder == null) {
+    if (!scanned) {
+      scanned = true;
       for (IndexState index : state.indices().values()) {
         for (int number = 0; number < index.shards().size(); number++) {
           dirtyShards.add(new ShardId(index.metadata().uuid(), number));
         }
       }
     }
-    List<StateChange> changes = builder.getChanges();
-    int start = builder == examinedBuilder ? examinedChangeCount : 0;
-    examinedBuilder = builder;
-    for (StateChange change : changes.subList(start, changes.size())) {
+    for (StateChange change : changeCursor.readChanges(builder)) {
       switch (change) {
         case StateChange.PutShard putShard -> dirtyShards.add(putShard.shardId());
         case StateChange.PutNode(NodeInfo node) -> markNodeChanged(state, node.id());

@@ -62,7 +62,7 @@ public final class NodeLog {
   }
 
   /** Releases the oldest segment, which no copy may need for its own restart. */
-  public void releaseOldestSegment() {
+  public void releaseOldestSegment(Runnable onReleased) {
     if (releasing) {
       return;
     }
@@ -75,6 +75,7 @@ public final class NodeLog {
         () -> {
           releasing = false;
           wal.releaseBefore(position);
+          onReleased.run();
         });
   }
 

@@ -211,7 +211,7 @@ public final class ShardLog {
       return;
     }
     rewriting = true;
-    long firstSeqNo = index.flushedSeqNo + 1;
+    long firstSeqNo = Math.max(getFirstSeqNo(), index.flushedSeqNo + 1);
     long expectedGeneration = generation;
     executor.submit(
         prepareRead(firstSeqNo, getLastSeqNo()),

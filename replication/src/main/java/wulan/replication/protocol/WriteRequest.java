@@ -25,6 +25,8 @@ public record WriteRequest(
    * The items of one shard, executed in order.
    *
    * @param primaryTerm the term in the coordinator's state; any other term refuses the request
+   * @param attempt higher in each message for this request and shard; a delayed earlier one is
+   *     refused
    * @param retry whether an earlier attempt ended in a transport failure, was cancelled, or had an
    *     unknown outcome
    * @param knownCommitPoint a sequence number assigned before the first attempt. Send -1, until
@@ -33,6 +35,7 @@ public record WriteRequest(
   public record Shard(
       ShardId shardId,
       long primaryTerm,
+      int attempt,
       boolean retry,
       long knownCommitPoint,
       List<WriteItem> items) {}

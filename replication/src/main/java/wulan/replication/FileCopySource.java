@@ -1,0 +1,132 @@
+package wulan.replication;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.replication.FileCopyMessages.Chunk;
+import wulan.replication.FileCopyMessages.FileList;
+import wulan.replication.protocol.ShardFailures;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+
+/** Serves pinned commits of a primary to the copies that recover from its files. Data loop only. */
+final class FileCopySource {
+  private static final Logger LOG = LoggerFactory.getLogger(FileCopySource.class);
+  private static final long IDLE_TIMEOUT_NANOS = Nanos.ofSeconds(120);
+
+  private static final class Pin {
+    final StreamMessage.Header header;
+    final ShardStore.PinnedCommit commit;
+    long expiryNanos;
+
+    Pin(StreamMessage.Header header, ShardStore.PinnedCommit commit, long expiryNanos) {
+      this.header = header;
+      this.commit = commit;
+      this.expiryNanos = expiryNanos;
+    }
+  }
+
+  private record PinnedFiles(ShardStore.PinnedCommit commit, List<ShardStore.StoreFile> files) {}
+
+  private final ReplicationContext context;
+  private final ReplicationGroup group;
+  private final StoreDriver store;
+  private final Map<Long, Pin> pinsByCommitId = new TreeMap<>();
+
+  FileCopySource(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
+    this.context = context;
+    this.group = group;
+    this.store = store;
+  }
+
+  void listFiles(FileCopyMessages.ListFiles request, Callback<FileList> reply) {
+    if (!isCopyingFiles(request.header())) {
+      throw createEndedFailure();
+    }
+    store.awaitFlush(
+        reply.onResult(
+            _ ->
+                store.runTask(
+                    context.backgroundExecutor,
+                    shardStore -> {
+                      ShardStore.PinnedCommit commit = shardStore.pinLastCommit();
+                      return new PinnedFiles(commit, commit.listFiles());
+                    },
+                    reply.onResult(pinned -> registerPin(request.header(), pinned, reply)))));
+  }
+
+  void readChunk(FileCopyMessages.ReadChunk request, Callback<Chunk> reply) {
+    Pin pin = pinsByCommitId.get(request.commitId());
+    if (pin == null) {
+      throw createEndedFailure();
+    }
+    pin.expiryNanos = context.scheduler.getNanos() + IDLE_TIMEOUT_NANOS;
+    context.throttle.awaitSendPermit(
+        request.length(),
+        () ->
+            context.backgroundExecutor.submit(
+                () ->
+                    new Chunk(
+                        pin.commit.readFile(request.name(), request.offset(), request.length())),
+                reply));
+  }
+
+  /** Unpins the commits whose session has ended, or that have been idle until {@code nowNanos}. */
+  void releaseIdle(long nowNanos) {
+    if (!pinsByCommitId.isEmpty()) {
+      releaseMatching(pin -> pin.expiryNanos <= nowNanos || !isCopyingFiles(pin.header));
+    }
+  }
+
+  private void registerPin(
+      StreamMessage.Header header, PinnedFiles pinned, Callback<FileList> reply) {
+    long commitId = group.createStamp();
+    long nowNanos = context.scheduler.getNanos();
+    pinsByCommitId.put(commitId, new Pin(header, pinned.commit, nowNanos + IDLE_TIMEOUT_NANOS));
+    releaseIdle(nowNanos);
+    if (pinsByCommitId.containsKey(commitId)) {
+      reply.onSuccess(new FileList(commitId, pinned.files));
+    } else {
+      reply.onFailure(createEndedFailure());
+    }
+  }
+
+  private void releaseMatching(Predicate<Pin> predicate) {
+    for (Iterator<Pin> pins = pinsByCommitId.values().iterator(); pins.hasNext(); ) {
+      Pin pin = pins.next();
+      if (predicate.test(pin)) {
+        pins.remove();
+        context.backgroundExecutor.submit(
+            () -> {
+              pin.commit.close();
+              return Unit.INSTANCE;
+            },
+            Callback.of(
+                _ -> {},
+                failure ->
+                    LOG.debug(
+                        "shard {}: cannot unpin a commit: {}",
+                        group.shardId,
+                        failure.getMessage())));
+      }
+    }
+  }
+
+  private boolean isCopyingFiles(StreamMessage.Header header) {
+    ReplicaStream stream = group.inSync.findStream(header.allocationId(), header.bootId());
+    return !group.isClosed()
+        && header.primaryTerm() == group.primaryTerm
+        && stream != null
+        && stream.isCopyingFiles(header.session());
+  }
+
+  private WulanException createEndedFailure() {
+    return ShardFailures.createNotPrimary(group.shardId, "the file copy has ended").toException();
+  }
+}

@@ -1,0 +1,180 @@
+package wulan.replication;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.log.ShardLog;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
+import wulan.state.ClusterState;
+import wulan.state.IndexState;
+import wulan.state.MasterClient;
+import wulan.state.NodeInfo;
+import wulan.state.ShardRouting;
+import wulan.state.StateChange;
+import wulan.state.shard.ReportCopiesRequest;
+import wulan.wal.WriteAheadLog;
+
+/** The shard copies of this node, kept in line with the cluster state. Data loop only. */
+final class LocalCopies implements LocalCopy.Owner, ReadLeases {
+  /** Lease rounds of all primaries start together, so that each pair of nodes shares frames. */
+  private static final int LEASE_ROUND_TICKS = 20;
+
+  private static final int REPORT_TICKS = 10;
+  private static final long REPORT_TIMEOUT_NANOS = Nanos.ofSeconds(5);
+
+  private final ReplicationContext context;
+  private final NavigableMap<ShardId, LocalCopy> copies = new TreeMap<>();
+  private boolean joined;
+  private long tickCount;
+  private boolean reportScheduled;
+  private boolean reportInFlight;
+
+  /** Finds the copies on disk. Blocks. */
+  LocalCopies(ReplicationContext context) throws IOException {
+    this.context = context;
+    context.stores.listShards().forEach(this::addCopy);
+    context.nodeLog.listShards().forEach(this::addCopy);
+  }
+
+  @Nullable LocalCopy findCopy(ShardId shardId) {
+    return copies.get(shardId);
+  }
+
+  List<LocalCopy> listCopies() {
+    return List.copyOf(copies.values());
+  }
+
+  /** Takes time in proportion to the changes and the local copies, except after a snapshot. */
+  void applyState(ClusterState state, @Nullable List<StateChange> changes) {
+    NodeInfo localNode = state.getNode(context.identity.id());
+    boolean wasJoined = joined;
+    // An earlier state could lack an index that this disk holds, and its files would be deleted.
+    joined |= localNode != null && localNode.identity().bootId() == context.identity.bootId();
+    if (!joined) {
+      return;
+    }
+    if (changes == null || !wasJoined) {
+      for (IndexState index : state.indices().values()) {
+        for (int number = 0; number < index.shards().size(); number++) {
+          addIfAssigned(new ShardId(index.metadata().uuid(), number), index.shards().get(number));
+        }
+      }
+    } else {
+      for (StateChange change : changes) {
+        if (change instanceof StateChange.PutShard(ShardId shardId, ShardRouting routing)) {
+          addIfAssigned(shardId, routing);
+        }
+      }
+    }
+    context.throttle.applySettings(state);
+    listCopies().forEach(LocalCopy::reconcile);
+  }
+
+  void tick() {
+    if (!joined) {
+      return;
+    }
+    tickCount++;
+    for (LocalCopy copy : listCopies()) {
+      Primary primary = copy.getPrimary();
+      if (primary != null && tickCount % LEASE_ROUND_TICKS == 0) {
+        primary.group.startLeaseRound();
+      }
+      copy.tick();
+    }
+    if (tickCount % REPORT_TICKS == 0) {
+      sendReports();
+    }
+    trimWal();
+    context.throttle.tick();
+  }
+
+  @Override
+  public void scheduleReports() {
+    if (!reportScheduled) {
+      reportScheduled = true;
+      context.scheduler.schedule(Nanos.ofMillis(10), this::sendReports);
+    }
+  }
+
+  @Override
+  public void removeCopy(ShardId shardId) {
+    copies.remove(shardId);
+    context.nodeLog.removeLog(shardId);
+  }
+
+  @Override
+  public boolean isReadable(ShardId shardId) {
+    LocalCopy copy = copies.get(shardId);
+    return copy != null && copy.isReadable();
+  }
+
+  @Override
+  public void awaitReadable(ShardId shardId, long timeoutNanos, Callback<Unit> callback) {
+    LocalCopy copy = copies.get(shardId);
+    if (copy == null) {
+      callback.onFailure(LocalCopy.createUnavailableFailure(shardId));
+    } else {
+      copy.awaitReadable(context.scheduler.getNanos() + timeoutNanos, callback);
+    }
+  }
+
+  private void addIfAssigned(ShardId shardId, ShardRouting routing) {
+    if (routing.findCopy(context.identity.id()) != null) {
+      addCopy(shardId);
+    }
+  }
+
+  private void addCopy(ShardId shardId) {
+    copies.computeIfAbsent(shardId, _ -> new LocalCopy(context, this, shardId));
+  }
+
+  /** The master forgets reports in an election, so they are repeated until they are acted on. */
+  private void sendReports() {
+    reportScheduled = false;
+    List<ReportCopiesRequest.Report> reports =
+        copies.values().stream().map(LocalCopy::createReport).filter(Objects::nonNull).toList();
+    if (reports.isEmpty() || reportInFlight) {
+      return;
+    }
+    reportInFlight = true;
+    context.masterClient.submit(
+        new ReportCopiesRequest(reports),
+        MasterClient.Completion.APPLIED_LOCALLY,
+        REPORT_TIMEOUT_NANOS,
+        Callback.of(_ -> reportInFlight = false, _ -> reportInFlight = false));
+  }
+
+  /** Releases the oldest segment, after flushing or rewriting what the copies still need of it. */
+  private void trimWal() {
+    WriteAheadLog wal = context.nodeLog.getWal();
+    if (wal.getSegmentCount() <= context.options.retainedSegmentCount()) {
+      return;
+    }
+    boolean pinned = false;
+    for (LocalCopy copy : copies.values()) {
+      ShardLog log = copy.log;
+      if (copy.getAssignment() == null || !log.isUnflushedBefore(wal.getOldestSegmentEnd())) {
+        continue;
+      }
+      pinned = true;
+      StoreDriver store = copy.getStore();
+      boolean overdue = wal.getSegmentCount() > 2 * context.options.retainedSegmentCount();
+      if (store != null && log.getCommitPoint() > log.getFlushedSeqNo()) {
+        store.requestFlush();
+      }
+      if (overdue || (store != null && log.getCommitPoint() == log.getFlushedSeqNo())) {
+        log.rewriteUnflushed(context.backgroundExecutor);
+      }
+    }
+    if (!pinned) {
+      context.nodeLog.releaseOldestSegment(this::trimWal);
+    }
+  }
+}

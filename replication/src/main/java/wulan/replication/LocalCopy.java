@@ -1,0 +1,541 @@
+package wulan.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.replication.StreamMessage.Header;
+import wulan.replication.log.ShardLog;
+import wulan.replication.log.TermHistory;
+import wulan.replication.protocol.CopyStats;
+import wulan.replication.protocol.ShardFailures;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Invariants;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.shard.ReportCopiesRequest.Report;
+import wulan.state.shard.ReportCopiesRequest.Status;
+
+/**
+ * The life cycle of one shard on this node: opens, closes, replaces and deletes its store, and
+ * gives it the role that the cluster state assigns. It also stands for files that are no longer
+ * assigned. Data loop only.
+ */
+final class LocalCopy implements StoreDriver.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
+  private static final long MIN_RETRY_NANOS = Nanos.ofMillis(500);
+  private static final long MAX_RETRY_NANOS = Nanos.ofSeconds(10);
+
+  /** What a copy needs of the node's other copies. */
+  interface Owner {
+    /** {@link #createReport} has something new for the master. */
+    void scheduleReports();
+
+    void removeCopy(ShardId shardId);
+  }
+
+  private record OpenedStore(ShardStore store, long seqNo, TermHistory terms) {}
+
+  final ShardId shardId;
+  final ShardLog log;
+
+  private final ReplicationContext context;
+  private final Owner owner;
+  private final ReadLease lease = new ReadLease();
+  private final Waiters waiters = new Waiters();
+  private ShardRouting routing = ShardRouting.UNASSIGNED;
+  private @Nullable ShardCopy assignment;
+  private @Nullable StoreDriver store;
+  private @Nullable Primary primary;
+  private @Nullable Replica replica;
+  private @Nullable FileCopyTarget fileCopy;
+  private CopyStats.@Nullable Recovery lastRecovery;
+
+  /** Whether the store is being opened, closed, replaced or deleted. */
+  private boolean busy;
+
+  /** A term is never resumed, because the additions that it has requested are forgotten. */
+  private long lastPrimaryTerm;
+
+  /** The allocation under which the store last failed, or 0. */
+  private long failedAllocationId;
+
+  private boolean failing;
+  private long retryDelayNanos = MIN_RETRY_NANOS;
+  private long retryNanos;
+
+  LocalCopy(ReplicationContext context, Owner owner, ShardId shardId) {
+    this.context = context;
+    this.owner = owner;
+    this.shardId = shardId;
+    this.log = context.nodeLog.getLog(shardId);
+  }
+
+  @Nullable ShardCopy getAssignment() {
+    return assignment;
+  }
+
+  @Nullable StoreDriver getStore() {
+    return store;
+  }
+
+  @Nullable Primary getPrimary() {
+    return primary;
+  }
+
+  /** Takes the next step toward what the applied cluster state asks for. */
+  void reconcile() {
+    ClusterState state = context.clusterView.getState();
+    IndexState index = state.getIndex(shardId.index());
+    applyRouting(index == null ? ShardRouting.UNASSIGNED : index.shards().get(shardId.number()));
+    ShardCopy copy = assignment;
+    if (busy || context.scheduler.getNanos() < retryNanos) {
+      waiters.completeSatisfied();
+      return;
+    }
+    if (index == null || copy == null) {
+      if (store != null) {
+        closeStore(this::reconcile);
+      } else if (index == null
+          || routing.listActiveCopies(state).size() > index.metadata().replicaCount()) {
+        deleteStore(this::removeIfUnassigned);
+      }
+    } else if (store != null) {
+      store.setIndex(index.metadata());
+      assumeRole(state, copy, store);
+    } else if (isReplaceable(state, copy)) {
+      failedAllocationId = 0;
+      deleteStore(this::reconcile);
+    } else {
+      openStore(index.metadata());
+    }
+    waiters.completeSatisfied();
+  }
+
+  void tick() {
+    long nowNanos = context.scheduler.getNanos();
+    if (retryNanos != 0 && nowNanos >= retryNanos) {
+      retryNanos = 0;
+      reconcile();
+    }
+    if (primary != null) {
+      primary.tick();
+    }
+    if (store != null) {
+      store.flushIfOld(nowNanos);
+    }
+    waiters.failExpired(
+        nowNanos,
+        () ->
+            new Failure(
+                503,
+                ShardFailures.NOT_PRIMARY,
+                "[" + shardId + "] timed out while the copy is " + getPhase()));
+  }
+
+  void handleMessage(NodeIdentity sender, StreamMessage.ToReplica message) {
+    Header header = message.header();
+    Replica current = replica;
+    if (current == null
+        || current.getPrimaryTerm() != header.primaryTerm()
+        || requireNonNull(assignment).allocationId() != header.allocationId()) {
+      context.network.send(
+          sender.address(), new StreamMessage.Unmatched(header, StreamMessage.Reason.NOT_READY));
+      return;
+    }
+    switch (message) {
+      case StreamMessage.Probe probe -> current.handleProbe(probe);
+      case StreamMessage.Append append -> current.handleAppend(append);
+      case StreamMessage.LeaseGrant grant -> {
+        current.handleLeaseGrant(grant);
+        waiters.completeSatisfied();
+      }
+      case StreamMessage.StartFileCopy _ -> {
+        if (!current.isStaleSession(header.session())
+            && !current.isDiverged()
+            && !requireNonNull(assignment).isInSync()) {
+          startFileCopy(sender, header);
+        }
+      }
+    }
+  }
+
+  /** Calls back once this copy is the primary; fails at once if the state does not make it so. */
+  void awaitPrimary(long deadlineNanos, Callback<Primary> callback) {
+    waiters.await(
+        () -> primary != null || !isAssignedPrimary(),
+        deadlineNanos,
+        callback.onResult(
+            _ -> {
+              if (primary != null) {
+                callback.onSuccess(primary);
+              } else {
+                callback.onFailure(
+                    ShardFailures.createNotPrimary(shardId, "this copy is not the primary")
+                        .toException());
+              }
+            }));
+  }
+
+  /** Calls back once the store is open; fails if the copy is no longer assigned. */
+  void awaitStore(long deadlineNanos, Callback<StoreDriver> callback) {
+    waiters.await(
+        () -> store != null || assignment == null,
+        deadlineNanos,
+        callback.onResult(
+            _ -> {
+              if (store != null) {
+                callback.onSuccess(store);
+              } else {
+                callback.onFailure(createUnavailableFailure(shardId));
+              }
+            }));
+  }
+
+  boolean isReadable() {
+    long nowNanos = context.scheduler.getNanos();
+    lease.recordSearch(nowNanos);
+    return store != null && lease.isValid(nowNanos, store.getRefreshedSeqNo());
+  }
+
+  void awaitReadable(long deadlineNanos, Callback<Unit> callback) {
+    boolean firstWaiter = waiters.isEmpty();
+    waiters.await(
+        () -> isReadable() || assignment == null || !assignment.isInSync(),
+        deadlineNanos,
+        Callback.of(
+            _ -> {
+              if (isReadable()) {
+                callback.onSuccess(Unit.INSTANCE);
+              } else {
+                callback.onFailure(createUnavailableFailure(shardId));
+              }
+            },
+            _ -> callback.onFailure(createUnavailableFailure(shardId))));
+    // The primary removes an unreachable copy only when it knows that a request is held up.
+    if (firstWaiter && !waiters.isEmpty()) {
+      if (primary != null) {
+        primary.group.update();
+      } else if (replica != null) {
+        replica.scheduleAck();
+      }
+    }
+  }
+
+  static WulanException createUnavailableFailure(ShardId shardId) {
+    return new WulanException(
+        503,
+        "no_shard_available_action_exception",
+        "[" + shardId + "] has no in-sync copy with a read lease on this node");
+  }
+
+  /** Returns what the master must know about this copy, or null. */
+  @Nullable Report createReport() {
+    ShardCopy copy = assignment;
+    if (copy == null) {
+      return null;
+    }
+    boolean unverified = copy.isInSync() && !isVerified(copy);
+    Status status;
+    if (failing || (store != null && primary == null && isAssignedPrimary())) {
+      status = Status.FAILED;
+    } else if (unverified && store != null && log.isDamaged()) {
+      status = Status.DAMAGED;
+    } else if (unverified
+        && store != null
+        && routing.findActivePrimary(context.clusterView.getState()) == null) {
+      status = Status.INTACT;
+    } else {
+      return null;
+    }
+    return new Report(
+        shardId,
+        copy.allocationId(),
+        routing.primaryTerm(),
+        status,
+        log.getTerms().getTerm(log.getLastSeqNo()),
+        log.getLastSeqNo());
+  }
+
+  CopyStats createStats(ShardStore.Stats storeStats) {
+    return new CopyStats(
+        shardId,
+        assignment == null ? 0 : assignment.allocationId(),
+        getPhase(),
+        log.getLastSeqNo(),
+        log.getCommitPoint(),
+        store == null ? -1 : store.getRefreshedSeqNo(),
+        storeStats,
+        fileCopy != null ? fileCopy.getProgress() : lastRecovery);
+  }
+
+  @Override
+  public void onStoreProgress() {
+    if (primary != null) {
+      primary.handleStoreProgress();
+    } else if (replica != null) {
+      replica.handleStoreProgress();
+    }
+    waiters.completeSatisfied();
+  }
+
+  @Override
+  public void onStoreFailure(WulanException failure) {
+    recordFailure(failure);
+    closeStore(this::reconcile);
+  }
+
+  private CopyStats.Phase getPhase() {
+    if (fileCopy != null) {
+      return CopyStats.Phase.COPYING_FILES;
+    } else if (failing
+        || (store != null && log.isDamaged())
+        || (replica != null && replica.isDiverged())) {
+      return CopyStats.Phase.FAILED;
+    } else if (store == null) {
+      return CopyStats.Phase.OPENING;
+    } else if (primary != null) {
+      return CopyStats.Phase.PRIMARY;
+    }
+    return assignment != null && isVerified(assignment)
+        ? CopyStats.Phase.REPLICA
+        : CopyStats.Phase.CATCHING_UP;
+  }
+
+  /** Ends whatever the new routing has ended. */
+  private void applyRouting(ShardRouting newRouting) {
+    ShardCopy previous = assignment;
+    ShardCopy copy = newRouting.findCopy(context.identity.id());
+    boolean reallocated =
+        copy == null || previous == null || copy.allocationId() != previous.allocationId();
+    boolean termEnded = reallocated || newRouting.primaryTerm() != routing.primaryTerm();
+    routing = newRouting;
+    assignment = copy;
+    if (reallocated || !requireNonNull(copy).isInSync()) {
+      lease.revoke();
+    }
+    if (termEnded || (primary != null && !isAssignedPrimary())) {
+      endRole();
+    }
+    if (termEnded && fileCopy != null) {
+      fileCopy.abort(
+          ShardFailures.createNotPrimary(shardId, "the source's term has ended").toException());
+    }
+  }
+
+  private void assumeRole(ClusterState state, ShardCopy copy, StoreDriver driver) {
+    if (log.isDamaged()) {
+      if (copy.isInSync() && !isVerified(copy)) {
+        owner.scheduleReports();
+        return;
+      }
+      log.repair();
+    }
+    if (primary == null && isAssignedPrimary() && routing.primaryTerm() > lastPrimaryTerm) {
+      lastPrimaryTerm = routing.primaryTerm();
+      primary =
+          new Primary(
+              context,
+              new ReplicationGroup(
+                  context,
+                  shardId,
+                  lastPrimaryTerm,
+                  log,
+                  driver,
+                  lease,
+                  waiters::completeSatisfied),
+              driver);
+    }
+    ShardCopy primaryCopy = routing.findAllocation(routing.primaryAllocationId());
+    NodeInfo primaryNode = primaryCopy == null ? null : state.getNode(primaryCopy.nodeId());
+    if (primary != null) {
+      primary.applyRouting(state, routing);
+    } else if (replica == null && primaryNode != null && !primaryNode.id().equals(copy.nodeId())) {
+      Header header =
+          new Header(
+              shardId, routing.primaryTerm(), copy.allocationId(), context.identity.bootId(), 0);
+      replica =
+          new Replica(
+              context, log, driver, lease, primaryNode.address(), header, routing.historyId());
+    }
+    if (primary == null && createReport() != null) {
+      owner.scheduleReports();
+    }
+  }
+
+  private void endRole() {
+    Primary endedPrimary = primary;
+    primary = null;
+    if (replica != null) {
+      replica.close();
+      replica = null;
+    }
+    if (endedPrimary != null) {
+      endedPrimary.close();
+    }
+  }
+
+  private boolean isVerified(ShardCopy copy) {
+    return copy.inSyncBootId() == context.identity.bootId();
+  }
+
+  private boolean isAssignedPrimary() {
+    return assignment != null
+        && assignment.allocationId() == routing.primaryAllocationId()
+        && isVerified(assignment);
+  }
+
+  /** A failed store is discarded once the master has dropped its copy, and a primary serves. */
+  private boolean isReplaceable(ClusterState state, ShardCopy copy) {
+    return failedAllocationId != 0
+        && failedAllocationId != copy.allocationId()
+        && !copy.isInSync()
+        && routing.findActivePrimary(state) != null;
+  }
+
+  private void openStore(IndexMetadata index) {
+    busy = true;
+    context.backgroundExecutor.submit(
+        () -> {
+          ShardStore opened = context.stores.openStore(shardId, index);
+          try {
+            ShardStore.Commit commit = opened.getLastCommit();
+            return new OpenedStore(
+                opened, commit.seqNo(), TermHistory.fromMetadata(commit.metadata()));
+          } catch (IOException | RuntimeException exception) {
+            opened.close();
+            throw exception;
+          }
+        },
+        Callback.of(
+            opened -> {
+              busy = false;
+              failing = false;
+              long previousSeqNo = log.getLastSeqNo();
+              log.attachCommit(opened.seqNo, opened.terms);
+              Invariants.check(
+                  !log.isDamaged()
+                      || previousSeqNo < 0
+                      || failedAllocationId == 0
+                      || assignment == null
+                      || !isVerified(assignment),
+                  "shard %s: the store of an in-sync copy reopened at seqNo %s, which the WAL does not reach",
+                  shardId,
+                  opened.seqNo);
+              store = new StoreDriver(context, log, opened.store, index, this);
+              store.advance();
+              reconcile();
+            },
+            failure -> {
+              busy = false;
+              recordFailure(failure);
+            }));
+  }
+
+  private void closeStore(Runnable onClosed) {
+    StoreDriver closed = requireNonNull(store);
+    busy = true;
+    store = null;
+    lease.revoke();
+    endRole();
+    closed.close(
+        () -> {
+          busy = false;
+          log.evictThrough(log.getDurableSeqNo());
+          onClosed.run();
+        });
+  }
+
+  private void deleteStore(Runnable onDeleted) {
+    busy = true;
+    log.reset(
+        () ->
+            context.backgroundExecutor.submit(
+                () -> {
+                  context.stores.deleteStore(shardId);
+                  return Unit.INSTANCE;
+                },
+                Callback.of(
+                    _ -> {
+                      busy = false;
+                      failing = false;
+                      onDeleted.run();
+                    },
+                    failure -> {
+                      busy = false;
+                      recordFailure(failure);
+                    })));
+  }
+
+  private void removeIfUnassigned() {
+    if (assignment == null) {
+      owner.removeCopy(shardId);
+    } else {
+      reconcile();
+    }
+  }
+
+  private void startFileCopy(NodeIdentity source, Header header) {
+    FileCopyTarget target =
+        new FileCopyTarget(
+            context,
+            log,
+            source,
+            header,
+            Callback.of(
+                _ -> finishFileCopy(),
+                failure -> {
+                  LOG.warn(
+                      "shard {}: the file copy from node {} failed: {}",
+                      shardId,
+                      source.id(),
+                      failure.getMessage());
+                  delayRetry();
+                  finishFileCopy();
+                }));
+    closeStore(
+        () -> {
+          if (assignment == null
+              || assignment.allocationId() != header.allocationId()
+              || routing.primaryTerm() != header.primaryTerm()) {
+            reconcile();
+            return;
+          }
+          busy = true;
+          fileCopy = target;
+          target.start();
+        });
+  }
+
+  private void finishFileCopy() {
+    lastRecovery = requireNonNull(fileCopy).getProgress();
+    fileCopy = null;
+    busy = false;
+    reconcile();
+  }
+
+  private void recordFailure(WulanException failure) {
+    LOG.error("shard {}: the store failed: {}", shardId, failure.getMessage());
+    failing = true;
+    failedAllocationId = assignment == null ? 0 : assignment.allocationId();
+    delayRetry();
+    owner.scheduleReports();
+  }
+
+  private void delayRetry() {
+    retryNanos = context.scheduler.getNanos() + retryDelayNanos;
+    retryDelayNanos = Math.min(MAX_RETRY_NANOS, retryDelayNanos * 2);
+  }
+}

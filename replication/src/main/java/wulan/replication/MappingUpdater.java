@@ -1,0 +1,124 @@
+package wulan.replication;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import wulan.api.write.WriteResult;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexState;
+import wulan.state.MasterClient;
+import wulan.state.PutMappingRequest;
+
+/** Commits the dynamic mapping changes that a write needs, before it is resolved again. */
+final class MappingUpdater {
+  private final ReplicationContext context;
+  private final IndexUuid indexUuid;
+
+  MappingUpdater(ReplicationContext context, IndexUuid indexUuid) {
+    this.context = context;
+    this.indexUuid = indexUuid;
+  }
+
+  /**
+   * Submits the combined patch. If the master refuses it, submits each distinct patch alone, and
+   * fails the items whose patch is refused. Fails the callback if the master does not answer.
+   */
+  void updateMapping(
+      PendingWrite write,
+      WriteResolver.MappingNeeded needed,
+      long mappingVersion,
+      Callback<Unit> callback) {
+    submitPatch(
+        write,
+        needed.combinedPatch(),
+        Callback.of(
+            _ -> {
+              if (getMappingVersion() == mappingVersion) {
+                // Resolving again would ask for the same change without end.
+                failItems(
+                    write,
+                    needed.patches().keySet(),
+                    new Failure(
+                        400,
+                        "mapper_parsing_exception",
+                        "the mapping cannot hold the document's new fields"));
+              }
+              callback.onSuccess(Unit.INSTANCE);
+            },
+            failure -> {
+              if (!isRefusal(failure)) {
+                callback.onFailure(failure);
+              } else if (getMappingVersion() > mappingVersion) {
+                callback.onSuccess(Unit.INSTANCE); // A concurrent change may decide the fields.
+              } else {
+                submitSeparately(write, needed.patches(), callback);
+              }
+            }));
+  }
+
+  private void submitSeparately(
+      PendingWrite write, SortedMap<Integer, JsonNode> patches, Callback<Unit> callback) {
+    Map<JsonNode, List<Integer>> itemsByPatch = new LinkedHashMap<>();
+    patches.forEach(
+        (itemIndex, patch) ->
+            itemsByPatch.computeIfAbsent(patch, _ -> new ArrayList<>()).add(itemIndex));
+    submitNext(write, itemsByPatch.entrySet().iterator(), callback);
+  }
+
+  private void submitNext(
+      PendingWrite write,
+      Iterator<Map.Entry<JsonNode, List<Integer>>> patches,
+      Callback<Unit> callback) {
+    if (!patches.hasNext()) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    Map.Entry<JsonNode, List<Integer>> patch = patches.next();
+    submitPatch(
+        write,
+        patch.getKey(),
+        Callback.of(
+            _ -> submitNext(write, patches, callback),
+            failure -> {
+              if (isRefusal(failure)) {
+                failItems(write, patch.getValue(), failure.getFailure());
+                submitNext(write, patches, callback);
+              } else {
+                callback.onFailure(failure);
+              }
+            }));
+  }
+
+  private void submitPatch(PendingWrite write, JsonNode patch, Callback<ClusterState> callback) {
+    context.masterClient.submit(
+        new PutMappingRequest(List.of(indexUuid), patch),
+        MasterClient.Completion.APPLIED_LOCALLY,
+        Math.max(1, write.deadlineNanos - context.scheduler.getNanos()),
+        callback);
+  }
+
+  private long getMappingVersion() {
+    IndexState index = context.clusterView.getState().getIndex(indexUuid);
+    return index == null ? Long.MAX_VALUE : index.metadata().mapping().version();
+  }
+
+  private static boolean isRefusal(WulanException failure) {
+    return failure.getFailure().status() == 400;
+  }
+
+  private static void failItems(
+      PendingWrite write, Collection<Integer> itemIndexes, Failure failure) {
+    itemIndexes.forEach(
+        itemIndex -> write.knownResults[itemIndex] = new WriteResult.Failed(failure));
+  }
+}

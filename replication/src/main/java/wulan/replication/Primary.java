@@ -1,0 +1,192 @@
+package wulan.replication;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.protocol.GetRequest;
+import wulan.replication.protocol.ShardFailures;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.state.ClusterState;
+import wulan.state.MasterClient;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.shard.HandOverRequest;
+
+/** A copy's role as the primary of one term. Data loop only. */
+final class Primary {
+  private static final long HAND_OVER_TIMEOUT_NANOS = Nanos.ofSeconds(1);
+  private static final long HAND_OVER_RETRY_NANOS = Nanos.ofSeconds(3);
+  private static final int MAX_SHARED_TASK_IDS = 32;
+
+  final ReplicationGroup group;
+  final WritePipeline writes;
+  final FileCopySource fileCopies;
+
+  private final ReplicationContext context;
+  private final StoreDriver store;
+
+  /** The active copy that should become the primary, or 0. */
+  private long successorAllocationId;
+
+  private long nextHandOverNanos;
+
+  Primary(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
+    this.context = context;
+    this.group = group;
+    this.store = store;
+    this.writes = new WritePipeline(context, group, store);
+    this.fileCopies = new FileCopySource(context, group, store);
+  }
+
+  void applyRouting(ClusterState state, ShardRouting routing) {
+    group.applyRouting(state, routing);
+    successorAllocationId = findSuccessor(state, routing);
+    handOverIfDue();
+  }
+
+  void handleStoreProgress() {
+    writes.handleStoreProgress();
+    group.update();
+  }
+
+  void tick() {
+    long nowNanos = context.scheduler.getNanos();
+    group.tick();
+    writes.refuseExpired(nowNanos, "timed out waiting for the in-sync copies or the store");
+    fileCopies.releaseIdle(nowNanos);
+    handOverIfDue();
+  }
+
+  void close() {
+    group.close();
+    writes.refuseExpired(Long.MAX_VALUE, "the term has ended on this node");
+    fileCopies.releaseIdle(Long.MAX_VALUE);
+  }
+
+  /**
+   * Reads the latest values. They are read after the request arrived, and returned once they are
+   * committed and the barrier shows that no later term had begun.
+   */
+  void getDocuments(
+      GetRequest.Shard request,
+      long deadlineNanos,
+      Callback<List<@Nullable StoredDocument>> callback) {
+    group.await(
+        group::isActive,
+        deadlineNanos,
+        callback.onResult(_ -> readDocuments(request, deadlineNanos, callback)));
+  }
+
+  /** Refreshes every copy, and returns how many are in sync. */
+  void refreshCopies(long deadlineNanos, Callback<Integer> callback) {
+    long stamp = group.startBarrier();
+    group.await(
+        () -> group.isActive() && group.isConfirmed(stamp),
+        deadlineNanos,
+        callback.onResult(
+            _ ->
+                group.awaitRefresh(
+                    group.log.getCommitPoint(),
+                    true,
+                    deadlineNanos,
+                    callback.onResult(_ -> callback.onSuccess(group.inSync.countInSyncCopies())))));
+  }
+
+  private void readDocuments(
+      GetRequest.Shard request,
+      long deadlineNanos,
+      Callback<List<@Nullable StoredDocument>> callback) {
+    long stamp = group.startBarrier();
+    List<@Nullable Operation> unapplied = new ArrayList<>(request.ids().size());
+    long latestSeqNo = -1;
+    for (String id : request.ids()) {
+      Operation operation = writes.findUnapplied(id);
+      unapplied.add(operation);
+      latestSeqNo = operation == null ? latestSeqNo : Math.max(latestSeqNo, operation.seqNo());
+    }
+    long seqNo = latestSeqNo;
+    store.runTask(
+        request.ids().size() <= MAX_SHARED_TASK_IDS
+            ? context.batchingExecutor
+            : context.writeExecutor,
+        shardStore -> lookUpDocuments(shardStore, request, unapplied),
+        Callback.of(
+            documents ->
+                group.await(
+                    () -> group.log.getCommitPoint() >= seqNo && group.isConfirmed(stamp),
+                    deadlineNanos,
+                    callback.onResult(_ -> callback.onSuccess(documents))),
+            failure ->
+                callback.onFailure(
+                    group.isClosed()
+                        ? ShardFailures.createNotPrimary(
+                                group.shardId, failure.getFailure().reason())
+                            .toException()
+                        : failure)));
+  }
+
+  private static List<@Nullable StoredDocument> lookUpDocuments(
+      ShardStore store, GetRequest.Shard request, List<@Nullable Operation> unapplied)
+      throws IOException {
+    List<@Nullable StoredDocument> documents = new ArrayList<>(unapplied.size());
+    for (int i = 0; i < unapplied.size(); i++) {
+      Operation operation = unapplied.get(i);
+      StoredDocument document =
+          operation != null
+              ? WriteResolver.toDocument(operation)
+              : store.getDocument(request.ids().get(i), request.includeSource());
+      documents.add(document == null || document.deleted() ? null : document);
+    }
+    return documents;
+  }
+
+  /** Returns the target of a relocation or, on a node that is shutting down, any other copy. */
+  private long findSuccessor(ClusterState state, ShardRouting routing) {
+    boolean leaving = isShuttingDown(state, context.identity.id());
+    for (ShardCopy copy : routing.copies()) {
+      if (copy.allocationId() != routing.primaryAllocationId()
+          && (leaving || copy.replacedAllocationId() == routing.primaryAllocationId())
+          && copy.isActive(state)
+          && !isShuttingDown(state, copy.nodeId())) {
+        return copy.allocationId();
+      }
+    }
+    return 0;
+  }
+
+  private static boolean isShuttingDown(ClusterState state, NodeId nodeId) {
+    NodeInfo node = state.getNode(nodeId);
+    return node != null && node.shuttingDown();
+  }
+
+  /**
+   * A promotion is safe at any time. Draining first only spares the writes in flight an unknown
+   * outcome, so writes resume if the hand-over does not complete quickly.
+   */
+  private void handOverIfDue() {
+    long nowNanos = context.scheduler.getNanos();
+    if (successorAllocationId == 0 || nowNanos < nextHandOverNanos || group.isClosed()) {
+      return;
+    }
+    nextHandOverNanos = nowNanos + HAND_OVER_RETRY_NANOS;
+    HandOverRequest request =
+        new HandOverRequest(group.shardId, group.primaryTerm, successorAllocationId);
+    Callback<ClusterState> resume =
+        Callback.of(_ -> writes.setPaused(false), _ -> writes.setPaused(false));
+    writes.setPaused(true);
+    group.await(
+        () -> group.isActive() && writes.isDrained(),
+        nowNanos + HAND_OVER_TIMEOUT_NANOS,
+        resume.onResult(
+            _ ->
+                context.masterClient.submit(
+                    request,
+                    MasterClient.Completion.APPLIED_LOCALLY,
+                    HAND_OVER_TIMEOUT_NANOS,
+                    resume)));
+  }
+}

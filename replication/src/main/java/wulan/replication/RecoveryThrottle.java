@@ -1,0 +1,121 @@
+package wulan.replication;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import wulan.runtime.Nanos;
+import wulan.runtime.Scheduler;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+
+/** Limits the bytes per second of all file copies from and to this node. Data loop only. */
+final class RecoveryThrottle {
+  private static final long WINDOW_NANOS = Nanos.ofMillis(500);
+  private static final int MAX_SAMPLE_COUNT = 4096;
+  private static final double TAIL_QUANTILE = 0.95;
+
+  /** Unused time up to this long is made up for, so that late timers do not lower the rate. */
+  private static final long MAX_BURST_NANOS = Nanos.ofMillis(10);
+
+  private record Permit(int bytes, Runnable action) {}
+
+  private final Scheduler scheduler;
+  private final RateController controller = new RateController();
+  private final Deque<Permit> waitingPermits = new ArrayDeque<>();
+  private final AtomicLongArray samples = new AtomicLongArray(MAX_SAMPLE_COUNT);
+  private final AtomicInteger sampleCount = new AtomicInteger();
+  private String mode = "feedback";
+  private long ceiling;
+  private long nextPermitNanos;
+  private boolean timerSet;
+  private long windowStartNanos;
+  private long windowBytes;
+  private long sentBytes;
+  private long receivedBytes;
+
+  RecoveryThrottle(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  void applySettings(ClusterState state) {
+    mode = ClusterSettings.RECOVERY_THROTTLE.get(state);
+    ceiling = Math.max(0, ClusterSettings.RECOVERY_MAX_BYTES_PER_SECOND.get(state));
+  }
+
+  /** Thread-safe. A window keeps its latest samples. */
+  void recordSearchLatency(long nanos) {
+    samples.lazySet(sampleCount.getAndIncrement() & (MAX_SAMPLE_COUNT - 1), nanos);
+  }
+
+  /** Returns the current limit, or 0 for none. */
+  long getBytesPerSecond() {
+    return switch (mode) {
+      case "none" -> 0;
+      case "fixed" -> ceiling;
+      default -> Math.min(controller.getBytesPerSecond(), ceiling == 0 ? Long.MAX_VALUE : ceiling);
+    };
+  }
+
+  long getSentBytes() {
+    return sentBytes;
+  }
+
+  long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  void awaitSendPermit(int bytes, Runnable action) {
+    sentBytes += bytes;
+    awaitPermit(bytes, action);
+  }
+
+  void awaitReceivePermit(int bytes, Runnable action) {
+    receivedBytes += bytes;
+    awaitPermit(bytes, action);
+  }
+
+  void tick() {
+    long nowNanos = scheduler.getNanos();
+    if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+      return;
+    }
+    long[] latencies = new long[Math.min(MAX_SAMPLE_COUNT, sampleCount.getAndSet(0))];
+    Arrays.setAll(latencies, samples::get);
+    Arrays.sort(latencies);
+    controller.update(
+        latencies.length,
+        latencies.length == 0 ? 0 : (double) latencies[(int) (latencies.length * TAIL_QUANTILE)],
+        windowBytes * 1000 / Nanos.toMillis(nowNanos - windowStartNanos));
+    windowStartNanos = nowNanos;
+    windowBytes = 0;
+  }
+
+  private void awaitPermit(int bytes, Runnable action) {
+    waitingPermits.add(new Permit(bytes, action));
+    if (!timerSet) {
+      timerSet = true;
+      scheduler.execute(this::grantPermits);
+    }
+  }
+
+  private void grantPermits() {
+    long nowNanos = scheduler.getNanos();
+    long bytesPerSecond = getBytesPerSecond();
+    while (!waitingPermits.isEmpty() && (bytesPerSecond == 0 || nextPermitNanos <= nowNanos)) {
+      Permit permit = waitingPermits.removeFirst();
+      windowBytes += permit.bytes;
+      nextPermitNanos =
+          bytesPerSecond == 0
+              ? nowNanos
+              : Math.max(nextPermitNanos, nowNanos - MAX_BURST_NANOS)
+                  + Nanos.ofSeconds(permit.bytes) / bytesPerSecond;
+      permit.action.run();
+    }
+    timerSet = !waitingPermits.isEmpty();
+    if (timerSet) {
+      scheduler.schedule(Math.min(WINDOW_NANOS, nextPermitNanos - nowNanos), this::grantPermits);
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package wulan.replication;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.replication.StreamMessage.Append;
+import wulan.replication.StreamMessage.Header;
+import wulan.replication.StreamMessage.Reason;
+import wulan.replication.log.LogEntry;
+import wulan.replication.log.ShardLog;
+import wulan.runtime.NodeAddress;
+
+/** A copy's side of the stream from the primary of one term. Data loop only. */
+final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  private final ReplicationContext context;
+  private final ShardLog log;
+  private final StoreDriver store;
+  private final ReadLease lease;
+  private final NodeAddress primaryAddress;
+  private final long historyId;
+  private Header header;
+
+  /** Whether the log is durably a prefix of the primary's. */
+  private boolean matched;
+
+  private boolean diverged;
+  private boolean closed;
+  private long highestStamp;
+  private boolean missing;
+  private long primaryCommitPoint = -1;
+  private long awaitedSeqNo = -1;
+  private long reportedAppliedSeqNo = -1;
+  private long reportedRefreshedSeqNo = -1;
+  private boolean ackScheduled;
+
+  /** Asks the primary for a session; {@code header} has none yet. */
+  Replica(
+      ReplicationContext context,
+      ShardLog log,
+      StoreDriver store,
+      ReadLease lease,
+      NodeAddress primaryAddress,
+      Header header,
+      long historyId) {
+    this.context = context;
+    this.log = log;
+    this.store = store;
+    this.lease = lease;
+    this.primaryAddress = primaryAddress;
+    this.header = header;
+    this.historyId = historyId;
+    sendUnmatched(header, Reason.READY);
+  }
+
+  long getPrimaryTerm() {
+    return header.primaryTerm();
+  }
+
+  boolean isDiverged() {
+    return diverged;
+  }
+
+  /** Returns whether {@code session} is older than the current one. */
+  boolean isStaleSession(long session) {
+    return session < header.session();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  void handleProbe(StreamMessage.Probe probe) {
+    if (isStaleSession(probe.header().session())) {
+      return;
+    }
+    header = probe.header();
+    highestStamp = Math.max(highestStamp, probe.stamp());
+    long matchPoint = log.getTerms().findMatchPoint(probe.terms(), log.getLastSeqNo());
+    if (matchPoint < log.getCommitPoint()) {
+      refuseTruncation(matchPoint);
+      return;
+    }
+    log.truncateAfter(matchPoint);
+    log.awaitDurable(
+        () -> {
+          matched = true;
+          scheduleAck();
+        });
+  }
+
+  /** The store cannot be rolled back, and acknowledged data is overwritten only by an operator. */
+  private void refuseTruncation(long matchPoint) {
+    if (log.getTerms().getTerm(log.getCommitPoint()) < historyId) {
+      sendUnmatched(header, Reason.NEEDS_FILES);
+      return;
+    }
+    if (!diverged) {
+      LOG.error(
+          "shard {}: this copy has committed operations up to seqNo {}, but the primary has lost those"
+              + " after {}; the copy is kept and stays out of sync",
+          header.shardId(),
+          log.getCommitPoint(),
+          matchPoint);
+    }
+    diverged = true;
+    sendUnmatched(header, Reason.DIVERGED);
+  }
+
+  void handleAppend(Append append) {
+    if (!acceptSession(append.header())) {
+      return;
+    }
+    long nextSeqNo = log.getLastSeqNo() + 1;
+    if (append.stamp() > highestStamp) {
+      highestStamp = append.stamp();
+      missing = append.firstSeqNo() > nextSeqNo;
+    }
+    List<LogEntry> entries = append.entries();
+    if (append.firstSeqNo() <= nextSeqNo && append.firstSeqNo() + entries.size() > nextSeqNo) {
+      int knownCount = (int) (nextSeqNo - append.firstSeqNo());
+      log.append(entries.subList(knownCount, entries.size()), this::handleDurable);
+    } else if (append.stamp() != 0) {
+      scheduleAck();
+    }
+    primaryCommitPoint = Math.max(primaryCommitPoint, append.commitPoint());
+    log.advanceCommitPoint(primaryCommitPoint);
+    store.requestRefresh(append.forcedSeqNo());
+    awaitedSeqNo = Math.max(awaitedSeqNo, append.awaitedSeqNo());
+    handleStoreProgress();
+  }
+
+  void handleLeaseGrant(StreamMessage.LeaseGrant grant) {
+    if (acceptSession(grant.header())) {
+      lease.extend(grant.requestNanos() + grant.durationNanos(), grant.minSeqNo());
+      store.requestRefresh(grant.minSeqNo());
+    }
+  }
+
+  /** Reports progress only if the primary waits for it. */
+  void handleStoreProgress() {
+    boolean refreshAwaited =
+        reportedRefreshedSeqNo < awaitedSeqNo && store.getRefreshedSeqNo() > reportedRefreshedSeqNo;
+    boolean lagReported =
+        log.getCommitPoint() - reportedAppliedSeqNo > ReplicaStream.MAX_APPLY_LAG / 2
+            && store.getAppliedSeqNo() > reportedAppliedSeqNo;
+    if (refreshAwaited || lagReported) {
+      scheduleAck();
+    }
+  }
+
+  /** Sends one acknowledgement for everything that happens in this loop iteration. */
+  void scheduleAck() {
+    if (!ackScheduled) {
+      ackScheduled = true;
+      context.scheduler.execute(this::sendAck);
+    }
+  }
+
+  private boolean acceptSession(Header received) {
+    if (received.session() > header.session()) {
+      sendUnmatched(received, Reason.READY);
+    }
+    return matched && received.session() == header.session();
+  }
+
+  private void handleDurable() {
+    if (closed) {
+      return;
+    }
+    if (log.advanceCommitPoint(primaryCommitPoint)) {
+      store.advance();
+    }
+    if (context.isBacklogFull()) {
+      log.evictThrough(log.getDurableSeqNo());
+    }
+    scheduleAck();
+  }
+
+  private void sendAck() {
+    ackScheduled = false;
+    if (closed || !matched) {
+      return;
+    }
+    long nowNanos = context.scheduler.getNanos();
+    reportedAppliedSeqNo = store.getAppliedSeqNo();
+    reportedRefreshedSeqNo = store.getRefreshedSeqNo();
+    context.network.send(
+        primaryAddress,
+        new StreamMessage.Ack(
+            header,
+            highestStamp,
+            missing,
+            log.getLastSeqNo(),
+            log.getDurableSeqNo(),
+            reportedAppliedSeqNo,
+            reportedRefreshedSeqNo,
+            nowNanos,
+            lease.isRecentlySearched(nowNanos)));
+  }
+
+  private void sendUnmatched(Header replyHeader, Reason reason) {
+    context.network.send(primaryAddress, new StreamMessage.Unmatched(replyHeader, reason));
+  }
+}

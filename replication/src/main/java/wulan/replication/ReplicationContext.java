@@ -1,0 +1,71 @@
+package wulan.replication;
+
+import java.io.IOException;
+import wulan.replication.log.NodeLog;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.Network;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+
+/** What all shard copies of a node share. Data loop only. */
+final class ReplicationContext {
+  /** The period of the one timer that drives retransmissions and timeouts of all copies. */
+  static final long TICK_NANOS = Nanos.ofMillis(100);
+
+  final NodeIdentity identity;
+  final Scheduler scheduler;
+  final Network network;
+  final Lane recoveryLane;
+  final ClusterView clusterView;
+  final MasterClient masterClient;
+  final ShardStoreProvider stores;
+  final DocumentProcessor documents;
+  final ReplicationOptions options;
+  final NodeLog nodeLog;
+  final BlockingExecutor writeExecutor;
+  final BlockingExecutor backgroundExecutor;
+
+  /** Runs the short tasks of all shards together in the write pool. */
+  final BlockingExecutor batchingExecutor;
+
+  final AlignedTimer timer;
+  final RecoveryThrottle throttle;
+
+  long inFlightWriteBytes;
+  long writtenOperationCount;
+  long rejectedWriteCount;
+
+  ReplicationContext(
+      NodeRuntime runtime,
+      ClusterView clusterView,
+      MasterClient masterClient,
+      ShardStoreProvider stores,
+      DocumentProcessor documents,
+      ReplicationOptions options)
+      throws IOException {
+    this.identity = runtime.getIdentity();
+    this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    this.network = runtime.getLane(Lane.Kind.DATA).network();
+    this.recoveryLane = runtime.getLane(Lane.Kind.RECOVERY);
+    this.clusterView = clusterView;
+    this.masterClient = masterClient;
+    this.stores = stores;
+    this.documents = documents;
+    this.options = options;
+    this.nodeLog = new NodeLog(runtime, options.segmentBytes());
+    this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
+    this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
+    this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor);
+    this.timer = new AlignedTimer(scheduler);
+    this.throttle = new RecoveryThrottle(scheduler);
+  }
+
+  boolean isBacklogFull() {
+    return nodeLog.getCachedBytes() > options.maxBacklogBytes();
+  }
+}

@@ -1,0 +1,25 @@
+package wulan.replication;
+
+import wulan.wal.WriteAheadLog;
+
+/**
+ * The size limits of replication on one node.
+ *
+ * @param retainedSegmentCount the WAL segments kept, from which a returning copy catches up
+ * @param maxInFlightBytes the size of unanswered writes above which new ones get a 429
+ * @param maxBacklogBytes the size of operations not yet in a store above which writes wait
+ */
+public record ReplicationOptions(
+    int segmentBytes, int retainedSegmentCount, long maxInFlightBytes, long maxBacklogBytes) {
+  public static final ReplicationOptions DEFAULT =
+      new ReplicationOptions(WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20);
+
+  /** Returns the defaults with the memory limits scaled to a heap of {@code heapBytes}. */
+  public static ReplicationOptions forHeap(long heapBytes) {
+    return new ReplicationOptions(
+        DEFAULT.segmentBytes,
+        DEFAULT.retainedSegmentCount,
+        heapBytes / 5,
+        Math.min(DEFAULT.maxBacklogBytes, heapBytes / 12));
+  }
+}

@@ -1,0 +1,132 @@
+package wulan.replication;
+
+import java.io.IOException;
+import wulan.runtime.Callback;
+import wulan.runtime.Disk;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+import wulan.state.NodeReport;
+import wulan.state.ShardCopy;
+import wulan.wal.WriteAheadLog;
+
+/** Keeps the shard copies of a data node: their logs, stores, roles and recoveries (P1, P2, P4). */
+public final class ReplicationService {
+  private static final long STATUS_INTERVAL_NANOS = Nanos.ofSeconds(1);
+
+  private final ReplicationContext context;
+  private final LocalCopies copies;
+  private final WriteAheadLog wal;
+  private final Disk disk;
+  private volatile Disk.Usage diskUsage;
+  private volatile ReplicationStats stats;
+  private boolean readingDiskUsage;
+
+  /** Replays the WAL and registers the handlers. Blocks. */
+  public ReplicationService(
+      NodeRuntime runtime,
+      ClusterView clusterView,
+      MasterClient masterClient,
+      ShardStoreProvider stores,
+      DocumentProcessor documents,
+      ReplicationOptions options)
+      throws IOException {
+    context =
+        new ReplicationContext(runtime, clusterView, masterClient, stores, documents, options);
+    copies = new LocalCopies(context);
+    wal = context.nodeLog.getWal();
+    disk = runtime.getDisk();
+    diskUsage = disk.getUsage();
+    stats = collectStats();
+    new ShardRequestHandlers(context, copies)
+        .registerHandlers(runtime.getLane(Lane.Kind.DATA).rpc());
+    clusterView.addListener((_, state, changes) -> copies.applyState(state, changes));
+    context.scheduler.execute(
+        () -> {
+          context.scheduler.scheduleRepeating(ReplicationContext.TICK_NANOS, copies::tick);
+          context.scheduler.scheduleRepeating(STATUS_INTERVAL_NANOS, this::updateStatus);
+        });
+  }
+
+  public ReadLeases getReadLeases() {
+    return copies;
+  }
+
+  /**
+   * Returns the heartbeat report; before any write, with the WAL end found on disk. Thread-safe.
+   */
+  public NodeReport createNodeReport() {
+    return new NodeReport(wal.getDurablePosition(), wal.getOldestPendingSyncNanos(), diskUsage);
+  }
+
+  /** Tells the recovery throttle how long a local search took, queueing included. Thread-safe. */
+  public void recordSearchLatency(long nanos) {
+    context.throttle.recordSearchLatency(nanos);
+  }
+
+  /** Returns metrics that are at most a second old. Thread-safe. */
+  public ReplicationStats getStats() {
+    return stats;
+  }
+
+  /** Closes the stores and the WAL, after the loops and the pools have stopped. Blocks. */
+  public void close() throws IOException {
+    for (LocalCopy copy : copies.listCopies()) {
+      StoreDriver store = copy.getStore();
+      if (store != null) {
+        store.closeNow();
+      }
+    }
+    wal.close();
+  }
+
+  private void updateStatus() {
+    stats = collectStats();
+    if (!readingDiskUsage) {
+      readingDiskUsage = true;
+      context.backgroundExecutor.submit(
+          disk::getUsage,
+          Callback.of(
+              usage -> {
+                diskUsage = usage;
+                readingDiskUsage = false;
+              },
+              _ -> readingDiskUsage = false));
+    }
+  }
+
+  private ReplicationStats collectStats() {
+    int copyCount = 0;
+    int primaryCount = 0;
+    int inSyncCount = 0;
+    long maxRefreshLag = 0;
+    for (LocalCopy copy : copies.listCopies()) {
+      ShardCopy assignment = copy.getAssignment();
+      StoreDriver store = copy.getStore();
+      copyCount += assignment != null ? 1 : 0;
+      primaryCount += copy.getPrimary() != null ? 1 : 0;
+      inSyncCount +=
+          assignment != null && assignment.inSyncBootId() == context.identity.bootId() ? 1 : 0;
+      if (store != null) {
+        maxRefreshLag =
+            Math.max(maxRefreshLag, copy.log.getCommitPoint() - store.getRefreshedSeqNo());
+      }
+    }
+    return new ReplicationStats(
+        copyCount,
+        primaryCount,
+        inSyncCount,
+        maxRefreshLag,
+        context.writtenOperationCount,
+        context.rejectedWriteCount,
+        context.inFlightWriteBytes,
+        context.nodeLog.getCachedBytes(),
+        wal.getSyncCount(),
+        wal.getSegmentCount(),
+        context.throttle.getSentBytes(),
+        context.throttle.getReceivedBytes(),
+        context.throttle.getBytesPerSecond());
+  }
+}

@@ -1,0 +1,290 @@
+package wulan.replication;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.protocol.CopyStats;
+import wulan.replication.protocol.CopyStatsRequest;
+import wulan.replication.protocol.CopyStatsResponse;
+import wulan.replication.protocol.GetRequest;
+import wulan.replication.protocol.GetResponse;
+import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.MaintenanceResponse;
+import wulan.replication.protocol.ShardFailures;
+import wulan.replication.protocol.WriteRequest;
+import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.Rpc;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
+import wulan.runtime.Units;
+
+/** Serves the requests of coordinators and recovering copies. Data loop only. */
+final class ShardRequestHandlers {
+  private static final ShardStore.Stats NO_STATS = new ShardStore.Stats(0, 0, 0);
+
+  private final ReplicationContext context;
+  private final LocalCopies copies;
+
+  ShardRequestHandlers(ReplicationContext context, LocalCopies copies) {
+    this.context = context;
+    this.copies = copies;
+  }
+
+  void registerHandlers(Rpc dataRpc) {
+    dataRpc.registerHandler(WriteRequest.class, this::handleWrite);
+    dataRpc.registerHandler(GetRequest.class, this::handleGet);
+    dataRpc.registerHandler(MaintenanceRequest.class, this::handleMaintenance);
+    dataRpc.registerHandler(CopyStatsRequest.class, this::handleStats);
+    context.network.registerHandler(StreamMessage.class, this::handleStreamMessage);
+    context
+        .recoveryLane
+        .rpc()
+        .registerHandler(FileCopyMessages.ListFiles.class, this::handleListFiles);
+    context
+        .recoveryLane
+        .rpc()
+        .registerHandler(FileCopyMessages.ReadChunk.class, this::handleReadChunk);
+  }
+
+  private void handleStreamMessage(NodeIdentity sender, StreamMessage message) {
+    StreamMessage.Header header = message.header();
+    LocalCopy copy = copies.findCopy(header.shardId());
+    switch (message) {
+      case StreamMessage.ToPrimary reply -> {
+        Primary primary = copy == null ? null : copy.getPrimary();
+        if (primary != null && primary.group.primaryTerm == header.primaryTerm()) {
+          primary.group.handleMessage(reply);
+        }
+      }
+      case StreamMessage.ToReplica _ when header.bootId() != context.identity.bootId() -> {}
+      case StreamMessage.ToReplica request when copy != null -> copy.handleMessage(sender, request);
+      case StreamMessage.ToReplica _ ->
+          context.network.send(
+              sender.address(),
+              new StreamMessage.Unmatched(header, StreamMessage.Reason.NOT_READY));
+    }
+  }
+
+  private void handleWrite(
+      NodeIdentity sender, WriteRequest request, Callback<WriteResponse> reply) {
+    long deadlineNanos = computeDeadline(request.timeoutNanos());
+    gatherOutcomes(
+        request.shards(),
+        (WriteRequest.Shard shard, Consumer<WriteResponse.Outcome> done) ->
+            awaitPrimary(
+                shard.shardId(),
+                request.stateVersion(),
+                deadlineNanos,
+                Callback.of(
+                    primary -> {
+                      if (primary.group.primaryTerm == shard.primaryTerm()) {
+                        primary.writes.submit(
+                            new PendingWrite(request, shard, deadlineNanos, done));
+                      } else {
+                        refuseWrite(
+                            request,
+                            shard,
+                            ShardFailures.createNotPrimary(
+                                shard.shardId(), "term " + shard.primaryTerm() + " has ended"),
+                            done);
+                      }
+                    },
+                    failure -> refuseWrite(request, shard, failure.getFailure(), done))),
+        outcomes -> reply.onSuccess(new WriteResponse(outcomes)));
+  }
+
+  /** The network can repeat an attempt that an earlier term or process of this node executed. */
+  private void refuseWrite(
+      WriteRequest request,
+      WriteRequest.Shard shard,
+      Failure failure,
+      Consumer<WriteResponse.Outcome> done) {
+    LocalCopy copy = copies.findCopy(shard.shardId());
+    done.accept(
+        copy == null || copy.log.getRequests().findMatches(request.requestId()).isEmpty()
+            ? new WriteResponse.NotExecuted(failure)
+            : new WriteResponse.Unknown(
+                ShardFailures.createUnknownOutcome(shard.shardId(), failure.reason())));
+  }
+
+  private void handleGet(NodeIdentity sender, GetRequest request, Callback<GetResponse> reply) {
+    long deadlineNanos = computeDeadline(request.timeoutNanos());
+    gatherOutcomes(
+        request.shards(),
+        (GetRequest.Shard shard, Consumer<GetResponse.Outcome> done) -> {
+          Callback<List<@Nullable StoredDocument>> callback =
+              Callback.of(
+                  documents -> done.accept(new GetResponse.Completed(documents)),
+                  failure -> done.accept(new GetResponse.Failed(failure.getFailure())));
+          awaitPrimary(
+              shard.shardId(),
+              request.stateVersion(),
+              deadlineNanos,
+              callback.onResult(primary -> primary.getDocuments(shard, deadlineNanos, callback)));
+        },
+        outcomes -> reply.onSuccess(new GetResponse(outcomes)));
+  }
+
+  private void handleMaintenance(
+      NodeIdentity sender, MaintenanceRequest request, Callback<MaintenanceResponse> reply) {
+    long deadlineNanos = computeDeadline(request.timeoutNanos());
+    gatherOutcomes(
+        request.shards(),
+        (ShardId shardId, Consumer<MaintenanceResponse.Outcome> done) -> {
+          Callback<Integer> callback =
+              Callback.of(
+                  copyCount -> done.accept(new MaintenanceResponse.Outcome(copyCount, null)),
+                  failure -> done.accept(new MaintenanceResponse.Outcome(0, failure.getFailure())));
+          awaitCopy(
+              shardId,
+              request.stateVersion(),
+              deadlineNanos,
+              callback.onResult(
+                  copy -> maintainCopy(copy, request.action(), deadlineNanos, callback)));
+        },
+        outcomes -> reply.onSuccess(new MaintenanceResponse(outcomes)));
+  }
+
+  private static void maintainCopy(
+      LocalCopy copy,
+      MaintenanceRequest.Action action,
+      long deadlineNanos,
+      Callback<Integer> callback) {
+    Callback<Unit> oneCopy = callback.onResult(_ -> callback.onSuccess(1));
+    switch (action) {
+      case MaintenanceRequest.Refresh _ ->
+          copy.awaitPrimary(
+              deadlineNanos,
+              callback.onResult(primary -> primary.refreshCopies(deadlineNanos, callback)));
+      case MaintenanceRequest.Flush _ ->
+          copy.awaitStore(deadlineNanos, callback.onResult(store -> store.awaitFlush(oneCopy)));
+      case MaintenanceRequest.ForceMerge(int maxSegmentCount) ->
+          copy.awaitStore(
+              deadlineNanos,
+              callback.onResult(store -> store.forceMerge(Math.max(1, maxSegmentCount), oneCopy)));
+    }
+  }
+
+  private void handleStats(
+      NodeIdentity sender, CopyStatsRequest request, Callback<CopyStatsResponse> reply) {
+    Set<IndexUuid> indices = new HashSet<>(request.indices());
+    gatherOutcomes(
+        copies.listCopies().stream()
+            .filter(copy -> copy.getAssignment() != null)
+            .filter(copy -> indices.isEmpty() || indices.contains(copy.shardId.index()))
+            .toList(),
+        (LocalCopy copy, Consumer<CopyStats> done) -> {
+          StoreDriver store = copy.getStore();
+          if (store == null) {
+            done.accept(copy.createStats(NO_STATS));
+            return;
+          }
+          store.runTask(
+              context.batchingExecutor,
+              ShardStore::getStats,
+              Callback.of(
+                  stats -> done.accept(copy.createStats(stats)),
+                  _ -> done.accept(copy.createStats(NO_STATS))));
+        },
+        stats -> reply.onSuccess(new CopyStatsResponse(stats)));
+  }
+
+  private void handleListFiles(
+      NodeIdentity sender,
+      FileCopyMessages.ListFiles request,
+      Callback<FileCopyMessages.FileList> reply) {
+    requirePrimary(request.header()).fileCopies.listFiles(request, reply);
+  }
+
+  private void handleReadChunk(
+      NodeIdentity sender,
+      FileCopyMessages.ReadChunk request,
+      Callback<FileCopyMessages.Chunk> reply) {
+    requirePrimary(request.header()).fileCopies.readChunk(request, reply);
+  }
+
+  private Primary requirePrimary(StreamMessage.Header header) {
+    LocalCopy copy = copies.findCopy(header.shardId());
+    Primary primary = copy == null ? null : copy.getPrimary();
+    if (primary == null || primary.group.primaryTerm != header.primaryTerm()) {
+      throw ShardFailures.createNotPrimary(
+              header.shardId(), "term " + header.primaryTerm() + " has ended")
+          .toException();
+    }
+    return primary;
+  }
+
+  private void awaitPrimary(
+      ShardId shardId, long stateVersion, long deadlineNanos, Callback<Primary> callback) {
+    awaitCopy(
+        shardId,
+        stateVersion,
+        deadlineNanos,
+        callback.onResult(copy -> copy.awaitPrimary(deadlineNanos, callback)));
+  }
+
+  /** Waits until this node knows what the coordinator knew. */
+  private void awaitCopy(
+      ShardId shardId, long stateVersion, long deadlineNanos, Callback<LocalCopy> callback) {
+    Runnable findCopy =
+        () -> {
+          LocalCopy copy = copies.findCopy(shardId);
+          if (copy != null) {
+            callback.onSuccess(copy);
+          } else {
+            callback.onFailure(
+                ShardFailures.createNotPrimary(shardId, "this node has no copy").toException());
+          }
+        };
+    if (context.clusterView.getState().version() >= stateVersion) {
+      findCopy.run();
+      return;
+    }
+    context.clusterView.awaitState(
+        state -> state.version() >= stateVersion,
+        Math.max(1, deadlineNanos - context.scheduler.getNanos()),
+        Callback.of(
+            _ -> findCopy.run(),
+            _ ->
+                callback.onFailure(
+                    ShardFailures.createNotPrimary(
+                            shardId, "this node has not applied state version " + stateVersion)
+                        .toException())));
+  }
+
+  private long computeDeadline(long timeoutNanos) {
+    return context.scheduler.getNanos() + Math.min(timeoutNanos, Units.MAX_NANOS / 100);
+  }
+
+  /** Runs {@code action} for all inputs at once, and passes on their outcomes in order. */
+  private static <I, O> void gatherOutcomes(
+      List<I> inputs, BiConsumer<I, Consumer<O>> action, Consumer<List<O>> onOutcomes) {
+    if (inputs.isEmpty()) {
+      onOutcomes.accept(List.of());
+    } else if (inputs.size() == 1) {
+      action.accept(inputs.getFirst(), outcome -> onOutcomes.accept(List.of(outcome)));
+    } else {
+      SortedMap<Integer, O> outcomes = new TreeMap<>();
+      for (int i = 0; i < inputs.size(); i++) {
+        int inputIndex = i;
+        action.accept(
+            inputs.get(i),
+            outcome -> {
+              outcomes.put(inputIndex, outcome);
+              if (outcomes.size() == inputs.size()) {
+                onOutcomes.accept(List.copyOf(outcomes.values()));
+              }
+            });
+      }
+    }
+  }
+}

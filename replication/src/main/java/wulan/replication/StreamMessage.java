@@ -1,0 +1,91 @@
+package wulan.replication;
+
+import java.util.List;
+import wulan.replication.log.LogEntry;
+import wulan.replication.log.TermHistory;
+import wulan.runtime.Message;
+import wulan.runtime.ShardId;
+
+/**
+ * A message between a primary and another copy. The network packs those of all shards between two
+ * nodes into one frame. Each can be lost, repeated or reordered.
+ */
+sealed interface StreamMessage extends Message {
+  Header header();
+
+  /**
+   * Binds a message to one stream.
+   *
+   * @param allocationId the copy that is not the primary
+   * @param bootId the process of that copy
+   * @param session increases whenever the primary starts the stream again; 0 if there is none
+   */
+  record Header(ShardId shardId, long primaryTerm, long allocationId, long bootId, long session) {}
+
+  /** A message from the primary. */
+  sealed interface ToReplica extends StreamMessage {}
+
+  /** A message to the primary. */
+  sealed interface ToPrimary extends StreamMessage {}
+
+  /** Starts a session: the copy truncates its log to match {@code terms}, and acknowledges. */
+  record Probe(Header header, long stamp, TermHistory terms) implements ToReplica {}
+
+  /**
+   * The next operations, if any, and the primary's progress.
+   *
+   * @param stamp the primary's send time, unique and increasing; 0 if no acknowledgement is needed
+   * @param forcedSeqNo the copy refreshes at once up to here
+   * @param awaitedSeqNo the copy reports its refreshes until it has passed this
+   */
+  record Append(
+      Header header,
+      long stamp,
+      long firstSeqNo,
+      List<LogEntry> entries,
+      long commitPoint,
+      long forcedSeqNo,
+      long awaitedSeqNo)
+      implements ToReplica {}
+
+  /** A read lease from the copy's own {@code requestNanos}, for readers past {@code minSeqNo}. */
+  record LeaseGrant(Header header, long requestNanos, long durationNanos, long minSeqNo)
+      implements ToReplica {}
+
+  /** Tells a copy that does not count toward the commit point to copy the primary's files. */
+  record StartFileCopy(Header header) implements ToReplica {}
+
+  /**
+   * Confirms the term and reports progress. It is also the copy's request for a read lease.
+   *
+   * @param stamp the highest stamp received
+   * @param missing whether operations before that stamp have not arrived
+   * @param searched whether searches have recently depended on the copy's lease
+   */
+  record Ack(
+      Header header,
+      long stamp,
+      boolean missing,
+      long lastSeqNo,
+      long durableSeqNo,
+      long appliedSeqNo,
+      long refreshedSeqNo,
+      long requestNanos,
+      boolean searched)
+      implements ToPrimary {}
+
+  /** Reports that the copy has no session. */
+  record Unmatched(Header header, Reason reason) implements ToPrimary {}
+
+  /** Why a copy has no session. */
+  enum Reason {
+    /** It is opening its store, copying files, or has another cluster state. */
+    NOT_READY,
+    /** It asks for a probe. */
+    READY,
+    /** Its store has operations of an abandoned history. */
+    NEEDS_FILES,
+    /** It has committed operations that the primary lacks, and keeps them. */
+    DIVERGED
+  }
+}
