@@ -93,10 +93,14 @@ final class NodeAssembly implements Closeable {
             runtime, view, masterClient, () -> clusterService.getStats().masterAddress() != null);
     AdminRoutes.register(
         router, adminContext, options.name, Version.LATEST.toString(), options.getMaxBodyBytes());
+    SearchCoordinator searches = new SearchCoordinator(runtime, view, QueryParser::parseQuery);
     DocumentRoutes.register(
         router,
-        new DocumentCoordinator(runtime, view, masterClient, Runtime.getRuntime().maxMemory() / 8));
-    SearchRoutes.register(router, new SearchCoordinator(runtime, view, QueryParser::parseQuery));
+        runtime,
+        view,
+        new DocumentCoordinator(runtime, view, masterClient, Runtime.getRuntime().maxMemory() / 8),
+        searches);
+    SearchRoutes.register(router, searches);
     AnalyzeHandler.register(router, runtime, view, new SchemaTextAnalyzer(schemas));
     if (options.securityDirectory != null) {
       new CredentialRoutes(view, masterClient, runtime.getScheduler(Lane.Kind.DATA))
