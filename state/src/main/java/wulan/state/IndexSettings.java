@@ -55,6 +55,9 @@ public final class IndexSettings {
   public static final Setting<List<String>> SORT_MISSING_VALUES =
       REGISTRY.register(ofList("index.sort.missing", "").asStatic());
 
+  public static final Setting<List<String>> DEFAULT_FIELD =
+      REGISTRY.register(ofList("index.query.default_field", "*"));
+
   // Mapping and analysis.
   public static final Setting<JsonNode> ANALYSIS = REGISTRY.register(ofGroup("index.analysis."));
   public static final Setting<Integer> MAX_FIELD_COUNT =

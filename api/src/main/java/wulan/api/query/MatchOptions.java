@@ -24,4 +24,18 @@ public record MatchOptions(
   public static final int DEFAULT_MAX_EXPANSIONS = 50;
   public static final MatchOptions DEFAULT =
       new MatchOptions(false, null, null, null, 0, DEFAULT_MAX_EXPANSIONS, null, false, true);
+
+  /** Returns these options for a quoted phrase within a query string. */
+  public MatchOptions withPhraseOptions(@Nullable String phraseAnalyzer, int phraseSlop) {
+    return new MatchOptions(
+        requiresAllTerms,
+        phraseAnalyzer,
+        null,
+        null,
+        phraseSlop,
+        maxExpansions,
+        lenient,
+        false,
+        synonymPhrases);
+  }
 }

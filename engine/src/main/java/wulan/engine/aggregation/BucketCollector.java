@@ -1,0 +1,18 @@
+package wulan.engine.aggregation;
+
+import java.io.IOException;
+import wulan.api.aggregation.AggregationResult;
+
+/** Computes one aggregation for all buckets of its parent, which are identified by ordinals. */
+interface BucketCollector {
+  /** The ordinal of a parent bucket without documents. */
+  int EMPTY_BUCKET = Integer.MAX_VALUE;
+
+  void beginSegment(Segment segment) throws IOException;
+
+  /** Takes a non-empty batch, which it does not change. */
+  void collect(DocumentBatch batch) throws IOException;
+
+  /** Returns the result for one parent bucket, which may never have been collected. */
+  AggregationResult buildResult(int parent) throws IOException;
+}

@@ -1,0 +1,103 @@
+package wulan.engine.aggregation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.AggregationType;
+
+/** The collectors of sibling aggregations, and the batch that their parent fills for them. */
+final class CollectorGroup {
+  private final AggregationContext context;
+  private final List<BucketCollector> collectors = new ArrayList<>();
+  private final DocumentBatch pending = new DocumentBatch(0);
+
+  /**
+   * @param nestedPath the level of the documents that are collected; null for the top level
+   */
+  CollectorGroup(
+      AggregationContext context, List<Aggregation> aggregations, @Nullable String nestedPath) {
+    this.context = context;
+    for (Aggregation aggregation : aggregations) {
+      context.reserveBytes(16 << 10);
+      collectors.add(createCollector(aggregation, nestedPath));
+    }
+  }
+
+  boolean isEmpty() {
+    return collectors.isEmpty();
+  }
+
+  void beginSegment(Segment segment) throws IOException {
+    for (BucketCollector collector : collectors) {
+      collector.beginSegment(segment);
+    }
+  }
+
+  /** Queues the document of {@code source}'s entry {@code index} for {@code bucket}. */
+  void addEntry(DocumentBatch source, int index, int bucket) {
+    addDocument(source.docs[index], bucket, source.scores[index]);
+  }
+
+  void addDocument(int doc, int bucket, float score) {
+    if (!collectors.isEmpty()) {
+      pending.add(context, doc, bucket, score);
+    }
+  }
+
+  /** Passes the queued documents to the collectors. */
+  void flushEntries() throws IOException {
+    collect(pending);
+    pending.size = 0;
+  }
+
+  void collect(DocumentBatch batch) throws IOException {
+    if (batch.size > 0) {
+      for (BucketCollector collector : collectors) {
+        collector.collect(batch);
+      }
+    }
+  }
+
+  List<AggregationResult> buildResults(int bucket) throws IOException {
+    if (collectors.isEmpty()) {
+      return List.of();
+    }
+    List<AggregationResult> results = new ArrayList<>(collectors.size());
+    for (BucketCollector collector : collectors) {
+      results.add(collector.buildResult(bucket));
+    }
+    return results;
+  }
+
+  private BucketCollector createCollector(Aggregation aggregation, @Nullable String nestedPath) {
+    String childPath =
+        switch (aggregation.type()) {
+          case AggregationType.Nested(var path) -> path;
+          case AggregationType.ReverseNested(var path) -> path;
+          default -> nestedPath;
+        };
+    CollectorGroup children = new CollectorGroup(context, aggregation.children(), childPath);
+    return switch (aggregation.type()) {
+      case AggregationType.Terms terms -> new TermsCollector(context, terms, children);
+      case AggregationType.Range range -> new RangeCollector(context, range, children);
+      case AggregationType.Histogram histogram ->
+          new HistogramCollector(context, histogram, children);
+      case AggregationType.Filter(var query) ->
+          new FiltersCollector(context, List.of(query), false, nestedPath, children);
+      case AggregationType.Filters filters ->
+          new FiltersCollector(
+              context, filters.queries(), filters.otherBucketKey() != null, nestedPath, children);
+      case AggregationType.Missing(var source) -> new MissingCollector(context, source, children);
+      case AggregationType.Nested(var path) ->
+          new NestedCollector(context, nestedPath, path, children);
+      case AggregationType.ReverseNested(var path) ->
+          new ReverseNestedCollector(context, nestedPath, path, children);
+      case AggregationType.Metric metric -> new StatsCollector(context, metric);
+      case AggregationType.Cardinality cardinality ->
+          new CardinalityCollector(context, cardinality);
+    };
+  }
+}

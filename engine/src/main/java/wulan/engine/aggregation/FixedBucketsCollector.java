@@ -1,0 +1,57 @@
+package wulan.engine.aggregation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.Bucket;
+
+/** The base of the aggregations that have the same buckets under every parent. */
+abstract class FixedBucketsCollector implements BucketCollector {
+  final AggregationContext context;
+  final CollectorGroup children;
+  final int bucketsPerParent;
+
+  /** By the ordinal {@code parent * bucketsPerParent + index}. */
+  long[] counts = {};
+
+  FixedBucketsCollector(AggregationContext context, int bucketsPerParent, CollectorGroup children) {
+    this.context = context;
+    this.bucketsPerParent = bucketsPerParent;
+    this.children = children;
+  }
+
+  /** Calls {@link #addToBucket} for each match, in non-decreasing order of doc ID. */
+  abstract void assignBuckets(DocumentBatch batch) throws IOException;
+
+  @Override
+  public final void collect(DocumentBatch batch) throws IOException {
+    counts = context.growArray(counts, (long) batch.bucketCount * bucketsPerParent);
+    assignBuckets(batch);
+    children.flushEntries();
+  }
+
+  @Override
+  public AggregationResult buildResult(int parent) throws IOException {
+    return new AggregationResult.FixedBuckets(buildBuckets(parent));
+  }
+
+  /** Adds {@code doc} to bucket {@code index} under the parent of the batch's entry. */
+  final void addToBucket(DocumentBatch batch, int entry, int index, int doc) {
+    int ordinal = batch.buckets[entry] * bucketsPerParent + index;
+    counts[ordinal]++;
+    children.addDocument(doc, ordinal, batch.scores[entry]);
+  }
+
+  final List<Bucket> buildBuckets(int parent) throws IOException {
+    List<Bucket> buckets = new ArrayList<>(bucketsPerParent);
+    for (long index = 0; index < bucketsPerParent; index++) {
+      long ordinal = (long) parent * bucketsPerParent + index;
+      long count = ordinal < counts.length ? counts[(int) ordinal] : 0;
+      buckets.add(
+          context.createBucket(
+              index, count, 0, children.buildResults(count == 0 ? EMPTY_BUCKET : (int) ordinal)));
+    }
+    return buckets;
+  }
+}

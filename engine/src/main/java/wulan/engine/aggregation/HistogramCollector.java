@@ -1,0 +1,117 @@
+package wulan.engine.aggregation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.Bucket;
+import wulan.api.aggregation.Rounding;
+import wulan.runtime.WulanException;
+
+/** Computes {@code histogram} and {@code date_histogram}. */
+final class HistogramCollector implements BucketCollector {
+  private final AggregationContext context;
+  private final CollectorGroup children;
+  private final Rounding rounding;
+  private final ValueReader reader;
+  private final BucketTable table;
+  private final double minBound;
+  private final double maxBound;
+  private final double minKey;
+  private final double maxKey;
+
+  /** For dates, the end of each bucket that has been seen, by key: calendars are slow. */
+  private final NavigableMap<Double, Double> endsByKey = new TreeMap<>();
+
+  private double lastKey = Double.NaN;
+  private double lastEnd = Double.NaN;
+
+  HistogramCollector(
+      AggregationContext context, AggregationType.Histogram type, CollectorGroup children) {
+    this.context = context;
+    this.children = children;
+    rounding = type.rounding();
+    boolean isDate = rounding instanceof Rounding.Date;
+    reader =
+        new ValueReader(
+            context,
+            type.source(),
+            "histogram",
+            isDate ? ValueReader.Usage.DATES : ValueReader.Usage.NUMBERS);
+    table = new BucketTable(context);
+    minBound = reader.parseNumber(type.extendedBounds().min(), Double.POSITIVE_INFINITY);
+    maxBound = reader.parseNumber(type.extendedBounds().max(), Double.NEGATIVE_INFINITY);
+    double hardMin = reader.parseNumber(type.hardBounds().min(), Double.NEGATIVE_INFINITY);
+    double hardMax = reader.parseNumber(type.hardBounds().max(), Double.POSITIVE_INFINITY);
+    if (hardMin > hardMax || (Double.isFinite(minBound + maxBound) && minBound > maxBound)) {
+      throw WulanException.illegalArgument(
+          "the [min] of a histogram's bounds must not exceed their [max]");
+    } else if (minBound < hardMin || maxBound > hardMax) {
+      throw WulanException.illegalArgument("[extended_bounds] must be inside [hard_bounds]");
+    }
+    // OpenSearch rounds the hard bounds of dates, and excludes the upper one.
+    minKey = isDate && Double.isFinite(hardMin) ? rounding.getKey(hardMin) : hardMin;
+    maxKey = isDate && Double.isFinite(hardMax) ? rounding.getKey(hardMax) - 1 : hardMax;
+  }
+
+  @Override
+  public void beginSegment(Segment segment) throws IOException {
+    reader.beginSegment(segment);
+    children.beginSegment(segment);
+  }
+
+  @Override
+  public void collect(DocumentBatch batch) throws IOException {
+    int valueCount = reader.readValues(batch);
+    double previousKey = Double.NaN;
+    for (int i = 0; i < valueCount; i++) {
+      int entry = reader.entries[i];
+      double key = computeKey(reader.toDouble(reader.values[i]));
+      boolean isRepeated = key == previousKey && reader.entries[i - 1] == entry;
+      if (!isRepeated && key >= minKey && key <= maxKey) {
+        children.addEntry(
+            batch,
+            entry,
+            table.addDocuments(batch.buckets[entry], Double.doubleToRawLongBits(key), 1));
+      }
+      previousKey = key;
+    }
+    children.flushEntries();
+  }
+
+  @Override
+  public AggregationResult buildResult(int parent) throws IOException {
+    List<Bucket> buckets = new ArrayList<>();
+    for (int ordinal : table.listOrdinals(parent)) {
+      double key = Double.longBitsToDouble(table.getKey(ordinal));
+      buckets.add(
+          context.createBucket(key, table.getCount(ordinal), 0, children.buildResults(ordinal)));
+    }
+    buckets.sort(Comparator.comparingDouble(bucket -> (Double) bucket.key()));
+    return new AggregationResult.HistogramBuckets(
+        reader.format, buckets, children.buildResults(EMPTY_BUCKET), minBound, maxBound);
+  }
+
+  private double computeKey(double value) {
+    if (rounding instanceof Rounding.Numeric numeric) {
+      return numeric.getKey(value);
+    } else if (!(value >= lastKey && value < lastEnd)) {
+      Map.Entry<Double, Double> known = endsByKey.floorEntry(value);
+      if (known != null && value < known.getValue()) {
+        lastKey = known.getKey();
+        lastEnd = known.getValue();
+      } else {
+        context.reserveBytes(80);
+        lastKey = rounding.getKey(value);
+        lastEnd = rounding.getNextKey(lastKey);
+        endsByKey.put(lastKey, lastEnd);
+      }
+    }
+    return lastKey;
+  }
+}

@@ -1,0 +1,83 @@
+package wulan.engine.aggregation;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Locale;
+import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.AggregationType;
+
+/**
+ * Computes {@code min}, {@code max}, {@code sum}, {@code avg}, {@code stats} and {@code
+ * value_count}.
+ */
+final class StatsCollector implements BucketCollector {
+  // The offsets of one bucket's numbers in the state array.
+  private static final int COUNT = 0;
+  private static final int SUM = 1;
+  private static final int ROUNDING_ERROR = 2;
+  private static final int MIN = 3;
+  private static final int MAX = 4;
+  private static final int STRIDE = 5;
+
+  private final AggregationContext context;
+  private final ValueReader reader;
+  private double[] state = {};
+
+  StatsCollector(AggregationContext context, AggregationType.Metric type) {
+    this.context = context;
+    boolean onlyCounts = type.kind() == AggregationType.MetricKind.VALUE_COUNT;
+    reader =
+        new ValueReader(
+            context,
+            type.source(),
+            type.kind().name().toLowerCase(Locale.ROOT),
+            onlyCounts ? ValueReader.Usage.PRESENCE : ValueReader.Usage.NUMBERS);
+  }
+
+  @Override
+  public void beginSegment(Segment segment) throws IOException {
+    reader.beginSegment(segment);
+  }
+
+  @Override
+  public void collect(DocumentBatch batch) throws IOException {
+    long minLength = (long) batch.bucketCount * STRIDE;
+    if (state.length < minLength) {
+      state = Arrays.copyOf(state, context.reserveCapacity(state.length, minLength, Double.BYTES));
+    }
+    int valueCount = reader.readValues(batch);
+    for (int i = 0; i < valueCount; i++) {
+      double value = reader.toDouble(reader.values[i]);
+      int base = batch.buckets[reader.entries[i]] * STRIDE;
+      boolean isFirst = state[base + COUNT]++ == 0;
+      if (isFirst || value < state[base + MIN]) {
+        state[base + MIN] = value;
+      }
+      if (isFirst || value > state[base + MAX]) {
+        state[base + MAX] = value;
+      }
+      // Knuth's two-sum gives the exact rounding error of each addition.
+      double sum = state[base + SUM];
+      double newSum = sum + value;
+      double addedPart = newSum - sum;
+      state[base + ROUNDING_ERROR] += (sum - (newSum - addedPart)) + (value - addedPart);
+      state[base + SUM] = newSum;
+    }
+  }
+
+  @Override
+  public AggregationResult buildResult(int parent) {
+    if ((parent + 1L) * STRIDE > state.length || state[parent * STRIDE + COUNT] == 0) {
+      return new AggregationResult.Stats(
+          reader.format, 0, 0, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
+    }
+    int base = parent * STRIDE;
+    double sum = state[base + SUM];
+    return new AggregationResult.Stats(
+        reader.format,
+        (long) state[base + COUNT],
+        Double.isFinite(sum) ? sum + state[base + ROUNDING_ERROR] : sum,
+        state[base + MIN],
+        state[base + MAX]);
+  }
+}

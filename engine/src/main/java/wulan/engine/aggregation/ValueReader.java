@@ -1,0 +1,325 @@
+package wulan.engine.aggregation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.text.DecimalFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.ValueFormat;
+import wulan.api.aggregation.ValueFormat.Kind;
+import wulan.api.aggregation.ValueSource;
+import wulan.engine.document.SchemaField;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.DateFormat;
+import wulan.state.mapping.DateMath;
+import wulan.state.mapping.FieldType;
+
+/**
+ * Reads the values of one field for batches of documents, as longs that mean the same in every
+ * segment: a number is a sortable long, and a string is what the {@link Usage} says.
+ */
+final class ValueReader {
+  enum Usage {
+    /** A string is an index into this reader's list of distinct strings. */
+    KEYS,
+    /** A string is a hash that is the same on every node. */
+    HASHES,
+    /** Only the number of values matters. */
+    PRESENCE,
+    NUMBERS,
+    /** Numbers, formatted as dates whatever the type of the field. */
+    DATES
+  }
+
+  final ValueFormat format;
+
+  /** The output of {@link #readValues}; the numbers of one document ascend. */
+  long[] values = {};
+
+  /** For each value, the index of its document in the batch. */
+  int[] entries = {};
+
+  private final AggregationContext context;
+  private final Usage usage;
+  private final @Nullable SchemaField field;
+  private final boolean hasMissingValue;
+  private final long missingValue;
+
+  /** Whether integers become doubles, because {@code missing} has a fraction. */
+  private final boolean convertsToDouble;
+
+  private final List<String> strings = new ArrayList<>();
+  private final Map<String, Integer> stringIndices = new HashMap<>();
+  private SortedNumericDocValues numbers = DocValues.emptySortedNumeric();
+  private SortedSetDocValues terms = DocValues.emptySortedSet();
+
+  /** By the segment's ordinal, the value + 1, or 0 if it has not been looked up. */
+  private long[] valuesByOrdinal = {};
+
+  ValueReader(AggregationContext context, ValueSource source, String aggregationType, Usage usage) {
+    this.context = context;
+    this.usage = usage;
+    field = findField(context, source.field(), aggregationType, usage);
+    Object missing = source.missing();
+    Kind kind = resolveKind(missing);
+    convertsToDouble =
+        kind == Kind.LONG
+            && missing != null
+            && missing.toString().matches("-?\\d*\\.\\d*[1-9]\\d*");
+    String pattern = source.format();
+    if (kind == Kind.DATE) {
+      pattern =
+          pattern != null
+              ? pattern
+              : field == null ? DateFormat.DEFAULT_PATTERN : field.getDateFormat().getPattern();
+      DateFormat.of(pattern);
+      DateMath.parseZone(Objects.requireNonNullElse(source.timeZone(), "Z"));
+    } else if (pattern != null && kind != Kind.UNMAPPED) {
+      checkDecimalPattern(source.field(), kind, pattern);
+    }
+    format =
+        new ValueFormat(
+            convertsToDouble ? Kind.DOUBLE : kind,
+            kind == Kind.UNMAPPED ? null : pattern,
+            source.timeZone());
+    hasMissingValue = missing != null;
+    missingValue = missing == null ? 0 : parseValue(missing);
+  }
+
+  boolean hasStringKeys() {
+    return format.kind() == Kind.STRING
+        || format.kind() == Kind.IP
+        || format.kind() == Kind.UNMAPPED;
+  }
+
+  void beginSegment(Segment segment) throws IOException {
+    if (field != null && hasStringKeys()) {
+      terms = DocValues.getSortedSet(segment.leaf().reader(), field.getPath());
+      if (usage != Usage.PRESENCE) {
+        valuesByOrdinal = context.growArray(valuesByOrdinal, terms.getValueCount());
+        Arrays.fill(valuesByOrdinal, 0, (int) terms.getValueCount(), 0);
+      }
+    } else if (field != null) {
+      numbers = DocValues.getSortedNumeric(segment.leaf().reader(), field.getPath());
+    }
+  }
+
+  /** Fills {@link #values} and {@link #entries}, and returns their length. */
+  int readValues(DocumentBatch batch) throws IOException {
+    boolean readsTerms = hasStringKeys();
+    int length = 0;
+    int previousStart = 0;
+    for (int entry = 0; entry < batch.size; entry++) {
+      int doc = batch.docs[entry];
+      boolean isRepeated = entry > 0 && batch.docs[entry - 1] == doc;
+      int count;
+      if (isRepeated) {
+        count = length - previousStart;
+      } else if (readsTerms) {
+        count = terms.advanceExact(doc) ? terms.docValueCount() : 0;
+      } else {
+        count = numbers.advanceExact(doc) ? numbers.docValueCount() : 0;
+      }
+      values = context.growArray(values, length + count + 1L);
+      entries = context.growArray(entries, length + count + 1L);
+      int start = length;
+      for (int i = 0; i < count; i++) {
+        values[length] =
+            isRepeated
+                ? values[previousStart + i]
+                : readsTerms ? lookUpTerm(terms.nextOrd()) : convertNumber(numbers.nextValue());
+        entries[length++] = entry;
+      }
+      if (count == 0 && hasMissingValue) {
+        values[length] = missingValue;
+        entries[length++] = entry;
+      }
+      previousStart = start;
+    }
+    return length;
+  }
+
+  /** Passes every value of the segment to {@code consumer}; {@link #beginSegment} must follow. */
+  void visitAllValues(Segment segment, LongConsumer consumer) throws IOException {
+    beginSegment(segment);
+    for (long ordinal = 0; ordinal < terms.getValueCount(); ordinal++) {
+      consumer.accept(lookUpTerm(ordinal));
+    }
+    while (field != null
+        && !hasStringKeys()
+        && numbers.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+      for (int i = 0; i < numbers.docValueCount(); i++) {
+        consumer.accept(convertNumber(numbers.nextValue()));
+      }
+    }
+    if (hasMissingValue) {
+      consumer.accept(missingValue);
+    }
+  }
+
+  double toDouble(long value) {
+    if (field == null || convertsToDouble) {
+      return format.kind() == Kind.DOUBLE
+          ? NumericUtils.sortableLongToDouble(value)
+          : (double) value;
+    }
+    return field.toDouble(value);
+  }
+
+  /** Returns the key of a bucket; see {@link ValueFormat.Kind}. */
+  Object toKey(long value) {
+    if (hasStringKeys()) {
+      return strings.get((int) value);
+    }
+    return format.kind() == Kind.DOUBLE ? (Object) toDouble(value) : (Object) value;
+  }
+
+  /** Converts a value of the request to the form in which {@link #readValues} returns it. */
+  long parseValue(Object value) {
+    String text = value.toString();
+    return switch (format.kind()) {
+      case STRING, UNMAPPED -> convertTerm(new BytesRef(text));
+      case IP -> convertTerm(requireNonNull(field).toTerm(text));
+      case DATE -> (long) parseNumber(value, 0);
+      case BOOLEAN ->
+          text.equals("1") ? 1 : text.equals("0") ? 0 : requireNonNull(field).toSortableLong(text);
+      case LONG ->
+          value instanceof Long number
+              ? number
+              : text.matches("-?\\d{1,18}") ? Long.parseLong(text) : (long) parseNumber(value, 0);
+      case DOUBLE ->
+          field == null || convertsToDouble
+              ? NumericUtils.doubleToSortableLong(parseNumber(value, 0))
+              : field.toSortableLong(text);
+    };
+  }
+
+  /** Parses a bound, which for a date field is a date, date math or epoch milliseconds. */
+  double parseNumber(@Nullable Object value, double defaultValue) {
+    if (value == null || value instanceof Number) {
+      return value == null ? defaultValue : ((Number) value).doubleValue();
+    } else if (format.kind() == Kind.DATE) {
+      DateFormat dateFormat = DateFormat.of(requireNonNull(format.pattern()));
+      return (double) context.compiler.parseDate(value, dateFormat, format.timeZone(), false);
+    }
+    try {
+      double number = Double.parseDouble(value.toString());
+      if (!Double.isNaN(number)) {
+        return number;
+      }
+    } catch (NumberFormatException _) {
+      // Reported below.
+    }
+    throw WulanException.illegalArgument("failed to parse [" + value + "] as a number");
+  }
+
+  private long convertNumber(long value) {
+    return convertsToDouble ? NumericUtils.doubleToSortableLong((double) value) : value;
+  }
+
+  private long lookUpTerm(long ordinal) throws IOException {
+    if (usage == Usage.PRESENCE) {
+      return 0;
+    } else if (valuesByOrdinal[(int) ordinal] == 0) {
+      valuesByOrdinal[(int) ordinal] = convertTerm(terms.lookupOrd(ordinal)) + 1;
+    }
+    return valuesByOrdinal[(int) ordinal] - 1;
+  }
+
+  private long convertTerm(BytesRef term) {
+    if (usage != Usage.KEYS) {
+      return StringHelper.murmurhash3_x64_128(term.bytes, term.offset, term.length, 0)[0];
+    }
+    String key =
+        format.kind() == Kind.IP
+            ? HexFormat.of().formatHex(term.bytes, term.offset, term.offset + term.length)
+            : term.utf8ToString();
+    return stringIndices.computeIfAbsent(
+        key,
+        _ -> {
+          context.reserveBytes(100L + term.length);
+          strings.add(key);
+          return strings.size() - 1;
+        });
+  }
+
+  private Kind resolveKind(@Nullable Object missing) {
+    if (usage == Usage.DATES) {
+      return Kind.DATE;
+    } else if (field == null) {
+      return missing == null ? Kind.UNMAPPED : usage == Usage.NUMBERS ? Kind.DOUBLE : Kind.STRING;
+    }
+    return switch (field.getType()) {
+      case KEYWORD, TEXT -> Kind.STRING;
+      case IP -> Kind.IP;
+      case DATE -> Kind.DATE;
+      case BOOLEAN -> Kind.BOOLEAN;
+      default -> field.getType().isFloatingPoint() ? Kind.DOUBLE : Kind.LONG;
+    };
+  }
+
+  private static @Nullable SchemaField findField(
+      AggregationContext context, String path, String aggregationType, Usage usage) {
+    SchemaField field = context.compiler.getSchema().findField(path);
+    if (field == null && path.matches("_(id|index|routing|seq_no|version|source)")) {
+      throw WulanException.illegalArgument(
+          "aggregations are not supported on field [" + path + "]");
+    } else if (field == null || field.getType().isContainer()) {
+      return null;
+    }
+    FieldType type = field.getType();
+    if (!field.hasDocValues()) {
+      throw WulanException.illegalArgument(
+          type == FieldType.TEXT
+              ? "Text fields are not optimised for operations that require per-document field data like"
+                  + " aggregations and sorting. Use a keyword field instead of ["
+                  + path
+                  + "]."
+              : "Can't load fielddata on [" + path + "] because it has no doc values.");
+    }
+    boolean isNumber = type.isNumeric() || type == FieldType.DATE || type == FieldType.BOOLEAN;
+    boolean isSupported =
+        switch (usage) {
+          case NUMBERS, DATES -> isNumber;
+          case KEYS -> type != FieldType.GEO_POINT && type != FieldType.BINARY;
+          case HASHES, PRESENCE -> type != FieldType.BINARY;
+        };
+    if (!isSupported) {
+      throw WulanException.illegalArgument(
+          "Field ["
+              + path
+              + "] of type ["
+              + type.getTypeName()
+              + "] is not supported for aggregation ["
+              + aggregationType
+              + "]");
+    }
+    return field;
+  }
+
+  private static void checkDecimalPattern(String path, Kind kind, String pattern) {
+    if (kind != Kind.LONG && kind != Kind.DOUBLE) {
+      throw WulanException.illegalArgument("Field [" + path + "] does not support custom formats");
+    }
+    try {
+      new DecimalFormat().applyPattern(pattern);
+    } catch (IllegalArgumentException exception) {
+      throw WulanException.illegalArgument("invalid [format]: " + exception.getMessage());
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package wulan.engine.highlight;
+
+import java.text.BreakIterator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
+import org.apache.lucene.search.uhighlight.Passage;
+import org.apache.lucene.search.uhighlight.PassageFormatter;
+import wulan.api.query.Highlight;
+
+/** Turns passages into tagged and, if requested, HTML-encoded fragments. */
+final class FragmentFormatter {
+  /** Makes Lucene return the passages themselves. */
+  static final PassageFormatter PASSAGE_COLLECTOR =
+      new PassageFormatter() {
+        @Override
+        public Object format(Passage[] passages, String content) {
+          return passages;
+        }
+      };
+
+  private final Highlight.Field options;
+
+  FragmentFormatter(Highlight.Field options) {
+    this.options = options;
+  }
+
+  List<String> formatPassages(Passage[] passages, String content) {
+    if (options.ordersByScore()) {
+      Arrays.sort(passages, Comparator.comparingDouble(passage -> -passage.getScore()));
+    }
+    List<String> fragments = new ArrayList<>(passages.length);
+    for (Passage passage : passages) {
+      fragments.add(formatPassage(passage, content));
+    }
+    return fragments;
+  }
+
+  /** Returns the fragment for a field without matches: about {@code no_match_size} characters. */
+  List<String> formatLeadingText(String content) {
+    int start = 0;
+    while (start < content.length() && content.charAt(start) == FieldHighlighting.VALUE_SEPARATOR) {
+      start++;
+    }
+    if (options.noMatchSize() == 0 || start == content.length()) {
+      return List.of();
+    }
+    int end = content.indexOf(FieldHighlighting.VALUE_SEPARATOR, start);
+    end = end < 0 ? content.length() : end;
+    if (options.noMatchSize() < end - start) {
+      BreakIterator words =
+          BreakIterator.getWordInstance(Locale.forLanguageTag(options.boundaryLocale()));
+      words.setText(content);
+      end = words.following(start + options.noMatchSize());
+    }
+    return List.of(encodeText(content.substring(start, end)).trim());
+  }
+
+  private String formatPassage(Passage passage, String content) {
+    StringBuilder fragment = new StringBuilder();
+    int[] starts = passage.getMatchStarts();
+    int[] ends = passage.getMatchEnds();
+    int offset = passage.getStartOffset();
+    for (int i = 0; i < passage.getNumMatches(); i++) {
+      int start = Math.max(offset, starts[i]);
+      int end = ends[i];
+      while (i + 1 < passage.getNumMatches() && starts[i + 1] < end) {
+        end = Math.max(end, ends[++i]);
+      }
+      end = Math.max(start, Math.min(end, passage.getEndOffset()));
+      fragment.append(encodeText(content.substring(offset, start))).append(options.preTag());
+      fragment.append(encodeText(content.substring(start, end))).append(options.postTag());
+      offset = end;
+    }
+    fragment.append(
+        encodeText(content.substring(offset, Math.max(offset, passage.getEndOffset()))));
+    return fragment.toString().trim();
+  }
+
+  private String encodeText(String text) {
+    return options.encodesHtml() ? SimpleHTMLEncoder.htmlEncode(text) : text;
+  }
+}

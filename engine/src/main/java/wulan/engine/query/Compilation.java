@@ -1,0 +1,303 @@
+package wulan.engine.query;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.lucene.document.LatLonDocValuesField;
+import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.queries.function.FunctionScoreQuery;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.IndexOrDocValuesQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.join.ScoreMode;
+import org.apache.lucene.search.join.ToParentBlockJoinQuery;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.MatchOptions;
+import wulan.api.query.Query.Bool;
+import wulan.api.query.Query.Boosted;
+import wulan.api.query.Query.Boosting;
+import wulan.api.query.Query.ConstantScore;
+import wulan.api.query.Query.DisMax;
+import wulan.api.query.Query.Exists;
+import wulan.api.query.Query.FunctionScore;
+import wulan.api.query.Query.Fuzzy;
+import wulan.api.query.Query.GeoBoundingBox;
+import wulan.api.query.Query.GeoDistance;
+import wulan.api.query.Query.Ids;
+import wulan.api.query.Query.Match;
+import wulan.api.query.Query.MatchAll;
+import wulan.api.query.Query.MatchNone;
+import wulan.api.query.Query.MultiMatch;
+import wulan.api.query.Query.Named;
+import wulan.api.query.Query.Nested;
+import wulan.api.query.Query.Prefix;
+import wulan.api.query.Query.QueryString;
+import wulan.api.query.Query.Range;
+import wulan.api.query.Query.Regexp;
+import wulan.api.query.Query.SimpleQueryString;
+import wulan.api.query.Query.Term;
+import wulan.api.query.Query.Terms;
+import wulan.api.query.Query.Wildcard;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.document.SchemaField;
+import wulan.engine.store.MetaFields;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+import wulan.state.IndexSettings;
+import wulan.state.mapping.FieldType;
+
+/** The compilation of one query tree, with its limits. Used by one thread. */
+final class Compilation {
+  static final Query MATCH_ALL = MatchAllDocsQuery.INSTANCE;
+  static final Query MATCH_NONE = MatchNoDocsQuery.INSTANCE;
+
+  final QueryCompiler compiler;
+  final IndexSchema schema;
+  final ValueQueries values;
+  final PatternQueries patterns;
+  final Map<String, Query> namedQueries = new LinkedHashMap<>();
+  private @Nullable String nestedPath;
+  private int leafCount;
+
+  Compilation(QueryCompiler compiler, @Nullable String nestedPath) {
+    this.compiler = compiler;
+    this.schema = compiler.getSchema();
+    this.nestedPath = nestedPath;
+    this.values = new ValueQueries(compiler);
+    this.patterns = new PatternQueries();
+  }
+
+  static Query applyBoost(Query query, float boost) {
+    return boost == 1 ? query : new BoostQuery(query, boost);
+  }
+
+  /** Adds a filter that matches all documents to a boolean query with only negative clauses. */
+  static Query fixPureNegative(Query query) {
+    if (!(query instanceof BooleanQuery bool)
+        || bool.clauses().isEmpty()
+        || bool.getClauses(Occur.MUST_NOT).size() < bool.clauses().size()) {
+      return query;
+    }
+    return new BooleanQuery.Builder().add(bool.clauses()).add(MATCH_ALL, Occur.FILTER).build();
+  }
+
+  /** Counts one leaf query against the clause limit. */
+  void countLeaf() {
+    if (++leafCount > IndexSearcher.getMaxClauseCount()) {
+      throw new IndexSearcher.TooManyClauses();
+    }
+  }
+
+  Query compile(wulan.api.query.Query query) {
+    return switch (query) {
+      case MatchAll _ -> MATCH_ALL;
+      case MatchNone _ -> MATCH_NONE;
+      case Boosted boosted -> applyBoost(compile(boosted.query()), boosted.boost());
+      case Named named -> {
+        Query compiled = compile(named.query());
+        namedQueries.put(named.name(), compiled);
+        yield compiled;
+      }
+      case Bool bool -> compileBool(bool);
+      case ConstantScore constant -> new ConstantScoreQuery(compile(constant.filter()));
+      case DisMax disMax ->
+          new DisjunctionMaxQuery(
+              disMax.queries().stream().map(this::compile).toList(), disMax.tieBreaker());
+      case Boosting boosting ->
+          FunctionScoreQuery.boostByQuery(
+              compile(boosting.positive()), compile(boosting.negative()), boosting.negativeBoost());
+      case Nested nested -> compileNested(nested);
+      case FunctionScore functionScore -> ScoreFunctions.compile(this, functionScore);
+      case Term term -> compileTerm(term);
+      case Terms terms -> compileTerms(terms.field(), terms.values());
+      case Ids ids -> compileTerms(MetaFields.ID, ids.ids());
+      case Exists exists -> compileExists(exists.field());
+      case Range range when range.lower() == null && range.upper() == null ->
+          compileExists(range.field());
+      case Range range ->
+          compileLeaf(range.field(), field -> values.createRangeQuery(field, range));
+      case Prefix prefix ->
+          compileLeaf(prefix.field(), field -> patterns.createPrefixQuery(field, prefix));
+      case Wildcard wildcard ->
+          compileLeaf(wildcard.field(), field -> patterns.createWildcardQuery(field, wildcard));
+      case Regexp regexp ->
+          compileLeaf(regexp.field(), field -> patterns.createRegexpQuery(field, regexp));
+      case Fuzzy fuzzy ->
+          compileLeaf(
+              fuzzy.field(),
+              field -> PatternQueries.createFuzzyQuery(field, fuzzy.value(), fuzzy.fuzziness()));
+      case Match match -> compileMatch(match);
+      case MultiMatch match -> new MultiFieldMatch(this, match).compile();
+      case QueryString queryString -> new QueryStringCompiler(this, queryString).compile();
+      case SimpleQueryString simple -> new SimpleQueryStringCompiler(this, simple).compile();
+      case GeoDistance geo ->
+          compileGeo(
+              geo.field(),
+              geo.ignoreUnmapped(),
+              name ->
+                  LatLonPoint.newDistanceQuery(name, geo.latitude(), geo.longitude(), geo.meters()),
+              name ->
+                  LatLonDocValuesField.newSlowDistanceQuery(
+                      name, geo.latitude(), geo.longitude(), geo.meters()));
+      case GeoBoundingBox box ->
+          compileGeo(
+              box.field(),
+              box.ignoreUnmapped(),
+              name ->
+                  LatLonPoint.newBoxQuery(name, box.bottom(), box.top(), box.left(), box.right()),
+              name ->
+                  LatLonDocValuesField.newSlowBoxQuery(
+                      name, box.bottom(), box.top(), box.left(), box.right()));
+    };
+  }
+
+  /** Returns the field at {@code path}, or null if it is unmapped or an object. */
+  @Nullable SchemaField findLeafField(String path) {
+    SchemaField field = schema.findField(path);
+    if (field == null && MetaFieldQueries.isMetaField(path)) {
+      throw WulanException.illegalArgument("this query is not supported on field [" + path + "]");
+    }
+    return field == null || field.getType().isContainer() ? null : field;
+  }
+
+  Query compileExists(String pattern) {
+    countLeaf();
+    if (MetaFieldQueries.isMetaField(pattern)) {
+      return MetaFieldQueries.createExistsQuery(pattern);
+    } else if (!Wildcards.isPattern(pattern)) {
+      SchemaField field = schema.findField(pattern);
+      return field == null ? MATCH_NONE : new ConstantScoreQuery(field.createExistsQuery());
+    }
+    BooleanQuery.Builder anyField = new BooleanQuery.Builder();
+    schema
+        .findFields(pattern)
+        .forEach(field -> anyField.add(field.createExistsQuery(), Occur.SHOULD));
+    return new ConstantScoreQuery(anyField.build());
+  }
+
+  private Query compileLeaf(String path, Function<SchemaField, Query> factory) {
+    countLeaf();
+    SchemaField field = findLeafField(path);
+    return field == null ? MATCH_NONE : factory.apply(field);
+  }
+
+  private Query compileTerm(Term term) {
+    if (MetaFieldQueries.isMetaField(term.field())) {
+      return compileTerms(term.field(), List.of(term.value()));
+    }
+    return compileLeaf(
+        term.field(),
+        field ->
+            term.caseInsensitive()
+                ? patterns.createCaseInsensitiveTermQuery(field, term.value().toString())
+                : values.createTermQuery(field, term.value()));
+  }
+
+  Query compileTerms(String path, List<?> terms) {
+    int maxTermCount = IndexSettings.MAX_TERMS_COUNT.get(schema.getSettings());
+    if (terms.size() > maxTermCount) {
+      throw WulanException.illegalArgument(
+          "The number of terms ["
+              + terms.size()
+              + "] used in the Terms Query request has exceeded the allowed maximum of ["
+              + maxTermCount
+              + "], set by the [index.max_terms_count] index level setting.");
+    } else if (terms.isEmpty()) {
+      return MATCH_NONE;
+    } else if (MetaFieldQueries.isMetaField(path)) {
+      countLeaf();
+      return MetaFieldQueries.createTermsQuery(path, terms);
+    }
+    return compileLeaf(path, field -> values.createTermsQuery(field, terms));
+  }
+
+  private Query compileMatch(Match match) {
+    if (MetaFieldQueries.isMetaField(match.field())) {
+      return compileTerms(match.field(), List.of(match.text()));
+    }
+    MatchOptions options = match.options();
+    SchemaField field = findLeafField(match.field());
+    if (field == null) {
+      return MATCH_NONE;
+    }
+    Query query =
+        new FieldMatch(this, field, options, Boolean.TRUE.equals(options.lenient()))
+            .findQuery(match.type(), match.text(), options.slop());
+    if (query == null) {
+      return options.matchesAllWithoutTerms() ? MATCH_ALL : MATCH_NONE;
+    }
+    return MinimumShouldMatch.apply(query, options.minimumShouldMatch());
+  }
+
+  private Query compileBool(Bool bool) {
+    BooleanQuery.Builder builder = new BooleanQuery.Builder();
+    bool.must().forEach(clause -> builder.add(compile(clause), Occur.MUST));
+    bool.mustNot().forEach(clause -> builder.add(compile(clause), Occur.MUST_NOT));
+    bool.should().forEach(clause -> builder.add(compile(clause), Occur.SHOULD));
+    bool.filter().forEach(clause -> builder.add(compile(clause), Occur.FILTER));
+    BooleanQuery query = builder.build();
+    return query.clauses().isEmpty()
+        ? MATCH_ALL
+        : fixPureNegative(MinimumShouldMatch.apply(query, bool.minimumShouldMatch()));
+  }
+
+  private Query compileNested(Nested nested) {
+    String path = nested.path();
+    SchemaField field = schema.findField(path);
+    if (field == null && nested.ignoreUnmapped()) {
+      return MATCH_NONE;
+    } else if (field == null || field.getType() != FieldType.NESTED) {
+      throw WulanException.illegalArgument(
+          "[nested] failed to find nested object under path [" + path + "]");
+    }
+    String parentPath = nestedPath;
+    if (parentPath != null && !path.startsWith(parentPath + ".")) {
+      return MATCH_NONE;
+    }
+    nestedPath = path;
+    Query childQuery =
+        new BooleanQuery.Builder()
+            .add(compile(nested.query()), Occur.MUST)
+            .add(NestedDocuments.createLevelQuery(path), Occur.FILTER)
+            .build();
+    nestedPath = parentPath;
+    ScoreMode scoreMode =
+        switch (nested.scoreMode()) {
+          case AVG -> ScoreMode.Avg;
+          case SUM -> ScoreMode.Total;
+          case MIN -> ScoreMode.Min;
+          case MAX -> ScoreMode.Max;
+          case NONE -> ScoreMode.None;
+        };
+    return new ToParentBlockJoinQuery(
+        childQuery, NestedDocuments.getLevelBits(parentPath), scoreMode);
+  }
+
+  private Query compileGeo(
+      String path,
+      boolean ignoreUnmapped,
+      Function<String, Query> pointsFactory,
+      Function<String, Query> docValuesFactory) {
+    countLeaf();
+    SchemaField field = findLeafField(path);
+    if (field == null && ignoreUnmapped) {
+      return MATCH_NONE;
+    } else if (field == null || field.getType() != FieldType.GEO_POINT) {
+      throw WulanException.illegalArgument("failed to find geo_point field [" + path + "]");
+    }
+    ValueQueries.checkSearchable(field);
+    String name = field.getPath();
+    if (field.isIndexed() && field.hasDocValues()) {
+      return new IndexOrDocValuesQuery(pointsFactory.apply(name), docValuesFactory.apply(name));
+    }
+    return (field.isIndexed() ? pointsFactory : docValuesFactory).apply(name);
+  }
+}

@@ -1,0 +1,45 @@
+package wulan.engine.query;
+
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.util.BytesRef;
+import wulan.engine.store.MetaFields;
+import wulan.runtime.WulanException;
+
+/** Queries on the fields that are not in the mapping. */
+final class MetaFieldQueries {
+  private static final Set<String> META_FIELDS =
+      Set.of(
+          MetaFields.ID,
+          MetaFields.ROUTING,
+          MetaFields.SEQ_NO,
+          MetaFields.VERSION,
+          "_index",
+          "_source");
+
+  private MetaFieldQueries() {}
+
+  static boolean isMetaField(String path) {
+    return META_FIELDS.contains(path);
+  }
+
+  static Query createTermsQuery(String path, List<?> values) {
+    if (!path.equals(MetaFields.ID) && !path.equals(MetaFields.ROUTING)) {
+      throw WulanException.illegalArgument(
+          "term queries are not supported on field [" + path + "]");
+    }
+    return new TermInSetQuery(
+        path, values.stream().map(value -> new BytesRef(value.toString())).toList());
+  }
+
+  static Query createExistsQuery(String path) {
+    return switch (path) {
+      case MetaFields.ROUTING -> new TermRangeQuery(path, null, null, true, true);
+      case "_source" -> throw WulanException.illegalArgument("The _source field is not searchable");
+      default -> Compilation.MATCH_ALL;
+    };
+  }
+}

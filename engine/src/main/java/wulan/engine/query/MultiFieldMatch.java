@@ -1,0 +1,168 @@
+package wulan.engine.query;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.MatchOptions;
+import wulan.api.query.Query.MultiMatch;
+import wulan.api.query.Query.MultiMatchType;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.document.SchemaField;
+import wulan.runtime.Wildcards;
+import wulan.state.IndexSettings;
+import wulan.state.mapping.FieldType;
+
+/** Analyzes text into a query on the fields of a multi_match, query_string or similar query. */
+final class MultiFieldMatch {
+  private final Compilation compilation;
+  private final MultiMatch match;
+  private final Map<String, Float> defaultPatterns;
+  private final boolean lenient;
+
+  MultiFieldMatch(Compilation compilation, MultiMatch match) {
+    this.compilation = compilation;
+    this.match = match;
+    defaultPatterns =
+        match.fields().isEmpty() ? readDefaultFields(compilation.schema) : match.fields();
+    lenient =
+        Objects.requireNonNullElse(match.options().lenient(), defaultPatterns.containsKey("*"));
+  }
+
+  Query compile() {
+    MatchOptions options = match.options();
+    List<BoostedField> fields = resolveFields(null, null);
+    Query query =
+        findQuery(fields, match.type(), match.text(), options, options.minimumShouldMatch());
+    if (query != null) {
+      return query;
+    }
+    return options.matchesAllWithoutTerms() && !fields.isEmpty()
+        ? Compilation.MATCH_ALL
+        : Compilation.MATCH_NONE;
+  }
+
+  boolean isLenient() {
+    return lenient;
+  }
+
+  boolean searchesAllFields() {
+    return defaultPatterns.containsKey("*");
+  }
+
+  /**
+   * Returns the mapped fields that {@code pattern} names, or the query's own fields if it is null.
+   *
+   * @param suffix appended to a field's name if the result is mapped too
+   */
+  List<BoostedField> resolveFields(@Nullable String pattern, @Nullable String suffix) {
+    Map<SchemaField, Float> boosts = new LinkedHashMap<>();
+    (pattern == null ? defaultPatterns : Map.of(pattern, 1f))
+        .forEach(
+            (name, boost) -> {
+              for (SchemaField field : listFields(name)) {
+                SchemaField suffixed =
+                    suffix == null ? null : compilation.findLeafField(field.getPath() + suffix);
+                boosts.merge(
+                    suffixed == null ? field : suffixed, boost, (left, right) -> left * right);
+              }
+            });
+    return boosts.entrySet().stream()
+        .map(entry -> new BoostedField(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns the query, or null if analysis leaves no term for any field. */
+  @Nullable Query findQuery(
+      List<BoostedField> fields,
+      MultiMatchType type,
+      String text,
+      MatchOptions options,
+      @Nullable String minimumShouldMatch) {
+    float tieBreaker = Objects.requireNonNullElse(match.tieBreaker(), type.defaultTieBreaker);
+    List<Query> disjuncts = new ArrayList<>();
+    for (List<BoostedField> group : groupFields(fields, type, options)) {
+      FieldMatch fieldMatch =
+          group.size() == 1
+              ? new FieldMatch(compilation, group.getFirst().field(), options, lenient)
+              : new CrossFieldMatch(compilation, group, options, lenient, tieBreaker);
+      Query query = fieldMatch.findQuery(type.matchType, text, options.slop());
+      if (query != null) {
+        query = MinimumShouldMatch.apply(query, minimumShouldMatch);
+        disjuncts.add(
+            group.size() == 1 ? Compilation.applyBoost(query, group.getFirst().boost()) : query);
+      } else if (options.matchesAllWithoutTerms()) {
+        disjuncts.add(
+            Compilation.applyBoost(
+                Compilation.MATCH_ALL, group.size() == 1 ? group.getFirst().boost() : 1));
+      }
+    }
+    return combineDisjuncts(disjuncts, tieBreaker);
+  }
+
+  /** Combines the queries that {@code factory} returns for each field; null if there is none. */
+  @Nullable Query createPerField(
+      List<BoostedField> fields, float tieBreaker, Function<SchemaField, @Nullable Query> factory) {
+    List<Query> disjuncts = new ArrayList<>();
+    for (BoostedField boosted : fields) {
+      compilation.countLeaf();
+      Query query = FieldMatch.createLeniently(lenient, () -> factory.apply(boosted.field()));
+      if (query != null) {
+        disjuncts.add(Compilation.applyBoost(query, boosted.boost()));
+      }
+    }
+    return combineDisjuncts(disjuncts, tieBreaker);
+  }
+
+  private static @Nullable Query combineDisjuncts(List<Query> disjuncts, float tieBreaker) {
+    return switch (disjuncts.size()) {
+      case 0 -> null;
+      case 1 -> disjuncts.getFirst();
+      default -> new DisjunctionMaxQuery(disjuncts, tieBreaker);
+    };
+  }
+
+  private Collection<List<BoostedField>> groupFields(
+      List<BoostedField> fields, MultiMatchType type, MatchOptions options) {
+    if (type != MultiMatchType.CROSS_FIELDS) {
+      return fields.stream().map(List::of).toList();
+    }
+    Map<Analyzer, List<BoostedField>> groups = new LinkedHashMap<>();
+    for (BoostedField boosted : fields) {
+      Analyzer analyzer =
+          FieldMatch.selectAnalyzer(compilation, boosted.field(), options.analyzer(), false);
+      groups.computeIfAbsent(analyzer, _ -> new ArrayList<>()).add(boosted);
+    }
+    return groups.values();
+  }
+
+  private List<SchemaField> listFields(String pattern) {
+    if (!Wildcards.isPattern(pattern)) {
+      SchemaField field = compilation.findLeafField(pattern);
+      return field == null ? List.of() : List.of(field);
+    }
+    return compilation.schema.findFields(pattern).stream()
+        .filter(
+            field -> field.getType() != FieldType.GEO_POINT && field.getType() != FieldType.BINARY)
+        .filter(
+            field ->
+                field.isIndexed() || (field.hasDocValues() && field.getType() != FieldType.TEXT))
+        .toList();
+  }
+
+  private static Map<String, Float> readDefaultFields(IndexSchema schema) {
+    Map<String, Float> boosts = new LinkedHashMap<>();
+    for (String entry : IndexSettings.DEFAULT_FIELD.get(schema.getSettings())) {
+      String[] parts = entry.split("\\^", 2);
+      boosts.put(parts[0], parts.length == 1 ? 1 : Float.parseFloat(parts[1]));
+    }
+    return boosts;
+  }
+}

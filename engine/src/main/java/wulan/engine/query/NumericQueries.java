@@ -1,0 +1,157 @@
+package wulan.engine.query;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.document.IntField;
+import org.apache.lucene.document.IntPoint;
+import org.apache.lucene.document.LongField;
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+import wulan.api.query.Query.Range;
+import wulan.engine.document.SchemaField;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldType;
+
+/** Creates queries on the sortable longs of number, date and boolean fields. */
+public final class NumericQueries {
+  private static final int MAX_NUMBER_LENGTH = 1000;
+
+  /** An inclusive range of sortable longs; empty if {@code min > max}. */
+  public record SortableRange(long min, long max) {
+    static final SortableRange EMPTY = new SortableRange(1, 0);
+  }
+
+  private NumericQueries() {}
+
+  /** Returns the values of a number or boolean field that {@code range} matches; else a 400. */
+  public static SortableRange resolveRange(SchemaField field, Range range) {
+    long min = Long.MIN_VALUE;
+    long max = Long.MAX_VALUE;
+    if (range.lower() != null) {
+      SortableRange bound = resolveValue(field, range.lower().toString());
+      if (!range.includeLower() && bound.max() == Long.MAX_VALUE) {
+        return SortableRange.EMPTY;
+      }
+      min = range.includeLower() ? bound.min() : bound.max() + 1;
+    }
+    if (range.upper() != null) {
+      SortableRange bound = resolveValue(field, range.upper().toString());
+      if (!range.includeUpper() && bound.min() == Long.MIN_VALUE) {
+        return SortableRange.EMPTY;
+      }
+      max = range.includeUpper() ? bound.max() : bound.min() - 1;
+    }
+    return new SortableRange(min, max);
+  }
+
+  static Query createRangeQuery(SchemaField field, Range range) {
+    SortableRange sortableRange = resolveRange(field, range);
+    return createRangeQuery(field, sortableRange.min(), sortableRange.max());
+  }
+
+  static Query createRangeQuery(SchemaField field, long min, long max) {
+    String path = field.getPath();
+    if (min > max) {
+      return Compilation.MATCH_NONE;
+    } else if (!field.isIndexed()) {
+      return SortedNumericDocValuesField.newSlowRangeQuery(path, min, max);
+    } else if (field.getType() == FieldType.BOOLEAN) {
+      List<BytesRef> terms = new ArrayList<>();
+      for (long value = Math.max(0, min); value <= Math.min(1, max); value++) {
+        terms.add(field.toTerm(Boolean.toString(value == 1)));
+      }
+      return new TermInSetQuery(path, terms);
+    } else if (hasLongPoints(field)) {
+      return field.hasDocValues()
+          ? LongField.newRangeQuery(path, min, max)
+          : LongPoint.newRangeQuery(path, min, max);
+    } else if (min > Integer.MAX_VALUE || max < Integer.MIN_VALUE) {
+      return Compilation.MATCH_NONE;
+    }
+    int intMin = Math.clamp(min, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    int intMax = Math.clamp(max, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    return field.hasDocValues()
+        ? IntField.newRangeQuery(path, intMin, intMax)
+        : IntPoint.newRangeQuery(path, intMin, intMax);
+  }
+
+  static Query createSetQuery(SchemaField field, List<String> texts) {
+    long[] values =
+        texts.stream()
+            .map(
+                text ->
+                    field.getType() == FieldType.HALF_FLOAT
+                        ? new SortableRange(field.toSortableLong(text), field.toSortableLong(text))
+                        : resolveValue(field, text))
+            .filter(range -> range.min() == range.max())
+            .mapToLong(SortableRange::min)
+            .toArray();
+    String path = field.getPath();
+    if (values.length <= 1) {
+      return values.length == 0
+          ? Compilation.MATCH_NONE
+          : createRangeQuery(field, values[0], values[0]);
+    } else if (!field.isIndexed()) {
+      return SortedNumericDocValuesField.newSlowSetQuery(path, values);
+    } else if (hasLongPoints(field)) {
+      return field.hasDocValues()
+          ? LongField.newSetQuery(path, values)
+          : LongPoint.newSetQuery(path, values);
+    }
+    int[] intValues = Arrays.stream(values).mapToInt(Math::toIntExact).toArray();
+    return field.hasDocValues()
+        ? IntField.newSetQuery(path, intValues)
+        : IntPoint.newSetQuery(path, intValues);
+  }
+
+  /**
+   * Returns the ceiling and the floor of a value; they differ for a fraction on an integer field.
+   */
+  private static SortableRange resolveValue(SchemaField field, String text) {
+    FieldType type = field.getType();
+    if (!type.isIntegral()) {
+      long value =
+          type == FieldType.HALF_FLOAT
+              ? NumericUtils.floatToSortableInt(parseDecimal(text).floatValue())
+              : field.toSortableLong(text);
+      return new SortableRange(value, value);
+    }
+    BigDecimal number = parseDecimal(text);
+    long limit = type == FieldType.LONG ? Long.MAX_VALUE : Integer.MAX_VALUE;
+    if (number.compareTo(BigDecimal.valueOf(limit)) > 0
+        || number.compareTo(BigDecimal.valueOf(-limit - 1)) < 0) {
+      throw WulanException.illegalArgument(
+          "Value [" + text + "] is out of range for type [" + type.getTypeName() + "]");
+    } else if (number.abs().compareTo(BigDecimal.ONE) < 0) {
+      // Rounding a number such as 1e-999999999 would compute a huge power of ten.
+      int sign = number.signum();
+      return new SortableRange(sign > 0 ? 1 : 0, sign < 0 ? -1 : 0);
+    }
+    return new SortableRange(
+        number.setScale(0, RoundingMode.CEILING).longValue(),
+        number.setScale(0, RoundingMode.FLOOR).longValue());
+  }
+
+  private static BigDecimal parseDecimal(String text) {
+    try {
+      if (text.length() <= MAX_NUMBER_LENGTH) {
+        return new BigDecimal(text.strip());
+      }
+    } catch (NumberFormatException _) {
+      // Reported below.
+    }
+    throw WulanException.illegalArgument("For input string: \"" + text + "\"");
+  }
+
+  private static boolean hasLongPoints(SchemaField field) {
+    FieldType type = field.getType();
+    return type == FieldType.LONG || type == FieldType.DOUBLE || type == FieldType.DATE;
+  }
+}

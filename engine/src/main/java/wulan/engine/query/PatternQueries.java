@@ -1,0 +1,216 @@
+package wulan.engine.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.MultiTermQuery.RewriteMethod;
+import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.WildcardQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.Automata;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Fuzziness;
+import wulan.api.query.Query.Prefix;
+import wulan.api.query.Query.Regexp;
+import wulan.api.query.Query.Wildcard;
+import wulan.engine.document.SchemaField;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldType;
+
+/** Creates the prefix, wildcard, regexp and fuzzy queries of one compilation, in bounded memory. */
+final class PatternQueries {
+  private static final int MAX_PATTERN_LENGTH =
+      Integer.getInteger("wulan.query.max_pattern_length", 1000);
+  private static final int MAX_FUZZY_LENGTH = 255;
+  private static final long MAX_AUTOMATON_BYTES = 16 << 20;
+  private static final Pattern TOP_TERMS =
+      Pattern.compile("top_terms_(boost_|blended_freqs_)?(\\d{1,9})");
+  private static final Pattern WILDCARD_LITERAL =
+      Pattern.compile("[^\\\\?*]+|(\\\\.|[?*])", Pattern.DOTALL);
+
+  private long automatonBytes;
+
+  static void checkLength(int length) {
+    if (length > MAX_PATTERN_LENGTH) {
+      throw WulanException.illegalArgument(
+          "The length of the pattern ["
+              + length
+              + "] has exceeded the allowed maximum of ["
+              + MAX_PATTERN_LENGTH
+              + "], set by [wulan.query.max_pattern_length].");
+    }
+  }
+
+  static boolean supportsPatterns(SchemaField field) {
+    return field.getType() == FieldType.TEXT || field.getType() == FieldType.KEYWORD;
+  }
+
+  static Query createFuzzyQuery(SchemaField field, String value, Fuzziness fuzziness) {
+    checkType(field, "fuzzy");
+    if (value.length() > MAX_FUZZY_LENGTH) {
+      throw WulanException.illegalArgument(
+          "a fuzzy term must have at most "
+              + MAX_FUZZY_LENGTH
+              + " characters, but had "
+              + value.length());
+    }
+    return new FuzzyQuery(
+        new Term(field.getPath(), field.toTerm(value)),
+        fuzziness.getMaxEdits(value),
+        fuzziness.prefixLength(),
+        fuzziness.maxExpansions(),
+        fuzziness.transpositions(),
+        fuzziness.rewrite() == null && field.isIndexed()
+            ? FuzzyQuery.defaultRewriteMethod(
+                Math.min(fuzziness.maxExpansions(), IndexSearcher.getMaxClauseCount()))
+            : parseRewrite(field, fuzziness.rewrite()));
+  }
+
+  /** Normalizes the literal parts of a wildcard pattern as {@code analyzer} would a term. */
+  static String normalizeWildcard(SchemaField field, Analyzer analyzer, String pattern) {
+    return WILDCARD_LITERAL
+        .matcher(pattern)
+        .replaceAll(
+            part ->
+                Matcher.quoteReplacement(
+                    part.group(1) != null
+                        ? part.group()
+                        : analyzer.normalize(field.getPath(), part.group()).utf8ToString()));
+  }
+
+  Query createPrefixQuery(SchemaField field, Prefix prefix) {
+    checkType(field, "prefix");
+    checkLength(prefix.value().length());
+    BytesRef term = field.toTerm(prefix.value());
+    if (prefix.caseInsensitive()) {
+      return createCaseInsensitiveQuery(
+          field, escapeWildcard(term.utf8ToString()) + "*", prefix.rewrite());
+    }
+    return countBytes(
+        new PrefixQuery(new Term(field.getPath(), term), parseRewrite(field, prefix.rewrite())));
+  }
+
+  Query createCaseInsensitiveTermQuery(SchemaField field, String value) {
+    checkType(field, "case-insensitive term");
+    checkLength(value.length());
+    return createCaseInsensitiveQuery(
+        field, escapeWildcard(field.toTerm(value).utf8ToString()), null);
+  }
+
+  Query createWildcardQuery(SchemaField field, Wildcard wildcard) {
+    checkType(field, "wildcard");
+    checkLength(wildcard.pattern().length());
+    String pattern = wildcard.pattern();
+    if (field.getType() == FieldType.KEYWORD) {
+      pattern = normalizeWildcard(field, field.getSearchAnalyzer().analyzer(), pattern);
+    }
+    if (wildcard.caseInsensitive()) {
+      return createCaseInsensitiveQuery(field, pattern, wildcard.rewrite());
+    }
+    return countBytes(
+        new WildcardQuery(
+            new Term(field.getPath(), pattern),
+            Operations.DEFAULT_DETERMINIZE_WORK_LIMIT,
+            parseRewrite(field, wildcard.rewrite())));
+  }
+
+  Query createRegexpQuery(SchemaField field, Regexp regexp) {
+    checkType(field, "regexp");
+    String pattern = field.toTerm(regexp.pattern()).utf8ToString();
+    Automaton automaton =
+        Regexps.compile(
+            pattern, regexp.flags(), regexp.caseInsensitive(), regexp.maxDeterminizedStates());
+    return createAutomatonQuery(field, pattern, automaton, regexp.rewrite());
+  }
+
+  private Query createCaseInsensitiveQuery(
+      SchemaField field, String pattern, @Nullable String rewrite) {
+    List<Automaton> parts = new ArrayList<>(List.of(Automata.makeEmptyString()));
+    int[] codePoints = pattern.codePoints().toArray();
+    for (int i = 0; i < codePoints.length; i++) {
+      parts.add(
+          switch (codePoints[i]) {
+            case '*' -> Automata.makeAnyString();
+            case '?' -> Automata.makeAnyChar();
+            case '\\' ->
+                Automata.makeCaseInsensitiveChar(codePoints[i + 1 < codePoints.length ? ++i : i]);
+            default -> Automata.makeCaseInsensitiveChar(codePoints[i]);
+          });
+    }
+    Automaton automaton =
+        Regexps.determinize(
+            Operations.concatenate(parts), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+    return createAutomatonQuery(field, pattern, automaton, rewrite);
+  }
+
+  private Query createAutomatonQuery(
+      SchemaField field, String pattern, Automaton automaton, @Nullable String rewrite) {
+    return countBytes(
+        new AutomatonQuery(
+            new Term(field.getPath(), pattern), automaton, false, parseRewrite(field, rewrite)));
+  }
+
+  private Query countBytes(AutomatonQuery query) {
+    automatonBytes += query.ramBytesUsed();
+    if (automatonBytes > MAX_AUTOMATON_BYTES) {
+      throw WulanException.illegalArgument(
+          "the query's patterns are too complex: they need more than "
+              + MAX_AUTOMATON_BYTES
+              + " bytes");
+    }
+    return query;
+  }
+
+  private static String escapeWildcard(String literal) {
+    return literal.replaceAll("[\\\\?*]", "\\\\$0");
+  }
+
+  private static void checkType(SchemaField field, String queryType) {
+    if (!supportsPatterns(field)) {
+      throw WulanException.illegalArgument(
+          "Can only use "
+              + queryType
+              + " queries on keyword and text fields - not on ["
+              + field.getPath()
+              + "] which is of type ["
+              + field.getType().getTypeName()
+              + "]");
+    }
+    ValueQueries.checkSearchable(field);
+  }
+
+  private static RewriteMethod parseRewrite(SchemaField field, @Nullable String name) {
+    if (!field.isIndexed()) {
+      return MultiTermQuery.DOC_VALUES_REWRITE;
+    }
+    return switch (name) {
+      case null -> MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE;
+      case "constant_score" -> MultiTermQuery.CONSTANT_SCORE_REWRITE;
+      case "constant_score_boolean" -> MultiTermQuery.CONSTANT_SCORE_BOOLEAN_REWRITE;
+      case "scoring_boolean" -> MultiTermQuery.SCORING_BOOLEAN_REWRITE;
+      default -> {
+        Matcher topTerms = TOP_TERMS.matcher(name);
+        if (!topTerms.matches()) {
+          throw WulanException.illegalArgument("Failed to parse rewrite_method [" + name + "]");
+        }
+        int size =
+            Math.clamp(Integer.parseInt(topTerms.group(2)), 1, IndexSearcher.getMaxClauseCount());
+        yield switch (topTerms.group(1)) {
+          case null -> new MultiTermQuery.TopTermsScoringBooleanQueryRewrite(size);
+          case "boost_" -> new MultiTermQuery.TopTermsBoostOnlyBooleanQueryRewrite(size);
+          default -> new MultiTermQuery.TopTermsBlendedFreqScoringRewrite(size);
+        };
+      }
+    };
+  }
+}

@@ -1,0 +1,111 @@
+package wulan.engine.query;
+
+import java.util.Map;
+import org.apache.lucene.search.FuzzyTermsEnum;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.document.IndexSchema;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.DateFormat;
+import wulan.state.mapping.DateMath;
+
+/**
+ * Compiles parsed queries into Lucene queries for one index. Thread-safe.
+ *
+ * <p>A compiled query depends on no reader, so all shards of the index can share it; each shard
+ * rewrites it with its own searcher. It can match nested documents, which the caller excludes.
+ */
+public final class QueryCompiler {
+  static {
+    IndexSearcher.setMaxClauseCount(wulan.api.query.Query.MAX_CLAUSE_COUNT);
+  }
+
+  private final IndexSchema schema;
+  private final long nowMillis;
+  private volatile boolean nowRead;
+
+  /**
+   * @param nowMillis the value of {@code now} in date math, the same on all nodes
+   */
+  public QueryCompiler(IndexSchema schema, long nowMillis) {
+    this.schema = schema;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Compiles a query on top-level documents; throws a 400 if it does not fit the mapping. */
+  public Query compile(wulan.api.query.Query query) {
+    return compile(query, null);
+  }
+
+  /** Compiles a query on the documents of {@code nestedPath}; null is the top level. */
+  public Query compile(wulan.api.query.Query query, @Nullable String nestedPath) {
+    try {
+      return new Compilation(this, nestedPath).compile(query);
+    } catch (WulanException | IllegalArgumentException exception) {
+      String reason =
+          exception instanceof WulanException expected
+              ? expected.getFailure().reason()
+              : exception.getMessage();
+      throw createFailure("failed to create query: " + reason);
+    } catch (RuntimeException exception) {
+      throw translateFailure(exception);
+    }
+  }
+
+  /** Returns the queries that have a {@code _name}, compiled, in the order of the request. */
+  public Map<String, Query> compileNamedQueries(wulan.api.query.Query query) {
+    Compilation compilation = new Compilation(this, null);
+    compilation.compile(query);
+    return compilation.namedQueries;
+  }
+
+  /**
+   * Converts the exceptions with which Lucene refuses to build or rewrite an oversized query into a
+   * 400, and returns any other exception unchanged.
+   */
+  public static RuntimeException translateFailure(RuntimeException exception) {
+    return switch (exception) {
+      case IndexSearcher.TooManyClauses _ ->
+          createFailure(
+              "too_many_clauses: maxClauseCount is set to "
+                  + IndexSearcher.getMaxClauseCount()
+                  + " by [wulan.query.max_clause_count]");
+      case TooComplexToDeterminizeException _, FuzzyTermsEnum.FuzzyTermsException _ ->
+          createFailure("failed to create query: " + exception.getMessage());
+      default -> exception;
+    };
+  }
+
+  public IndexSchema getSchema() {
+    return schema;
+  }
+
+  /** Returns whether anything compiled so far depends on the current time. */
+  public boolean dependsOnNow() {
+    return nowRead;
+  }
+
+  /** Evaluates a date or date math; {@code timeZone} null is UTC. */
+  public long parseDate(
+      Object value, DateFormat format, @Nullable String timeZone, boolean roundUp) {
+    String text =
+        value instanceof Double number ? Long.toString(number.longValue()) : value.toString();
+    return DateMath.parseMillis(
+        text,
+        format,
+        DateMath.usesNow(text) ? getNowMillis() : 0,
+        DateMath.parseZone(timeZone == null ? "Z" : timeZone),
+        roundUp);
+  }
+
+  long getNowMillis() {
+    nowRead = true;
+    return nowMillis;
+  }
+
+  private static WulanException createFailure(String reason) {
+    return new WulanException(400, "query_shard_exception", reason);
+  }
+}

@@ -1,0 +1,230 @@
+package wulan.engine.query;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.apache.lucene.queryparser.classic.ParseException;
+import org.apache.lucene.queryparser.classic.QueryParser;
+import org.apache.lucene.queryparser.classic.Token;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Fuzziness;
+import wulan.api.query.MatchOptions;
+import wulan.api.query.Query.MultiMatchType;
+import wulan.api.query.Query.QueryString;
+import wulan.api.query.Query.Range;
+import wulan.api.query.Query.Regexp;
+import wulan.api.query.Query.Wildcard;
+import wulan.engine.document.SchemaField;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldType;
+
+/** Compiles one query_string: Lucene parses the syntax, and this class builds the clauses. */
+final class QueryStringCompiler extends QueryParser {
+  /** The field of a clause without a prefix. No user can write it, since the parser unescapes. */
+  private static final String DEFAULT_FIELD = "\0default";
+
+  private final Compilation compilation;
+  private final QueryString query;
+  private final MatchOptions options;
+  private final MultiFieldMatch match;
+
+  QueryStringCompiler(Compilation compilation, QueryString query) {
+    super(DEFAULT_FIELD, compilation.schema.getSearchAnalyzer());
+    this.compilation = compilation;
+    this.query = query;
+    options = query.match().options();
+    match = new MultiFieldMatch(compilation, query.match());
+    setDefaultOperator(options.requiresAllTerms() ? Operator.AND : Operator.OR);
+    setSplitOnWhitespace(false);
+    setPhraseSlop(options.slop());
+  }
+
+  Query compile() {
+    String text = query.match().text();
+    QuerySyntax.checkSize(text);
+    if (text.isBlank()) {
+      return Compilation.MATCH_NONE;
+    }
+    try {
+      return MinimumShouldMatch.apply(
+          Compilation.fixPureNegative(parse(text)), options.minimumShouldMatch());
+    } catch (ParseException exception) {
+      if (exception.getCause()
+          instanceof org.apache.lucene.search.IndexSearcher.TooManyClauses cause) {
+        throw cause;
+      }
+      throw WulanException.illegalArgument(
+          "Failed to parse query ["
+              + text
+              + "]: "
+              + String.valueOf(exception.getMessage()).lines().findFirst().orElse(""));
+    }
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(String field, String text, boolean quoted) {
+    if (field.equals("_exists_")) {
+      return compilation.compileExists(text);
+    } else if (quoted) {
+      return getFieldQuery(field, text, getPhraseSlop());
+    } else if (MetaFieldQueries.isMetaField(field)) {
+      return compilation.compileTerms(field, List.of(text));
+    } else if (!field.equals(DEFAULT_FIELD)
+        && text.length() > 1
+        && "<>".indexOf(text.charAt(0)) >= 0) {
+      boolean inclusive = text.length() > 2 && text.charAt(1) == '=';
+      String bound = text.substring(inclusive ? 2 : 1);
+      return text.charAt(0) == '>'
+          ? getRangeQuery(field, bound, null, inclusive, true)
+          : getRangeQuery(field, null, bound, true, inclusive);
+    }
+    List<BoostedField> fields = resolveFields(field, null);
+    if (fields.isEmpty()) {
+      return Compilation.MATCH_NONE;
+    } else if (fields.size() == 1
+        && query.timeZone() != null
+        && fields.getFirst().field().getType() == FieldType.DATE) {
+      return getRangeQuery(field, text, text, true, true);
+    }
+    return match.findQuery(fields, query.match().type(), text, options, null);
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(String field, String text, int slop) {
+    if (field.equals("_exists_") || MetaFieldQueries.isMetaField(field)) {
+      return getFieldQuery(field, text, false);
+    }
+    List<BoostedField> fields = resolveFields(field, query.quoteFieldSuffix());
+    String analyzerName =
+        query.quoteAnalyzer() == null ? options.analyzer() : query.quoteAnalyzer();
+    return fields.isEmpty()
+        ? Compilation.MATCH_NONE
+        : match.findQuery(
+            fields,
+            MultiMatchType.PHRASE,
+            text,
+            options.withPhraseOptions(analyzerName, slop),
+            null);
+  }
+
+  @Override
+  protected @Nullable Query getRangeQuery(
+      String field,
+      @Nullable String lower,
+      @Nullable String upper,
+      boolean includeLower,
+      boolean includeUpper) {
+    return createPerField(
+        field,
+        target ->
+            compilation.values.createRangeQuery(
+                target,
+                new Range(
+                    field,
+                    lower == null
+                        ? null
+                        : QuerySyntax.normalize(compilation, target, options, lower),
+                    upper == null
+                        ? null
+                        : QuerySyntax.normalize(compilation, target, options, upper),
+                    includeLower,
+                    includeUpper,
+                    null,
+                    query.timeZone())));
+  }
+
+  @Override
+  protected float getFuzzyDistance(Token fuzzyToken, String text) {
+    String distance = fuzzyToken.image.substring(1);
+    return distance.isEmpty()
+        ? query.fuzziness().getMaxEdits(text)
+        : (int) Float.parseFloat(distance);
+  }
+
+  @Override
+  protected @Nullable Query getFuzzyQuery(String field, String text, float distance) {
+    Fuzziness fuzziness = query.fuzziness().withFixedEdits((int) distance);
+    return createPerField(
+        field,
+        target ->
+            PatternQueries.createFuzzyQuery(
+                target, QuerySyntax.normalize(compilation, target, options, text), fuzziness));
+  }
+
+  @Override
+  protected @Nullable Query getPrefixQuery(String field, String text) {
+    return createPerField(
+        field,
+        target ->
+            QuerySyntax.findPrefixQuery(
+                compilation, target, options, text, query.analyzeWildcard(), query.rewrite()));
+  }
+
+  @Override
+  protected @Nullable Query getWildcardQuery(String field, String pattern) {
+    if (pattern.equals("*")) {
+      if (field.equals("*") || (field.equals(DEFAULT_FIELD) && match.searchesAllFields())) {
+        return Compilation.MATCH_ALL;
+      }
+      return field.equals(DEFAULT_FIELD)
+          ? createPerField(field, target -> compilation.compileExists(target.getPath()))
+          : compilation.compileExists(field);
+    } else if (!query.allowLeadingWildcard()
+        && (pattern.startsWith("*") || pattern.startsWith("?"))) {
+      throw WulanException.illegalArgument(
+          "'*' or '?' not allowed as first character in [" + pattern + "]");
+    }
+    return createPerField(
+        field,
+        target -> {
+          String normalized =
+              PatternQueries.normalizeWildcard(
+                  target,
+                  FieldMatch.selectAnalyzer(compilation, target, options.analyzer(), false),
+                  pattern);
+          return compilation.patterns.createWildcardQuery(
+              target, new Wildcard(field, normalized, false, query.rewrite()));
+        });
+  }
+
+  @Override
+  protected @Nullable Query getRegexpQuery(String field, String pattern) {
+    return createPerField(
+        field,
+        target ->
+            compilation.patterns.createRegexpQuery(
+                target,
+                new Regexp(
+                    field,
+                    QuerySyntax.normalize(compilation, target, options, pattern),
+                    "ALL",
+                    false,
+                    query.maxDeterminizedStates(),
+                    query.rewrite())));
+  }
+
+  @Override
+  protected @Nullable Query getBooleanQuery(List<BooleanClause> clauses) {
+    return clauses.isEmpty()
+        ? null
+        : Compilation.fixPureNegative(new BooleanQuery.Builder().add(clauses).build());
+  }
+
+  private List<BoostedField> resolveFields(String field, @Nullable String suffix) {
+    return match.resolveFields(field.equals(DEFAULT_FIELD) ? null : field, suffix);
+  }
+
+  private @Nullable Query createPerField(
+      String field, Function<SchemaField, @Nullable Query> factory) {
+    List<BoostedField> fields = resolveFields(field, null);
+    float tieBreaker =
+        Objects.requireNonNullElse(
+            query.match().tieBreaker(), query.match().type().defaultTieBreaker);
+    return fields.isEmpty()
+        ? Compilation.MATCH_NONE
+        : match.createPerField(fields, tieBreaker, factory);
+  }
+}

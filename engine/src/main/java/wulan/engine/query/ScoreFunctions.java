@@ -1,0 +1,233 @@
+package wulan.engine.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongToDoubleFunction;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.SloppyMath;
+import org.apache.lucene.util.StringHelper;
+import wulan.api.aggregation.DistinctCounter;
+import wulan.api.query.Distances;
+import wulan.api.query.Query.FunctionScore;
+import wulan.api.query.ScoreFunction;
+import wulan.api.query.ScoreFunction.Decay;
+import wulan.api.query.ScoreFunction.FieldValueFactor;
+import wulan.api.query.ScoreFunction.MultiValueMode;
+import wulan.api.query.ScoreFunction.RandomScore;
+import wulan.engine.document.SchemaField;
+import wulan.engine.query.CombinedScoreQuery.DocumentFunction;
+import wulan.engine.query.CombinedScoreQuery.SegmentFunction;
+import wulan.engine.store.MetaFields;
+import wulan.runtime.Units;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldType;
+import wulan.state.mapping.GeoPoint;
+
+/** Compiles function_score and its functions. */
+final class ScoreFunctions {
+  private ScoreFunctions() {}
+
+  static Query compile(Compilation compilation, FunctionScore request) {
+    Query query = compilation.compile(request.query());
+    List<CombinedScoreQuery.WeightedFunction> functions = new ArrayList<>();
+    for (ScoreFunction function : request.functions()) {
+      compilation.countLeaf();
+      Query filter =
+          function.filter() == null
+              ? Compilation.MATCH_ALL
+              : compilation.compile(function.filter());
+      SegmentFunction values =
+          switch (function.formula()) {
+            case ScoreFunction.Constant _ -> _ -> _ -> 1;
+            case FieldValueFactor factor -> compileFactor(compilation, factor);
+            case Decay decay -> compileDecay(compilation, decay);
+            case RandomScore random -> compileRandom(compilation, random);
+          };
+      functions.add(
+          new CombinedScoreQuery.WeightedFunction(
+              filter == Compilation.MATCH_ALL ? null : filter, function.weight(), values));
+    }
+    return new CombinedScoreQuery(query, functions, request);
+  }
+
+  private static SegmentFunction compileFactor(Compilation compilation, FieldValueFactor factor) {
+    Double missing = factor.missing();
+    if (missing != null && compilation.schema.findField(factor.field()) == null) {
+      return _ -> _ -> applyModifier(factor, missing);
+    }
+    SchemaField field = getNumericField(compilation, factor.field());
+    return reader -> {
+      SortedNumericDocValues values = DocValues.getSortedNumeric(reader, field.getPath());
+      return doc -> {
+        if (values.advanceExact(doc)) {
+          return applyModifier(factor, field.toDouble(values.nextValue()));
+        } else if (missing == null) {
+          throw WulanException.illegalArgument("Missing value for field [" + factor.field() + "]");
+        }
+        return applyModifier(factor, missing);
+      };
+    };
+  }
+
+  private static double applyModifier(FieldValueFactor factor, double fieldValue) {
+    double value = fieldValue * factor.factor();
+    double result =
+        switch (factor.modifier()) {
+          case NONE -> value;
+          case LOG -> Math.log10(value);
+          case LOG1P -> Math.log10(value + 1);
+          case LOG2P -> Math.log10(value + 2);
+          case LN -> Math.log(value);
+          case LN1P -> Math.log1p(value);
+          case LN2P -> Math.log1p(value + 1);
+          case SQUARE -> value * value;
+          case SQRT -> Math.sqrt(value);
+          case RECIPROCAL -> 1 / value;
+        };
+    if (result < 0) {
+      throw WulanException.illegalArgument(
+          "field value function must not produce negative scores, but got: ["
+              + result
+              + "] for field value: ["
+              + fieldValue
+              + "]");
+    }
+    return result;
+  }
+
+  private static SegmentFunction compileDecay(Compilation compilation, Decay decay) {
+    SchemaField mapped = compilation.schema.findField(decay.field());
+    boolean isGeo =
+        mapped != null && mapped.getType() == FieldType.GEO_POINT && mapped.hasDocValues();
+    SchemaField field =
+        isGeo ? requireNonNull(mapped) : getNumericField(compilation, decay.field());
+    LongToDoubleFunction distance = createDistanceFunction(compilation, field, decay);
+    double scale = parseLength(field, "scale", decay.scale());
+    double offset = decay.offset() == null ? 0 : parseLength(field, "offset", decay.offset());
+    if (!(scale > 0) || !(offset >= 0)) {
+      throw WulanException.illegalArgument(
+          "[scale] must be positive and [offset] at least 0, but were " + scale + " and " + offset);
+    }
+    double logDecay = Math.log(decay.decay());
+    DoubleUnaryOperator curve =
+        switch (decay.curve()) {
+          case GAUSS -> x -> Math.exp(logDecay * x * x);
+          case EXP -> x -> Math.exp(logDecay * x);
+          case LINEAR -> x -> Math.max(0, 1 - x * (1 - decay.decay()));
+        };
+    MultiValueMode mode = decay.multiValueMode();
+    return reader -> {
+      SortedNumericDocValues values = DocValues.getSortedNumeric(reader, field.getPath());
+      return doc -> {
+        if (!values.advanceExact(doc)) {
+          return 1;
+        }
+        int valueCount = values.docValueCount();
+        double combined = mode == MultiValueMode.MIN ? Double.POSITIVE_INFINITY : 0;
+        for (int i = 0; i < valueCount; i++) {
+          double excess = Math.max(0, distance.applyAsDouble(values.nextValue()) - offset);
+          combined =
+              switch (mode) {
+                case MIN -> Math.min(combined, excess);
+                case MAX -> Math.max(combined, excess);
+                case SUM -> combined + excess;
+                case AVG -> combined + excess / valueCount;
+              };
+        }
+        return curve.applyAsDouble(combined / scale);
+      };
+    };
+  }
+
+  private static LongToDoubleFunction createDistanceFunction(
+      Compilation compilation, SchemaField field, Decay decay) {
+    JsonNode json = decay.origin();
+    if (field.getType() == FieldType.DATE) {
+      double origin =
+          (double)
+              compilation.compiler.parseDate(
+                  json == null ? "now" : json.asText(), field.getDateFormat(), null, false);
+      return value -> Math.abs((double) value - origin);
+    } else if (json == null) {
+      throw WulanException.illegalArgument(
+          "[origin] must be set for field [" + decay.field() + "]");
+    } else if (field.getType() == FieldType.GEO_POINT) {
+      GeoPoint origin = GeoPoint.parse(json);
+      return value ->
+          SloppyMath.haversinMeters(
+              origin.lat(),
+              origin.lon(),
+              GeoEncodingUtils.decodeLatitude((int) (value >> 32)),
+              GeoEncodingUtils.decodeLongitude((int) value));
+    }
+    double origin = Double.parseDouble(json.asText());
+    return value -> Math.abs(field.toDouble(value) - origin);
+  }
+
+  private static double parseLength(SchemaField field, String name, String text) {
+    return switch (field.getType()) {
+      case DATE -> (double) TimeUnit.NANOSECONDS.toMillis(Units.parseNanos(name, text));
+      case GEO_POINT -> Distances.parseMeters(text, "m");
+      default -> Double.parseDouble(text);
+    };
+  }
+
+  private static SegmentFunction compileRandom(Compilation compilation, RandomScore random) {
+    long seed =
+        DistinctCounter.hashLong(
+            random.seed() == null ? compilation.compiler.getNowMillis() : random.seed());
+    String path = Objects.requireNonNullElse(random.field(), MetaFields.SEQ_NO);
+    SchemaField field = path.equals(MetaFields.SEQ_NO) ? null : compilation.findLeafField(path);
+    if (field != null && field.getType() == FieldType.KEYWORD && field.hasDocValues()) {
+      return reader -> {
+        SortedSetDocValues values = DocValues.getSortedSet(reader, field.getPath());
+        return doc ->
+            toUnitInterval(
+                seed,
+                values.advanceExact(doc)
+                    ? StringHelper.murmurhash3_x86_32(values.lookupOrd(values.nextOrd()), 0)
+                    : 0);
+      };
+    }
+    String numericPath =
+        path.equals(MetaFields.SEQ_NO) ? path : getNumericField(compilation, path).getPath();
+    return reader -> createNumericRandom(reader, numericPath, seed);
+  }
+
+  private static DocumentFunction createNumericRandom(LeafReader reader, String path, long seed)
+      throws IOException {
+    SortedNumericDocValues values = DocValues.getSortedNumeric(reader, path);
+    return doc -> toUnitInterval(seed, values.advanceExact(doc) ? values.nextValue() : 0);
+  }
+
+  private static double toUnitInterval(long seed, long value) {
+    return (double) (DistinctCounter.hashLong(seed ^ value) >>> 40) / (1 << 24);
+  }
+
+  private static SchemaField getNumericField(Compilation compilation, String path) {
+    SchemaField field = compilation.schema.findField(path);
+    if (field == null
+        || !field.hasDocValues()
+        || !(field.getType().isNumeric()
+            || field.getType() == FieldType.DATE
+            || field.getType() == FieldType.BOOLEAN)) {
+      throw WulanException.illegalArgument(
+          "a score function needs a mapped number or date field with doc values, but ["
+              + path
+              + "] is not one");
+    }
+    return field;
+  }
+}

@@ -1,0 +1,101 @@
+package wulan.engine.query;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.lucene.queryparser.simple.SimpleQueryParser;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Fuzziness;
+import wulan.api.query.MatchOptions;
+import wulan.api.query.Query.MultiMatchType;
+import wulan.api.query.Query.SimpleQueryString;
+import wulan.runtime.WulanException;
+
+/**
+ * Compiles one simple_query_string: Lucene parses the syntax, and this class builds the clauses.
+ */
+final class SimpleQueryStringCompiler extends SimpleQueryParser {
+  private final Compilation compilation;
+  private final SimpleQueryString query;
+  private final MatchOptions options;
+  private final MultiFieldMatch match;
+  private final List<BoostedField> fields;
+
+  SimpleQueryStringCompiler(Compilation compilation, SimpleQueryString query) {
+    super(compilation.schema.getSearchAnalyzer(), Map.of(), parseFlags(query.flags()));
+    this.compilation = compilation;
+    this.query = query;
+    options = query.match().options();
+    match = new MultiFieldMatch(compilation, query.match());
+    fields = match.resolveFields(null, null);
+    setDefaultOperator(options.requiresAllTerms() ? Occur.MUST : Occur.SHOULD);
+  }
+
+  Query compile() {
+    QuerySyntax.checkSize(query.match().text());
+    return MinimumShouldMatch.apply(parse(query.match().text()), options.minimumShouldMatch());
+  }
+
+  @Override
+  protected @Nullable Query newDefaultQuery(String text) {
+    return match.findQuery(fields, MultiMatchType.MOST_FIELDS, text, options, null);
+  }
+
+  @Override
+  protected @Nullable Query newPhraseQuery(String text, int slop) {
+    return match.findQuery(
+        match.resolveFields(null, query.quoteFieldSuffix()),
+        MultiMatchType.PHRASE,
+        text,
+        options.withPhraseOptions(options.analyzer(), slop),
+        null);
+  }
+
+  @Override
+  protected @Nullable Query newFuzzyQuery(String text, int editCount) {
+    Fuzziness fuzziness = query.fuzziness().withFixedEdits(editCount);
+    return match.createPerField(
+        fields,
+        1,
+        field ->
+            PatternQueries.createFuzzyQuery(
+                field, QuerySyntax.normalize(compilation, field, options, text), fuzziness));
+  }
+
+  @Override
+  protected @Nullable Query newPrefixQuery(String text) {
+    return match.createPerField(
+        fields,
+        1,
+        field ->
+            QuerySyntax.findPrefixQuery(
+                compilation, field, options, text, query.analyzeWildcard(), null));
+  }
+
+  private static int parseFlags(String names) {
+    int flags = 0;
+    for (String name : names.toUpperCase(Locale.ROOT).split("\\|")) {
+      flags |=
+          switch (name) {
+            case "ALL", "-1", "" -> -1;
+            case "NONE", "0" -> 0;
+            case "AND" -> AND_OPERATOR;
+            case "OR" -> OR_OPERATOR;
+            case "NOT" -> NOT_OPERATOR;
+            case "PREFIX" -> PREFIX_OPERATOR;
+            case "PHRASE" -> PHRASE_OPERATOR;
+            case "PRECEDENCE" -> PRECEDENCE_OPERATORS;
+            case "ESCAPE" -> ESCAPE_OPERATOR;
+            case "WHITESPACE" -> WHITESPACE_OPERATOR;
+            case "FUZZY" -> FUZZY_OPERATOR;
+            case "NEAR", "SLOP" -> NEAR_OPERATOR;
+            default ->
+                throw WulanException.illegalArgument(
+                    "Unknown simple_query_string flag [" + name + "]");
+          };
+    }
+    return flags;
+  }
+}

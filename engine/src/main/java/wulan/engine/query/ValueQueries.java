@@ -1,0 +1,184 @@
+package wulan.engine.query;
+
+import java.net.InetAddress;
+import java.util.List;
+import org.apache.lucene.document.InetAddressPoint;
+import org.apache.lucene.document.KeywordField;
+import org.apache.lucene.document.SortedSetDocValuesField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query.Range;
+import wulan.engine.document.SchemaField;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.DateFormat;
+import wulan.state.mapping.FieldType;
+
+/** Creates the queries for exact values and ranges, by the type of the field. */
+final class ValueQueries {
+  private final QueryCompiler compiler;
+
+  ValueQueries(QueryCompiler compiler) {
+    this.compiler = compiler;
+  }
+
+  static void checkSearchable(SchemaField field) {
+    if (!field.isIndexed() && (!field.hasDocValues() || field.getType() == FieldType.TEXT)) {
+      throw WulanException.illegalArgument(
+          "Cannot search on field ["
+              + field.getPath()
+              + "] since it is both not indexed, and does not have doc_values enabled.");
+    }
+  }
+
+  Query createTermQuery(SchemaField field, Object value) {
+    checkSearchable(field);
+    String text = value.toString();
+    return switch (field.getType()) {
+      case TEXT, KEYWORD -> createTermQuery(field, field.toTerm(text));
+      case BOOLEAN ->
+          field.isIndexed()
+              ? new TermQuery(new Term(field.getPath(), field.toTerm(text)))
+              : createTermsQuery(field, List.of(value));
+      case DATE -> createRangeQuery(field, new Range("", value, value, true, true, null, null));
+      case IP -> createAddressQuery(field, text);
+      default -> createTermsQuery(field, List.of(value));
+    };
+  }
+
+  /** Returns the query for a term of a text or keyword field. */
+  static Query createTermQuery(SchemaField field, BytesRef term) {
+    checkSearchable(field);
+    if (!field.isIndexed()) {
+      return SortedSetDocValuesField.newSlowExactQuery(field.getPath(), BytesRef.deepCopyOf(term));
+    }
+    Query query = new TermQuery(new Term(field.getPath(), term));
+    boolean isScored =
+        field.getType() == FieldType.TEXT || field.getMapping().getBoolean("use_similarity", false);
+    return isScored ? query : new ConstantScoreQuery(query);
+  }
+
+  Query createTermsQuery(SchemaField field, List<?> values) {
+    checkSearchable(field);
+    String path = field.getPath();
+    List<String> texts = values.stream().map(Object::toString).toList();
+    return switch (field.getType()) {
+      case TEXT, KEYWORD, BOOLEAN -> {
+        List<BytesRef> terms = texts.stream().map(field::toTerm).toList();
+        if (!field.isIndexed()) {
+          yield field.getType() == FieldType.BOOLEAN
+              ? NumericQueries.createSetQuery(field, texts)
+              : SortedSetDocValuesField.newSlowSetQuery(path, terms);
+        }
+        yield field.getType() == FieldType.KEYWORD && field.hasDocValues()
+            ? KeywordField.newSetQuery(path, terms)
+            : new TermInSetQuery(path, terms);
+      }
+      case DATE, IP -> {
+        BooleanQuery.Builder anyValue = new BooleanQuery.Builder();
+        values.forEach(value -> anyValue.add(createTermQuery(field, value), Occur.SHOULD));
+        yield new ConstantScoreQuery(anyValue.build());
+      }
+      case GEO_POINT, BINARY -> throw createTypeFailure(field, "term");
+      default -> NumericQueries.createSetQuery(field, texts);
+    };
+  }
+
+  Query createRangeQuery(SchemaField field, Range range) {
+    checkSearchable(field);
+    return switch (field.getType()) {
+      case TEXT, KEYWORD, IP ->
+          createTermRangeQuery(
+              field,
+              range.lower() == null ? null : field.toTerm(range.lower().toString()),
+              range.upper() == null ? null : field.toTerm(range.upper().toString()),
+              range.includeLower(),
+              range.includeUpper());
+      case DATE -> createDateRangeQuery(field, range);
+      case GEO_POINT, BINARY -> throw createTypeFailure(field, "range");
+      default -> NumericQueries.createRangeQuery(field, range);
+    };
+  }
+
+  private Query createDateRangeQuery(SchemaField field, Range range) {
+    DateFormat format =
+        range.format() == null ? field.getDateFormat() : DateFormat.of(range.format());
+    long min = Long.MIN_VALUE;
+    long max = Long.MAX_VALUE;
+    if (range.lower() != null) {
+      min = compiler.parseDate(range.lower(), format, range.timeZone(), !range.includeLower());
+      min += range.includeLower() || min == Long.MAX_VALUE ? 0 : 1;
+    }
+    if (range.upper() != null) {
+      max = compiler.parseDate(range.upper(), format, range.timeZone(), range.includeUpper());
+      max -= range.includeUpper() || max == Long.MIN_VALUE ? 0 : 1;
+    }
+    return NumericQueries.createRangeQuery(field, min, max);
+  }
+
+  private static Query createTermRangeQuery(
+      SchemaField field,
+      @Nullable BytesRef lower,
+      @Nullable BytesRef upper,
+      boolean includeLower,
+      boolean includeUpper) {
+    String path = field.getPath();
+    if (field.isIndexed() && field.getType() != FieldType.IP) {
+      PatternQueries.checkLength(
+          Math.max(lower == null ? 0 : lower.length, upper == null ? 0 : upper.length));
+      return new TermRangeQuery(path, lower, upper, includeLower, includeUpper);
+    } else if (!field.isIndexed()) {
+      return SortedSetDocValuesField.newSlowRangeQuery(
+          path, lower, upper, includeLower, includeUpper);
+    }
+    InetAddress min =
+        lower == null ? InetAddressPoint.MIN_VALUE : InetAddressPoint.decode(lower.bytes);
+    InetAddress max =
+        upper == null ? InetAddressPoint.MAX_VALUE : InetAddressPoint.decode(upper.bytes);
+    boolean excludesMin = lower != null && !includeLower;
+    boolean excludesMax = upper != null && !includeUpper;
+    if ((excludesMin && min.equals(InetAddressPoint.MAX_VALUE))
+        || (excludesMax && max.equals(InetAddressPoint.MIN_VALUE))) {
+      return Compilation.MATCH_NONE;
+    }
+    return InetAddressPoint.newRangeQuery(
+        path,
+        excludesMin ? InetAddressPoint.nextUp(min) : min,
+        excludesMax ? InetAddressPoint.nextDown(max) : max);
+  }
+
+  /** Matches one address, or a block in CIDR notation. */
+  private static Query createAddressQuery(SchemaField field, String text) {
+    String[] parts = text.split("/", 2);
+    BytesRef lower = field.toTerm(parts[0]);
+    BytesRef upper = BytesRef.deepCopyOf(lower);
+    int addressBitCount = parts[0].contains(":") ? 128 : 32;
+    int prefixLength = parts.length == 1 ? addressBitCount : Integer.parseInt(parts[1]);
+    if (prefixLength < 0 || prefixLength > addressBitCount) {
+      throw WulanException.illegalArgument("illegal prefix length in [" + text + "]");
+    }
+    for (int bit = 128 - addressBitCount + prefixLength; bit < 128; bit++) {
+      lower.bytes[bit / 8] &= (byte) ~(0x80 >> (bit % 8));
+      upper.bytes[bit / 8] |= (byte) (0x80 >> (bit % 8));
+    }
+    return createTermRangeQuery(field, lower, upper, true, true);
+  }
+
+  private static WulanException createTypeFailure(SchemaField field, String queryType) {
+    return WulanException.illegalArgument(
+        "Field ["
+            + field.getPath()
+            + "] of type ["
+            + field.getType().getTypeName()
+            + "] does not support "
+            + queryType
+            + " queries");
+  }
+}
