@@ -24,7 +24,6 @@ import wulan.rest.http.RestRouter;
 import wulan.rest.query.QueryParser;
 import wulan.rest.search.SearchRoutes;
 import wulan.rest.security.CredentialRoutes;
-import wulan.runtime.Disk;
 import wulan.runtime.Lane;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.state.ClusterView;
@@ -37,6 +36,7 @@ final class NodeAssembly implements Closeable {
   private final RestRouter router = new RestRouter();
   private final ClusterService clusterService;
   private final @Nullable MasterService masterService;
+  private final @Nullable DataServices dataServices;
 
   NodeAssembly(ProcessRuntime runtime, NodeOptions options) throws IOException {
     IndexSchemas schemas = new IndexSchemas();
@@ -64,8 +64,14 @@ final class NodeAssembly implements Closeable {
             : null;
     clusterService = new ClusterService(runtime, localNode, options.getMasterAddresses());
     registerRoutes(runtime, options, schemas);
-    Disk.Usage usage = runtime.getDisk().getUsage();
-    clusterService.start(() -> new NodeReport(0, 0, usage));
+    dataServices =
+        options.isDataNode()
+            ? new DataServices(
+                runtime, clusterService.getClusterView(), clusterService.getMasterClient(), schemas)
+            : null;
+    NodeReport masterOnlyReport = new NodeReport(0, 0, runtime.getDisk().getUsage());
+    clusterService.start(
+        dataServices != null ? dataServices.replication::createNodeReport : () -> masterOnlyReport);
   }
 
   ClusterView getClusterView() {
@@ -83,7 +89,11 @@ final class NodeAssembly implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {}
+  public void close() throws IOException {
+    if (dataServices != null) {
+      dataServices.close();
+    }
+  }
 
   private void registerRoutes(ProcessRuntime runtime, NodeOptions options, IndexSchemas schemas) {
     ClusterView view = clusterService.getClusterView();

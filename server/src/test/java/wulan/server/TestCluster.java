@@ -12,11 +12,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import wulan.runtime.Json;
 import wulan.runtime.NodeAddress;
@@ -59,7 +62,7 @@ public final class TestCluster implements AutoCloseable {
   /** Starts one more data node, waits until it has joined, and returns its index. */
   public int addNode() throws IOException {
     int index = options.size();
-    String transport = "127.0.0.1:" + findFreePort();
+    String transport = "127.0.0.1:" + findFreePortRange(1);
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -70,7 +73,7 @@ public final class TestCluster implements AutoCloseable {
                 "--data-dir",
                 getDataDirectory(index).toString(),
                 "--http",
-                "127.0.0.1:" + findFreePort(),
+                "127.0.0.1:" + findFreePortRange(1),
                 "--transport",
                 transport,
                 "--masters",
@@ -162,14 +165,33 @@ public final class TestCluster implements AutoCloseable {
     assertThat(haltCount).as("the number of times that a node halted itself").hasValue(0);
   }
 
-  private static int findFreePort() {
+  /** Polls {@code condition} until it holds, for at most two minutes. */
+  public static void waitUntil(Callable<Boolean> condition) throws Exception {
+    Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
+    while (!condition.call()) {
+      assertThat(Instant.now())
+          .as("the time at which the condition still fails")
+          .isBefore(deadline);
+      Thread.sleep(50);
+    }
+  }
+
+  /** Returns the first of {@code count} free ports, for which the ports 500 higher are free too. */
+  public static int findFreePortRange(int count) {
     while (true) {
-      try (ServerSocket socket =
-          new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (IOException _) {
-        // The port is in use; try the next one.
+      int firstPort = NEXT_PORT.getAndAdd(count);
+      if (IntStream.range(firstPort, firstPort + count)
+          .allMatch(port -> isPortFree(port) && isPortFree(port + 500))) {
+        return firstPort;
       }
+    }
+  }
+
+  private static boolean isPortFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 }

@@ -22,7 +22,7 @@ final class BodyBudget {
           "content_too_long_exception",
           "request body exceeds "
               + maxBodyBytes
-              + " bytes, the smaller of [http.max_content_length] and a quarter of the heap");
+              + " bytes, the smaller of [--max-content-length] and a quarter of the heap");
     }
   }
 

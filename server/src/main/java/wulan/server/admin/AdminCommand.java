@@ -6,5 +6,12 @@ import picocli.CommandLine.Command;
 @Command(
     name = "admin",
     description = "Certificates, API keys, draining and forgetting a node, and unsafe recovery.",
-    subcommands = {CreateCertificatesCommand.class, CreateKeyCommand.class, DeleteKeyCommand.class})
+    subcommands = {
+      CreateCertificatesCommand.class,
+      CreateKeyCommand.class,
+      DeleteKeyCommand.class,
+      DrainCommand.class,
+      ForgetCommand.class,
+      AcceptDataLossCommand.class
+    })
 public final class AdminCommand {}

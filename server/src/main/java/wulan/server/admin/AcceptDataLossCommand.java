@@ -1,0 +1,47 @@
+package wulan.server.admin;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import wulan.runtime.Json;
+
+/** Starts a shard whose in-sync copies are all gone. */
+@Command(
+    name = "accept-data-loss",
+    description =
+        "Starts a shard that has no in-sync copy left. Acknowledged writes that the chosen copy lacks are lost for good.")
+final class AcceptDataLossCommand implements Callable<Integer> {
+  @Mixin private AdminClient client = new AdminClient();
+
+  @Option(names = "--index", required = true, description = "The index's name.")
+  private String index = "";
+
+  @Option(names = "--shard", required = true, description = "The shard's number.")
+  private int shard;
+
+  @Option(
+      names = "--node",
+      required = true,
+      description = "The node whose stale copy becomes the primary.")
+  private String node = "";
+
+  @Option(names = "--empty", description = "Starts an empty primary on a node that holds no copy.")
+  private boolean empty;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ObjectNode body = Json.createObject();
+    body.putArray("commands")
+        .addObject()
+        .putObject(empty ? "allocate_empty_primary" : "allocate_stale_primary")
+        .put("index", index)
+        .put("shard", shard)
+        .put("node", node)
+        .put("accept_data_loss", true);
+    client.send("POST", "/_cluster/reroute", body);
+    return 0;
+  }
+}
