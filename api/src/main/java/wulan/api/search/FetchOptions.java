@@ -16,10 +16,11 @@ public record FetchOptions(
     boolean includeVersion,
     boolean includeSeqNo,
     boolean explain,
+    List<String> storedFields,
     List<FormattedField> docValueFields,
     @Nullable Highlight highlight) {
   public static final FetchOptions DEFAULT =
-      new FetchOptions(SourceFilter.ALL, true, false, false, false, List.of(), null);
+      new FetchOptions(SourceFilter.ALL, true, false, false, false, List.of(), List.of(), null);
 
   /** The fields that match {@code pattern}, with a date or decimal format. */
   public record FormattedField(String pattern, @Nullable String format) {}

@@ -363,7 +363,7 @@ final class SearchExecution {
           new SearchRequest(
               request.scope(),
               job.body().toGroupSearch(filter, group.innerHits()),
-              getDeadlineNanos() - lane.scheduler().getNanos(),
+              computeDeadlineNanos() - lane.scheduler().getNanos(),
               false,
               false);
       SearchTargets answeredTargets =
@@ -405,7 +405,7 @@ final class SearchExecution {
             lane,
             directory,
             targets,
-            getDeadlineNanos(),
+            computeDeadlineNanos(),
             operationFactory,
             outcome ->
                 runStep(
@@ -429,8 +429,13 @@ final class SearchExecution {
     }
   }
 
-  private long getDeadlineNanos() {
-    return startNanos + request.timeoutNanos();
+  /**
+   * A round that starts near the timeout gets extra time, so that the shards that answered count.
+   */
+  private long computeDeadlineNanos() {
+    return Math.max(
+        startNanos + request.timeoutNanos(),
+        lane.scheduler().getNanos() + Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos()));
   }
 
   private static List<SearchTargets.Shard> listShards(List<ScatterRound.Part> parts) {

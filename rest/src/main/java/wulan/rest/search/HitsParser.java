@@ -58,12 +58,6 @@ public final class HitsParser {
     JsonNode sourceJson = options.findNode("_source");
     List<String> storedFields = options.getStrings("stored_fields");
     boolean includeId = !storedFields.contains("_none_");
-    if (!List.of("_none_", "_source", "_id", "_routing").containsAll(storedFields)) {
-      throw WulanException.illegalArgument(
-          "[stored_fields] supports only [_none_], [_source], [_id] and [_routing], but was "
-              + storedFields
-              + "; use [_source] or [docvalue_fields]");
-    }
     SourceFilter source;
     if (sourceJson != null) {
       source = SourceFilter.parse(sourceJson);
@@ -84,6 +78,7 @@ public final class HitsParser {
         options.getBoolean("version", false),
         options.getBoolean("seq_no_primary_term", false),
         options.getBoolean("explain", false),
+        includeId ? storedFields : List.of(),
         parseFieldList(options, "docvalue_fields"),
         highlight == null ? null : HighlightParser.parseHighlight(highlight));
   }

@@ -1,6 +1,5 @@
 package wulan.rest.search;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -17,6 +16,7 @@ import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
+import wulan.rest.http.RawJson;
 
 /** Writes hits in OpenSearch's JSON format. */
 public final class HitsWriter {
@@ -110,7 +110,7 @@ public final class HitsWriter {
     }
     if (content.source() != null) {
       generator.writeFieldName("_source");
-      generator.writeRawValue(new String(content.source(), UTF_8));
+      RawJson.writeValue(generator, content.source());
     }
     JsonNode extras = content.extras();
     if (extras != null) {

@@ -1,0 +1,299 @@
+package wulan.coordinator.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+import static wulan.coordinator.search.SimulatedSearchCluster.DOCUMENTS_PER_SHARD;
+import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import wulan.api.query.Query;
+import wulan.api.search.FetchOptions;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchBody;
+import wulan.api.search.SearchResponse;
+import wulan.api.search.ShardFailure;
+import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.Rpc;
+import wulan.runtime.WulanException;
+import wulan.simulation.SimulatedNetwork;
+import wulan.state.IndexOptions;
+
+class SearchCoordinatorTest {
+  private static final long KEEP_ALIVE_NANOS = Nanos.ofSeconds(60);
+
+  private SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);
+
+  private static SearchRequest createRequest(int from, int size, @Nullable String preference) {
+    return new SearchRequest(
+        new SearchScope(
+            List.of("listings"), IndexOptions.DEFAULT, List.of(), Preference.parse(preference)),
+        SearchBody.of(
+            new Query.MatchAll(),
+            new HitsRequest(from, size, List.of(), false, FetchOptions.DEFAULT)),
+        Nanos.ofSeconds(10),
+        true,
+        false);
+  }
+
+  private static List<String> listIds(SearchResponse response) {
+    return response.hits().hits().stream().map(hit -> hit.content().id()).toList();
+  }
+
+  /** Searches, and checks that the answer is exactly that of the shards not reported as failed. */
+  private SearchResponse searchAndCheck(Node node, int from, int size) {
+    SearchResponse response = node.search(createRequest(from, size, null));
+    assertThat(response.shardCount()).isEqualTo(SHARD_COUNT);
+    assertThat(response.failures().stream().map(ShardFailure::shard)).doesNotHaveDuplicates();
+    assertThat(response.hits().totalCount())
+        .isEqualTo((long) (SHARD_COUNT - response.failures().size()) * DOCUMENTS_PER_SHARD);
+    assertThat(listIds(response))
+        .isEqualTo(cluster.listExpectedIds(response.failures(), from, size));
+    return response;
+  }
+
+  private SearchResponse searchAndCheck() {
+    return searchAndCheck(cluster.getClientNode(), 0, 20);
+  }
+
+  private void assertAllReadersReleased() {
+    cluster.simulation.runFor(Nanos.ofSeconds(200));
+    assertThat(cluster.nodes).allSatisfy(node -> assertThat(node.readerReferenceCount).isZero());
+  }
+
+  @Test
+  void sendsAtMostOneRequestToEachNodeOfACover() {
+    assertThat(searchAndCheck(cluster.nodes.getFirst(), 40, 20).failures()).isEmpty();
+    assertThat(cluster.nodes.getFirst().searchCount).isEqualTo(1);
+    assertThat(cluster.nodes.stream().mapToInt(node -> node.searchCount).sum()).isEqualTo(3);
+    assertThat(cluster.nodes.stream().mapToInt(node -> node.fetchedCount).sum())
+        .isLessThan(3 * 60 / 2);
+    assertAllReadersReleased();
+  }
+
+  @Test
+  void reportsEachUnassignedShardAsFailed() {
+    cluster.unassignShard(2);
+    cluster.unassignShard(7);
+    assertThat(searchAndCheck().failures())
+        .extracting(ShardFailure::shard, failure -> failure.reason().type())
+        .containsExactly(
+            tuple(2, "no_shard_available_action_exception"),
+            tuple(7, "no_shard_available_action_exception"));
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getClientNode()
+                    .search(
+                        SearchRequest.of(List.of("listings"), createRequest(0, 1, null).body())))
+        .hasMessageContaining("2 of 12 shards failed");
+  }
+
+  @Test
+  void movesOnlyAFailingOrUnleasedShardToItsOtherCopy() {
+    for (int copy = 0; copy < 2; copy++) {
+      cluster = new SimulatedSearchCluster(copy);
+      cluster.listHolders(3).get(copy).failingShards.add(3);
+      cluster.listHolders(5).get(copy).unleasedShards.add(5);
+      assertThat(searchAndCheck().failures()).isEmpty();
+      cluster.listHolders(3).get(1 - copy).failingShards.add(3);
+      cluster.listHolders(5).get(1 - copy).unleasedShards.add(5);
+      assertThat(searchAndCheck().failures())
+          .extracting(ShardFailure::shard, failure -> failure.reason().type())
+          .containsExactly(tuple(3, "io_exception"), tuple(5, "unavailable_shards_exception"));
+      assertAllReadersReleased();
+    }
+  }
+
+  @Test
+  void hedgesAroundAFrozenNodeAndThenAvoidsIt() {
+    cluster.nodes.get(1).machine.setPaused(true);
+    List<Long> tookMillis = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      SearchResponse response = searchAndCheck();
+      assertThat(response.failures()).isEmpty();
+      tookMillis.add(response.tookMillis());
+    }
+    assertThat(tookMillis)
+        .allMatch(millis -> millis < 200)
+        .filteredOn(millis -> millis >= 60)
+        .hasSize(1);
+    cluster.nodes.get(1).machine.setPaused(false);
+    assertAllReadersReleased();
+  }
+
+  @Test
+  void reportsATimeoutWhenBothCopiesAreFrozen() {
+    cluster.listHolders(0).forEach(node -> node.machine.setPaused(true));
+    SearchResponse response = searchAndCheck();
+    assertThat(response.timedOut()).isTrue();
+    assertThat(response.failures()).extracting(ShardFailure::shard).contains(0);
+  }
+
+  @Test
+  void searchesAnotherCopyWhenANodeDiesBetweenQueryAndFetch() {
+    assertThat(searchWhileKillingTheFetchedNode().failures()).isEmpty();
+  }
+
+  @Test
+  void reportsAShardThatIsLostBetweenQueryAndFetch() {
+    cluster.listHolders(0).getLast().machine.kill();
+    assertThat(searchWhileKillingTheFetchedNode().failures())
+        .extracting(ShardFailure::shard)
+        .contains(0);
+  }
+
+  private SearchResponse searchWhileKillingTheFetchedNode() {
+    cluster.tiedScores = true;
+    List<NodeAddress> killedNodes = new ArrayList<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, destination, message) -> {
+              if (killedNodes.isEmpty()
+                  && message instanceof Rpc.Call call
+                  && call.request() instanceof SearchMessages.FetchRequest) {
+                killedNodes.add(destination);
+                cluster.simulation.schedule(0, cluster.simulation.findMachine(destination)::kill);
+                return false;
+              }
+              return true;
+            });
+    SearchResponse response = searchAndCheck(cluster.getClientNode(), 0, 30);
+    assertThat(killedNodes).hasSize(1);
+    return response;
+  }
+
+  @Test
+  void accountsForEveryShardUnderRandomFaults() {
+    for (int seed = 0; seed < 150; seed++) {
+      cluster = new SimulatedSearchCluster(seed);
+      SplittableRandom random = new SplittableRandom(seed);
+      cluster.tiedScores = random.nextBoolean();
+      cluster
+          .simulation
+          .getNetwork()
+          .setConditions(
+              new SimulatedNetwork.Conditions(
+                  Nanos.ofMillis(random.nextInt(1, 80)), 0.03, 0.05, 0.05));
+      for (int i = 0; i < 10; i++) {
+        Node node = cluster.nodes.get(random.nextInt(SimulatedSearchCluster.DATA_NODE_COUNT));
+        (random.nextBoolean() ? node.failingShards : node.unleasedShards)
+            .add(random.nextInt(SHARD_COUNT));
+        cluster.simulation.schedule(
+            Nanos.ofMillis(random.nextInt(100)), () -> node.machine.setPaused(true));
+        cluster.simulation.schedule(
+            Nanos.ofMillis(random.nextInt(100, 2_000)), () -> node.machine.setPaused(false));
+        searchAndCheck(cluster.getClientNode(), random.nextInt(50), random.nextInt(1, 40));
+      }
+      assertAllReadersReleased();
+    }
+  }
+
+  @Test
+  void sendsAPreferenceStringToTheSameCopiesFromEveryCoordinator() {
+    cluster.nodes.forEach(node -> node.search(createRequest(0, 5, "session-17")));
+    assertThat(cluster.nodes)
+        .allSatisfy(node -> assertThat(node.searchCount).isIn(0, cluster.nodes.size()));
+  }
+
+  @Test
+  void restrictsShardsAndNodesByPreference() {
+    SearchResponse response =
+        cluster.getClientNode().search(createRequest(0, 5, "_shards:0,1,2|_only_nodes:node-1"));
+    assertThat(response.shardCount()).isEqualTo(3);
+    assertThat(response.failures()).extracting(ShardFailure::shard).containsExactly(2);
+    assertThat(cluster.nodes).extracting(node -> node.searchCount).containsExactly(0, 1, 0, 0, 0);
+  }
+
+  @Test
+  void rejectsSearchesBeyondTheQueueBounds() {
+    List<Integer> statuses = new ArrayList<>();
+    Node node = cluster.getClientNode();
+    node.runtime
+        .getLane(Lane.Kind.DATA)
+        .scheduler()
+        .execute(
+            () -> {
+              for (int i = 0; i < 2_100; i++) {
+                node.coordinator.search(
+                    createRequest(0, 1, null),
+                    Callback.of(
+                        _ -> statuses.add(200),
+                        failure -> statuses.add(failure.getFailure().status())));
+              }
+            });
+    cluster.simulation.runUntil(() -> statuses.size() == 2_100, Nanos.ofSeconds(60));
+    assertThat(statuses).containsOnly(200, 429);
+    assertAllReadersReleased();
+  }
+
+  @Test
+  void scrollsThroughEveryHitOnceFromAnyNode() {
+    SearchResponse page = openScroll();
+    ContextId id = ContextId.parse(page.contextId());
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; !page.hits().hits().isEmpty(); i++) {
+      assertThat(page.hits().totalCount()).isEqualTo(SHARD_COUNT * DOCUMENTS_PER_SHARD);
+      ids.addAll(listIds(page));
+      page = continueScroll(cluster.nodes.get(i % cluster.nodes.size()), id);
+    }
+    assertThat(ids).isEqualTo(cluster.listExpectedIds(List.of(), 0, Integer.MAX_VALUE));
+    assertAllReadersReleased();
+    assertThatThrownBy(() -> continueScroll(cluster.getClientNode(), id))
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            failure -> assertThat(failure.getFailure().status()).isEqualTo(404));
+  }
+
+  @Test
+  void failsAScrollThatLosesAShard() {
+    ContextId id = ContextId.parse(openScroll().contextId());
+    cluster.nodes.stream()
+        .filter(node -> node.searchCount > 0)
+        .findFirst()
+        .orElseThrow()
+        .machine
+        .kill();
+    assertThatThrownBy(() -> continueScroll(cluster.getClientNode(), id))
+        .hasMessageContaining("Partial shards failure");
+  }
+
+  @Test
+  void refusesAScrollOrPointInTimeWithAnUnassignedShard() {
+    cluster.unassignShard(4);
+    assertThatThrownBy(this::openScroll).hasMessageContaining("1 of 12 shards failed");
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getClientNode()
+                    .<ContextMessages.ContextInfo>call(
+                        (coordinator, callback) ->
+                            coordinator.openPointInTime(
+                                SearchScope.of(List.of()), KEEP_ALIVE_NANOS, callback)))
+        .hasMessageContaining("1 of 12 shards failed");
+    assertAllReadersReleased();
+  }
+
+  private SearchResponse openScroll() {
+    return cluster
+        .getClientNode()
+        .call(
+            (coordinator, callback) ->
+                coordinator.openScroll(createRequest(0, 25, null), KEEP_ALIVE_NANOS, callback));
+  }
+
+  private static SearchResponse continueScroll(Node node, ContextId id) {
+    return node.call(
+        (coordinator, callback) -> coordinator.continueScroll(id, KEEP_ALIVE_NANOS, callback));
+  }
+}

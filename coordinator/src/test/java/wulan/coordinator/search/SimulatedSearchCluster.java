@@ -1,0 +1,291 @@
+package wulan.coordinator.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import wulan.api.query.Query;
+import wulan.api.search.Hit;
+import wulan.api.search.HitComparator;
+import wulan.api.search.HitContent;
+import wulan.api.search.Hits;
+import wulan.api.search.SearchAfter;
+import wulan.api.search.SearchResponse;
+import wulan.api.search.ShardFailure;
+import wulan.replication.ReadLeases;
+import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.simulation.SimulatedMachine;
+import wulan.simulation.Simulation;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.IndexMetadata;
+import wulan.state.NodeInfo;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.ShardSearchCounter;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.mapping.Mapping;
+
+/**
+ * Coordinators and shard services on a simulated network, over one index. Shard {@code s} has its
+ * copies on data nodes {@code s % 4} and {@code (s + 1 + s / 4 % 3) % 4}, and documents ranked by
+ * {@link #computeScore}. The last node holds no shard.
+ */
+final class SimulatedSearchCluster {
+  static final int DATA_NODE_COUNT = 4;
+  static final int SHARD_COUNT = 12;
+  static final int DOCUMENTS_PER_SHARD = 30;
+  private static final IndexUuid INDEX = new IndexUuid(1);
+
+  final Simulation simulation;
+  final List<Node> nodes = new ArrayList<>();
+
+  /** Whether all scores are equal, so that the first shard holds the whole first page. */
+  boolean tiedScores;
+
+  private ClusterState state = ClusterState.EMPTY;
+
+  /** A node whose searcher and leases are fakes. */
+  final class Node implements NodeSearcher, ReadLeases, ClusterView {
+    final SimulatedMachine machine;
+    final NodeRuntime runtime;
+    final SearchCoordinator coordinator;
+    final Set<Integer> failingShards = new HashSet<>();
+    final Set<Integer> unleasedShards = new HashSet<>();
+    int readerReferenceCount;
+    int searchCount;
+    int fetchedCount;
+
+    Node(String name) {
+      machine = simulation.addMachine(name);
+      runtime = machine.start();
+      coordinator = new SearchCoordinator(runtime, this, _ -> new Query.MatchAll());
+      new ShardSearchService(runtime, this, this, this, new ShardSearchCounter(), _ -> {});
+    }
+
+    @Override
+    public ShardReader acquireReader(ShardId shardId) {
+      readerReferenceCount++;
+      return new ShardReader() {
+        @Override
+        public void retain() {
+          readerReferenceCount++;
+        }
+
+        @Override
+        public void release() {
+          assertThat(--readerReferenceCount).isNotNegative();
+        }
+      };
+    }
+
+    @Override
+    public PartialResult search(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+        throws IOException {
+      searchCount++;
+      List<Hits> parts = new ArrayList<>();
+      for (Shard shard : shards) {
+        if (failingShards.contains(shard.ordinal())) {
+          throw new IOException("corrupt segment");
+        }
+        SearchAfter after = job.body().searchAfter();
+        Hit afterHit =
+            after == null
+                ? null
+                : new Hit(
+                    after.shardOrdinal(),
+                    after.seqNo(),
+                    0,
+                    (Float) after.sortValues().getFirst(),
+                    List.of(),
+                    null,
+                    null);
+        HitComparator order = new HitComparator(List.of());
+        parts.add(
+            new Hits(
+                DOCUMENTS_PER_SHARD,
+                1,
+                listHits(shard.ordinal())
+                    .filter(hit -> afterHit == null || order.compare(hit, afterHit) > 0)
+                    .sorted(order)
+                    .toList()));
+      }
+      return new PartialResult(job.body().mergeHits(parts), List.of(), false);
+    }
+
+    @Override
+    public List<Hit> fetch(SearchJob job, List<Shard> shards, List<Hit> hits) {
+      fetchedCount += hits.size();
+      return hits.stream()
+          .map(
+              hit ->
+                  hit.withContent(
+                      new HitContent("listings", formatId(hit), null, 1, 1, null, null)))
+          .toList();
+    }
+
+    @Override
+    public ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) {
+      return ScoreStatistics.EMPTY;
+    }
+
+    @Override
+    public boolean isReadable(ShardId shardId) {
+      return !unleasedShards.contains(shardId.number());
+    }
+
+    @Override
+    public void awaitReadable(ShardId shardId, long timeoutNanos, Callback<Unit> callback) {
+      runtime
+          .getLane(Lane.Kind.DATA)
+          .scheduler()
+          .schedule(
+              timeoutNanos,
+              () -> {
+                if (isReadable(shardId)) {
+                  callback.onSuccess(Unit.INSTANCE);
+                } else {
+                  callback.onFailure(
+                      new WulanException(503, "unavailable_shards_exception", "no read lease"));
+                }
+              });
+    }
+
+    @Override
+    public ClusterState getState() {
+      return state;
+    }
+
+    @Override
+    public void addListener(Listener listener) {}
+
+    @Override
+    public void awaitState(
+        Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
+      callback.onSuccess(state);
+    }
+
+    <T> T call(BiConsumer<SearchCoordinator, Callback<T>> action) {
+      return simulation.awaitResult(
+          callback ->
+              runtime
+                  .getLane(Lane.Kind.DATA)
+                  .scheduler()
+                  .execute(() -> action.accept(coordinator, callback)),
+          Nanos.ofSeconds(300));
+    }
+
+    SearchResponse search(SearchRequest request) {
+      return call((target, callback) -> target.search(request, callback));
+    }
+  }
+
+  SimulatedSearchCluster(long seed) {
+    simulation = new Simulation(seed);
+    simulation.getNetwork().setEncodingMessages(true);
+    for (int i = 0; i <= DATA_NODE_COUNT; i++) {
+      Node node = new Node("node-" + i);
+      nodes.add(node);
+      apply(
+          new StateChange.PutNode(
+              new NodeInfo(
+                  node.runtime.getIdentity(),
+                  "node-" + i,
+                  node.machine.getAddress(),
+                  "",
+                  false,
+                  true,
+                  true,
+                  false)));
+    }
+    apply(
+        new StateChange.PutIndex(
+            new IndexMetadata(
+                INDEX,
+                "listings",
+                SHARD_COUNT,
+                1,
+                Settings.EMPTY,
+                Mapping.EMPTY,
+                new TreeMap<>())));
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      List<ShardCopy> copies = new ArrayList<>();
+      for (Node node : listHolders(shard)) {
+        copies.add(
+            new ShardCopy(
+                copies.size() + 1,
+                node.runtime.getIdentity().id(),
+                node.runtime.getIdentity().bootId(),
+                0));
+      }
+      apply(new StateChange.PutShard(new ShardId(INDEX, shard), new ShardRouting(1, 1, 1, copies)));
+    }
+  }
+
+  List<Node> listHolders(int shard) {
+    return List.of(nodes.get(shard % 4), nodes.get((shard + 1 + shard / 4 % 3) % 4));
+  }
+
+  Node getClientNode() {
+    return nodes.getLast();
+  }
+
+  void unassignShard(int shard) {
+    apply(new StateChange.PutShard(new ShardId(INDEX, shard), ShardRouting.UNASSIGNED));
+  }
+
+  /** Returns the IDs of a page of the ranking of all shards but {@code failures}. */
+  List<String> listExpectedIds(List<ShardFailure> failures, int from, int size) {
+    return IntStream.range(0, SHARD_COUNT)
+        .filter(shard -> failures.stream().noneMatch(failure -> failure.shard() == shard))
+        .boxed()
+        .flatMap(this::listHits)
+        .sorted(new HitComparator(List.of()))
+        .skip(from)
+        .limit(size)
+        .map(SimulatedSearchCluster::formatId)
+        .toList();
+  }
+
+  private Stream<Hit> listHits(int shard) {
+    return IntStream.range(0, DOCUMENTS_PER_SHARD)
+        .mapToObj(doc -> new Hit(shard, doc, doc, computeScore(shard, doc), List.of(), null, null));
+  }
+
+  private float computeScore(int shard, int doc) {
+    return tiedScores ? 1 : new SplittableRandom(shard * 1_000L + doc).nextInt(100);
+  }
+
+  private static String formatId(Hit hit) {
+    return hit.shardOrdinal() + "/" + hit.seqNo();
+  }
+
+  private void apply(StateChange change) {
+    StateBuilder builder = new StateBuilder(state);
+    builder.apply(change);
+    state = builder.getState();
+  }
+}

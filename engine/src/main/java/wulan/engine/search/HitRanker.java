@@ -1,0 +1,37 @@
+package wulan.engine.search;
+
+import java.util.List;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchBody;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.store.ShardSnapshot;
+
+/** The order of a {@link HitsRequest}, compiled for one index. Thread-safe. */
+public final class HitRanker {
+  private final HitsRequest request;
+  private final List<SortColumn> columns;
+
+  /** A field that cannot be sorted on is a 400. */
+  public HitRanker(HitsRequest request, IndexSchema schema) {
+    this.request = request;
+    this.columns =
+        request.sort().isEmpty()
+            ? List.of(new SortColumn.Score(true))
+            : request.sort().stream().map(key -> SortColumn.compile(key, schema)).toList();
+  }
+
+  HitsRequest getRequest() {
+    return request;
+  }
+
+  /** Returns the sort keys, or the score if the request has none. */
+  List<SortColumn> getColumns() {
+    return columns;
+  }
+
+  /** Returns a collector of all matches of one shard, for {@code top_hits}. */
+  public ShardHitsCollector createCollector(ShardSnapshot snapshot, int shardOrdinal) {
+    return new ShardHitsCollector(
+        this, snapshot, shardOrdinal, request.getLimit(), null, SearchBody.COUNT_ALL);
+  }
+}

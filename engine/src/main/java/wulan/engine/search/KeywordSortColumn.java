@@ -1,0 +1,119 @@
+package wulan.engine.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FilterBinaryDocValues;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.search.FieldComparator;
+import org.apache.lucene.search.FieldComparatorSource;
+import org.apache.lucene.search.Pruning;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.SortedSetSelector;
+import org.apache.lucene.search.SortedSetSortField;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.SortKey;
+import wulan.engine.document.SchemaField;
+import wulan.state.mapping.FieldType;
+
+/**
+ * A sort key on a keyword or ip field. A hit's value of an ip is its bytes in hexadecimal, which
+ * sorts as the address does; the response shows {@link #formatValue}.
+ *
+ * @param field null if the index does not map the key's field
+ */
+record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) implements SortColumn {
+  boolean isAddress() {
+    return field != null && field.getType() == FieldType.IP;
+  }
+
+  @Nullable Object formatValue(@Nullable Object hitValue) {
+    return hitValue == null || !isAddress()
+        ? hitValue
+        : requireNonNull(field).formatValue(toTerm(hitValue.toString()));
+  }
+
+  @Override
+  public SortField createSortField() {
+    String path = field == null ? key.field() : field.getPath();
+    SortedSetSelector.Type selector =
+        key.mode() == SortKey.Mode.MIN ? SortedSetSelector.Type.MIN : SortedSetSelector.Type.MAX;
+    boolean missingLast = key.missing().equals(SortKey.MISSING_LAST);
+    if (missingLast || key.missing().equals(SortKey.MISSING_FIRST)) {
+      return new SortedSetSortField(
+          path,
+          key.descending(),
+          selector,
+          missingLast != key.descending() ? SortField.STRING_LAST : SortField.STRING_FIRST);
+    }
+    return new SortField(
+        path, new SubstitutedTerms(selector, toTerm(key.missing())), key.descending());
+  }
+
+  @Override
+  public @Nullable Object toHitValue(@Nullable Object luceneValue, int shardOrdinal) {
+    if (!(luceneValue instanceof BytesRef term)) {
+      return null;
+    }
+    return isAddress()
+        ? HexFormat.of().formatHex(term.bytes, term.offset, term.offset + term.length)
+        : term.utf8ToString();
+  }
+
+  @Override
+  public @Nullable Object toLuceneValue(@Nullable Object value, int shardOrdinal) {
+    return value == null ? null : toTerm(value.toString());
+  }
+
+  private BytesRef toTerm(String text) {
+    if (!isAddress()) {
+      return new BytesRef(text);
+    }
+    return text.matches("\\p{XDigit}{32}")
+        ? new BytesRef(HexFormat.of().parseHex(text))
+        : requireNonNull(field).toTerm(text);
+  }
+
+  /** Compares terms by value, with {@code missingTerm} for a document that has none. */
+  private static final class SubstitutedTerms extends FieldComparatorSource {
+    private final SortedSetSelector.Type selector;
+    private final BytesRef missingTerm;
+
+    SubstitutedTerms(SortedSetSelector.Type selector, BytesRef missingTerm) {
+      this.selector = selector;
+      this.missingTerm = missingTerm;
+    }
+
+    @Override
+    public FieldComparator<?> newComparator(
+        String name, int hitCount, Pruning ignored, boolean reversed) {
+      return new FieldComparator.TermValComparator(hitCount, name, false) {
+        @Override
+        protected BinaryDocValues getBinaryDocValues(LeafReaderContext leaf, String fieldName)
+            throws IOException {
+          SortedDocValues values =
+              SortedSetSelector.wrap(DocValues.getSortedSet(leaf.reader(), fieldName), selector);
+          return new FilterBinaryDocValues(DocValues.emptyBinary()) {
+            private boolean hasValue;
+
+            @Override
+            public boolean advanceExact(int doc) throws IOException {
+              hasValue = values.advanceExact(doc);
+              return true;
+            }
+
+            @Override
+            public BytesRef binaryValue() throws IOException {
+              return hasValue ? values.lookupOrd(values.ordValue()) : missingTerm;
+            }
+          };
+        }
+      };
+    }
+  }
+}

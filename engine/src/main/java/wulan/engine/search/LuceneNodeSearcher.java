@@ -1,0 +1,129 @@
+package wulan.engine.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hit;
+import wulan.coordinator.search.NodeSearcher;
+import wulan.coordinator.search.PartialResult;
+import wulan.coordinator.search.ScoreStatistics;
+import wulan.coordinator.search.SearchJob;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.query.QueryCompiler;
+import wulan.engine.store.ShardSnapshot;
+import wulan.engine.store.ShardSnapshots;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+
+/** Searches a node's shard copies on Lucene. Thread-safe. */
+public final class LuceneNodeSearcher implements NodeSearcher {
+  private record SnapshotReader(ShardSnapshot snapshot) implements ShardReader {
+    @Override
+    public void retain() {
+      snapshot.retain();
+    }
+
+    @Override
+    public void release() {
+      snapshot.close();
+    }
+  }
+
+  private final ShardSnapshots snapshots;
+  private final IndexSchemas schemas;
+
+  public LuceneNodeSearcher(ShardSnapshots snapshots, IndexSchemas schemas) {
+    this.snapshots = snapshots;
+    this.schemas = schemas;
+  }
+
+  static ShardSnapshot getSnapshot(Shard shard) {
+    return ((SnapshotReader) shard.reader()).snapshot();
+  }
+
+  @Override
+  public @Nullable ShardReader acquireReader(ShardId shardId) {
+    ShardSnapshot snapshot = snapshots.acquireSnapshot(shardId);
+    return snapshot == null ? null : new SnapshotReader(snapshot);
+  }
+
+  @Override
+  public PartialResult search(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+      throws IOException {
+    return convertFailures(
+        () -> {
+          List<PartialResult> results = new ArrayList<>(1);
+          for (List<Shard> indexShards : groupByIndex(shards)) {
+            results.add(
+                new IndexSearch(job, indexShards.getFirst(), schemas)
+                    .search(indexShards, checkDeadline));
+          }
+          return PartialResult.merge(job.body(), results);
+        });
+  }
+
+  @Override
+  public List<Hit> fetch(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
+    return convertFailures(
+        () -> {
+          Map<Integer, Shard> shardsByOrdinal = HashMap.newHashMap(shards.size());
+          shards.forEach(shard -> shardsByOrdinal.put(shard.ordinal(), shard));
+          Map<IndexUuid, IndexSearch> searches = new HashMap<>();
+          List<Hit> fetchedHits = new ArrayList<>(hits.size());
+          for (Hit hit : hits) {
+            Shard shard = requireNonNull(shardsByOrdinal.get(hit.shardOrdinal()));
+            fetchedHits.add(
+                searches
+                    .computeIfAbsent(shard.id().index(), _ -> new IndexSearch(job, shard, schemas))
+                    .fetchHit(shard, hit));
+          }
+          return fetchedHits;
+        });
+  }
+
+  @Override
+  public ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) throws IOException {
+    return convertFailures(
+        () -> {
+          List<ScoreStatistics> statistics = new ArrayList<>();
+          for (List<Shard> indexShards : groupByIndex(shards)) {
+            IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
+            for (Shard shard : indexShards) {
+              statistics.add(search.collectStatistics(shard));
+            }
+          }
+          return ScoreStatistics.sum(statistics);
+        });
+  }
+
+  private static List<List<Shard>> groupByIndex(List<Shard> shards) {
+    List<List<Shard>> groups = new ArrayList<>(1);
+    int start = 0;
+    for (int end = 1; end <= shards.size(); end++) {
+      if (end == shards.size()
+          || !shards.get(end).id().index().equals(shards.get(start).id().index())) {
+        groups.add(shards.subList(start, end));
+        start = end;
+      }
+    }
+    return groups;
+  }
+
+  /** Turns the exceptions with which Lucene refuses a query into 400s. */
+  private static <T> T convertFailures(BlockingExecutor.Task<T> task) throws IOException {
+    try {
+      return task.run();
+    } catch (IllegalArgumentException exception) {
+      throw WulanException.illegalArgument(String.valueOf(exception.getMessage()));
+    } catch (RuntimeException exception) {
+      throw QueryCompiler.translateFailure(exception);
+    }
+  }
+}

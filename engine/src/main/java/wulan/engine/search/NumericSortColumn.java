@@ -1,0 +1,346 @@
+package wulan.engine.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FilterNumericDocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.search.FieldComparator;
+import org.apache.lucene.search.FieldComparatorSource;
+import org.apache.lucene.search.LeafFieldComparator;
+import org.apache.lucene.search.Pruning;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.SortedNumericSelector;
+import org.apache.lucene.search.SortedNumericSortField;
+import org.apache.lucene.search.comparators.LongComparator;
+import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.SloppyMath;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.SortKey;
+import wulan.engine.document.SchemaField;
+import wulan.engine.store.MetaFields;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldType;
+
+/**
+ * A sort key whose values are sortable longs: a number, date, boolean, distance or sequence number.
+ *
+ * @param path the Lucene field with the doc values
+ * @param missingKey the key of a document without a value
+ * @param reducer computes the key from a document's values; null for their minimum or maximum
+ * @param dateField parses a {@code search_after} string; null unless the field is a date or boolean
+ */
+record NumericSortColumn(
+    String path,
+    boolean descending,
+    SortKey.Mode mode,
+    Encoding encoding,
+    long missingKey,
+    @Nullable Reducer reducer,
+    @Nullable SchemaField dateField)
+    implements SortColumn {
+  private static final int SHARD_SHIFT = 40;
+
+  /** What a key stands for. */
+  enum Encoding {
+    INT,
+    LONG,
+    FLOAT,
+    DOUBLE,
+    /** A sequence number, shown with the shard ordinal in the high bits. */
+    SHARD_DOC;
+
+    static Encoding of(FieldType type) {
+      return switch (type) {
+        case INTEGER, SHORT, BYTE -> INT;
+        case FLOAT, HALF_FLOAT -> FLOAT;
+        case DOUBLE -> DOUBLE;
+        default -> LONG;
+      };
+    }
+
+    boolean is32Bit() {
+      return this == INT || this == FLOAT;
+    }
+
+    double toDouble(long key) {
+      return switch (this) {
+        case FLOAT -> NumericUtils.sortableIntToFloat((int) key);
+        case DOUBLE -> NumericUtils.sortableLongToDouble(key);
+        default -> (double) key;
+      };
+    }
+
+    /** Returns the nearest key; an infinite value gives the lowest or highest one. */
+    long toKey(double value) {
+      return switch (this) {
+        case FLOAT -> NumericUtils.floatToSortableInt((float) value);
+        case DOUBLE -> NumericUtils.doubleToSortableLong(value);
+        case INT -> (int) Math.clamp(Math.round(value), Integer.MIN_VALUE, Integer.MAX_VALUE);
+        default -> Math.round(value);
+      };
+    }
+  }
+
+  /** Computes a document's key. Stateless. */
+  sealed interface Reducer {
+    /**
+     * Returns the number that one doc value stands for, for one of {@link #getVariantCount}
+     * variants.
+     */
+    double toNumber(long docValue, int variant);
+
+    default int getVariantCount() {
+      return 1;
+    }
+  }
+
+  /**
+   * Reads doc values of {@code source} encoding, and with {@code truncates} drops their fractions.
+   */
+  record NumberReducer(Encoding source, boolean truncates) implements Reducer {
+    @Override
+    public double toNumber(long docValue, int variant) {
+      double value = source.toDouble(docValue);
+      return truncates ? (double) (long) value : value;
+    }
+  }
+
+  /** Reads encoded points; each origin is one variant. */
+  record DistanceReducer(SortKey.GeoDistance key) implements Reducer {
+    private static final double EARTH_RADIUS_METERS = 6_371_008.7714;
+
+    @Override
+    public double toNumber(long docValue, int variant) {
+      SortKey.Point origin = key.origins().get(variant);
+      double latitude = GeoEncodingUtils.decodeLatitude((int) (docValue >> 32));
+      double longitude = GeoEncodingUtils.decodeLongitude((int) docValue);
+      if (!key.planar()) {
+        return SloppyMath.haversinMeters(origin.latitude(), origin.longitude(), latitude, longitude)
+            / key.metersPerUnit();
+      }
+      double x =
+          Math.toRadians(longitude - origin.longitude())
+              * Math.cos(Math.toRadians((latitude + origin.latitude()) / 2));
+      double y = Math.toRadians(latitude - origin.latitude());
+      return Math.sqrt(x * x + y * y) * EARTH_RADIUS_METERS / key.metersPerUnit();
+    }
+
+    @Override
+    public int getVariantCount() {
+      return key.origins().size();
+    }
+  }
+
+  static NumericSortColumn ofSeqNo(boolean descending, boolean withShard) {
+    return new NumericSortColumn(
+        MetaFields.SEQ_NO,
+        descending,
+        SortKey.Mode.MIN,
+        withShard ? Encoding.SHARD_DOC : Encoding.LONG,
+        0,
+        null,
+        null);
+  }
+
+  static NumericSortColumn ofDistance(SortKey.GeoDistance key, String path) {
+    return new NumericSortColumn(
+        path,
+        key.descending(),
+        key.mode(),
+        Encoding.DOUBLE,
+        Encoding.DOUBLE.toKey(Double.POSITIVE_INFINITY),
+        new DistanceReducer(key),
+        null);
+  }
+
+  /** {@code field} is null if the index does not map the key's field. */
+  static NumericSortColumn ofField(SortKey.Field key, FieldType type, @Nullable SchemaField field) {
+    Encoding source = Encoding.of(type);
+    Encoding encoding =
+        switch (key.numericType()) {
+          case null -> source;
+          case "double" -> Encoding.DOUBLE;
+          default -> Encoding.LONG;
+        };
+    boolean selects = key.mode() == SortKey.Mode.MIN || key.mode() == SortKey.Mode.MAX;
+    SchemaField dateField = type.isNumeric() ? null : field;
+    long missingKey =
+        switch (key.missing()) {
+          case SortKey.MISSING_LAST, SortKey.MISSING_FIRST ->
+              encoding.toKey(
+                  key.descending() == key.missing().equals(SortKey.MISSING_LAST)
+                      ? Double.NEGATIVE_INFINITY
+                      : Double.POSITIVE_INFINITY);
+          default ->
+              parseKey(key.missing(), encoding, key.missing().matches("-?\\d+") ? null : dateField);
+        };
+    return new NumericSortColumn(
+        field == null ? key.field() : field.getPath(),
+        key.descending(),
+        key.mode(),
+        encoding,
+        missingKey,
+        selects && encoding == source ? null : new NumberReducer(source, encoding == Encoding.LONG),
+        dateField);
+  }
+
+  static double parseDouble(@Nullable Object value) {
+    try {
+      return value instanceof Number number
+          ? number.doubleValue()
+          : Double.parseDouble(String.valueOf(value));
+    } catch (NumberFormatException _) {
+      throw WulanException.illegalArgument(
+          "a [search_after] or [missing] value of a numeric sort key must be a number, but was ["
+              + value
+              + "]");
+    }
+  }
+
+  private static long parseKey(
+      @Nullable Object value, Encoding encoding, @Nullable SchemaField dateField) {
+    Long integer = value instanceof Long number ? number : null;
+    if (value instanceof String || value instanceof Boolean) {
+      String text = value.toString();
+      if (dateField != null) {
+        integer = dateField.toSortableLong(text);
+      } else if (text.matches("-?\\d{1,19}")) {
+        integer =
+            new BigInteger(text)
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .max(BigInteger.valueOf(Long.MIN_VALUE))
+                .longValue();
+      }
+    }
+    if (integer == null) {
+      return encoding.toKey(parseDouble(value));
+    }
+    return encoding == Encoding.LONG || encoding == Encoding.SHARD_DOC
+        ? integer
+        : encoding.toKey(integer.doubleValue());
+  }
+
+  /** Returns the key of the document that {@code values} is positioned on. */
+  long computeKey(SortedNumericDocValues values) throws IOException {
+    Reducer valueReducer = requireNonNull(reducer);
+    int variantCount = valueReducer.getVariantCount();
+    double[] numbers = new double[values.docValueCount() * variantCount];
+    for (int i = 0; i < numbers.length; ) {
+      long docValue = values.nextValue();
+      for (int variant = 0; variant < variantCount; variant++) {
+        numbers[i++] = valueReducer.toNumber(docValue, variant);
+      }
+    }
+    if (numbers.length == 1) {
+      return encoding.toKey(numbers[0]);
+    }
+    Arrays.sort(numbers);
+    return encoding.toKey(
+        switch (mode) {
+          case MIN -> numbers[0];
+          case MAX -> numbers[numbers.length - 1];
+          case SUM -> Arrays.stream(numbers).sum();
+          case AVG -> Arrays.stream(numbers).sum() / numbers.length;
+          case MEDIAN -> (numbers[(numbers.length - 1) / 2] + numbers[numbers.length / 2]) / 2;
+        });
+  }
+
+  @Override
+  public SortField createSortField() {
+    if (path.equals(MetaFields.SEQ_NO)) {
+      return new SortField(path, SortField.Type.LONG, descending);
+    } else if (reducer != null) {
+      return new SortField(path, new ComputedKeys(), descending);
+    }
+    // Sortable bits compare as integers, in doc values and in points.
+    return new SortedNumericSortField(
+        path,
+        usesIntComparator() ? SortField.Type.INT : SortField.Type.LONG,
+        descending,
+        mode == SortKey.Mode.MIN ? SortedNumericSelector.Type.MIN : SortedNumericSelector.Type.MAX,
+        toComparatorValue(missingKey));
+  }
+
+  @Override
+  public Object toHitValue(@Nullable Object luceneValue, int shardOrdinal) {
+    return decodeKey(((Number) requireNonNull(luceneValue)).longValue(), shardOrdinal);
+  }
+
+  @Override
+  public Object toLuceneValue(@Nullable Object value, int shardOrdinal) {
+    return toComparatorValue(encodeKey(value, shardOrdinal));
+  }
+
+  Object decodeKey(long key, int shardOrdinal) {
+    return switch (encoding) {
+      case INT, LONG -> key;
+      case SHARD_DOC -> key + ((long) shardOrdinal << SHARD_SHIFT);
+      case FLOAT -> NumericUtils.sortableIntToFloat((int) key);
+      case DOUBLE -> NumericUtils.sortableLongToDouble(key);
+    };
+  }
+
+  long encodeKey(@Nullable Object value, int shardOrdinal) {
+    long key = parseKey(value, encoding, dateField);
+    return encoding == Encoding.SHARD_DOC
+        ? Math.max(-1, key) - ((long) shardOrdinal << SHARD_SHIFT)
+        : key;
+  }
+
+  private boolean usesIntComparator() {
+    return reducer == null && encoding.is32Bit();
+  }
+
+  private Object toComparatorValue(long key) {
+    return usesIntComparator() ? (Object) (int) key : (Object) key;
+  }
+
+  /** Lucene's long comparator over {@link #computeKey}. */
+  private final class ComputedKeys extends FieldComparatorSource {
+    @Override
+    public FieldComparator<?> newComparator(
+        String name, int hitCount, Pruning ignored, boolean reversed) {
+      return new LongComparator(hitCount, name, missingKey, reversed, Pruning.NONE) {
+        @Override
+        public LeafFieldComparator getLeafComparator(LeafReaderContext leaf) throws IOException {
+          return new LongLeafComparator(leaf) {
+            @Override
+            protected NumericDocValues getNumericDocValues(
+                LeafReaderContext valueLeaf, String fieldName) throws IOException {
+              return openKeys(valueLeaf.reader());
+            }
+          };
+        }
+      };
+    }
+
+    private NumericDocValues openKeys(LeafReader reader) throws IOException {
+      SortedNumericDocValues values = DocValues.getSortedNumeric(reader, path);
+      return new FilterNumericDocValues(DocValues.emptyNumeric()) {
+        private long key;
+
+        @Override
+        public boolean advanceExact(int doc) throws IOException {
+          boolean hasValue = values.advanceExact(doc);
+          if (hasValue) {
+            key = computeKey(values);
+          }
+          return hasValue;
+        }
+
+        @Override
+        public long longValue() {
+          return key;
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package wulan.engine.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.FilterLeafCollector;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.TopDocs;
+import org.apache.lucene.search.TopDocsCollector;
+import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.search.TotalHitCountCollector;
+import org.apache.lucene.search.TotalHits;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hit;
+import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchAfter;
+import wulan.engine.store.MetaFields;
+import wulan.engine.store.ShardSnapshot;
+
+/** Collects the best hits of one shard with Lucene's collectors, and counts the matches. */
+public final class ShardHitsCollector implements Collector {
+  private final HitRanker ranker;
+  private final ShardSnapshot snapshot;
+  private final int shardOrdinal;
+  private final Collector delegate;
+
+  /** Whether the maximum score is not the best hit's, and is tracked over all matches. */
+  private final boolean tracksMaxScore;
+
+  private float maxScore = Float.NaN;
+
+  /** Counts matches exactly up to {@code totalHitsLimit}, and skips only beyond it. */
+  ShardHitsCollector(
+      HitRanker ranker,
+      ShardSnapshot snapshot,
+      int shardOrdinal,
+      int limit,
+      @Nullable SearchAfter after,
+      int totalHitsLimit) {
+    this.ranker = ranker;
+    this.snapshot = snapshot;
+    this.shardOrdinal = shardOrdinal;
+    HitsRequest request = ranker.getRequest();
+    this.tracksMaxScore = limit > 0 && request.trackScores() && !request.isRankedByScore();
+    int hitCount = Math.min(limit, Math.max(1, snapshot.getReader().maxDoc()));
+    int threshold = tracksMaxScore ? Integer.MAX_VALUE : Math.max(0, totalHitsLimit);
+    if (limit == 0) {
+      delegate = new TotalHitCountCollector();
+    } else if (request.sort().isEmpty() && after == null && snapshot.isInSeqNoOrder()) {
+      delegate = new TopScoreDocCollectorManager(hitCount, threshold).newCollector();
+    } else {
+      delegate = createSortingCollector(hitCount, after, threshold);
+    }
+  }
+
+  /**
+   * Sorts by the request's keys, then by sequence number, then by a score that is only reported.
+   */
+  private Collector createSortingCollector(
+      int hitCount, @Nullable SearchAfter after, int threshold) {
+    List<SortField> sortFields = new ArrayList<>();
+    List<@Nullable Object> afterValues = new ArrayList<>();
+    for (SortColumn column : ranker.getColumns()) {
+      if (after != null) {
+        afterValues.add(
+            column.toLuceneValue(after.sortValues().get(sortFields.size()), shardOrdinal));
+      }
+      sortFields.add(column.createSortField());
+    }
+    sortFields.add(new SortField(MetaFields.SEQ_NO, SortField.Type.LONG));
+    afterValues.add(after == null ? null : after.getLastSkippedSeqNo(shardOrdinal));
+    if (ranker.getRequest().needsScores()) {
+      sortFields.add(SortField.FIELD_SCORE);
+      afterValues.add(Float.NEGATIVE_INFINITY);
+    }
+    FieldDoc afterDoc =
+        after == null ? null : new FieldDoc(Integer.MAX_VALUE, Float.NaN, afterValues.toArray());
+    return new TopFieldCollectorManager(
+            new Sort(sortFields.toArray(SortField[]::new)), hitCount, afterDoc, threshold)
+        .newCollector();
+  }
+
+  @Override
+  public ScoreMode scoreMode() {
+    return delegate.scoreMode();
+  }
+
+  @Override
+  public void setWeight(Weight weight) {
+    delegate.setWeight(weight);
+  }
+
+  @Override
+  public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
+    LeafCollector leafCollector = delegate.getLeafCollector(leaf);
+    if (!tracksMaxScore) {
+      return leafCollector;
+    }
+    return new FilterLeafCollector(leafCollector) {
+      private @Nullable Scorable scorable;
+
+      @Override
+      public void setScorer(Scorable newScorable) throws IOException {
+        scorable = newScorable;
+        super.setScorer(newScorable);
+      }
+
+      @Override
+      public void collect(int doc) throws IOException {
+        float score = requireNonNull(scorable).score();
+        maxScore = Float.isNaN(maxScore) ? score : Math.max(maxScore, score);
+        super.collect(doc);
+      }
+    };
+  }
+
+  /** Returns the best {@code from + size} hits, without content. Call it once. */
+  public Hits toHits() throws IOException {
+    if (delegate instanceof TotalHitCountCollector counter) {
+      return new Hits(counter.getTotalHits(), Float.NaN, List.of());
+    }
+    TopDocs topDocs = ((TopDocsCollector<?>) delegate).topDocs();
+    List<Hit> hits = new ArrayList<>(topDocs.scoreDocs.length);
+    for (ScoreDoc scoreDoc : topDocs.scoreDocs) {
+      hits.add(scoreDoc instanceof FieldDoc fieldDoc ? toHit(fieldDoc) : toHit(scoreDoc));
+    }
+    boolean skipped = topDocs.totalHits.relation() != TotalHits.Relation.EQUAL_TO;
+    return new Hits(
+        skipped ? Integer.MAX_VALUE : topDocs.totalHits.value(),
+        ranker.getRequest().isRankedByScore() && !hits.isEmpty()
+            ? hits.getFirst().score()
+            : maxScore,
+        hits);
+  }
+
+  private Hit toHit(ScoreDoc scoreDoc) throws IOException {
+    LeafReaderContext leaf = HitFetcher.findLeaf(snapshot, scoreDoc.doc);
+    return new Hit(
+        shardOrdinal,
+        snapshot.getSeqNo(leaf, scoreDoc.doc - leaf.docBase),
+        scoreDoc.doc,
+        scoreDoc.score,
+        List.of(),
+        null,
+        null);
+  }
+
+  private Hit toHit(FieldDoc fieldDoc) {
+    List<SortColumn> columns = ranker.getColumns();
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int i = 0; i < ranker.getRequest().sort().size(); i++) {
+      values.add(columns.get(i).toHitValue(fieldDoc.fields[i], shardOrdinal));
+    }
+    float score =
+        ranker.getRequest().needsScores() ? (Float) fieldDoc.fields[columns.size() + 1] : Float.NaN;
+    return new Hit(
+        shardOrdinal,
+        (Long) fieldDoc.fields[columns.size()],
+        fieldDoc.doc,
+        score,
+        values,
+        null,
+        null);
+  }
+}

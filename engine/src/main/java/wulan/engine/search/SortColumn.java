@@ -1,0 +1,103 @@
+package wulan.engine.search;
+
+import org.apache.lucene.search.SortField;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.SortKey;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.document.SchemaField;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldType;
+
+/** One sort key, compiled for one index: Lucene's form of it and the conversions of its values. */
+sealed interface SortColumn permits SortColumn.Score, NumericSortColumn, KeywordSortColumn {
+  SortField createSortField();
+
+  /** Converts a value of Lucene's comparator to a {@link Hit}'s sort value. */
+  @Nullable Object toHitValue(@Nullable Object luceneValue, int shardOrdinal);
+
+  /** Converts a hit's or a client's {@code search_after} value to one of Lucene's comparator. */
+  @Nullable Object toLuceneValue(@Nullable Object value, int shardOrdinal);
+
+  /** Compiles {@code key}; a field that cannot be sorted on is a 400. */
+  static SortColumn compile(SortKey key, IndexSchema schema) {
+    return switch (key) {
+      case SortKey.Score(boolean descending) -> new Score(descending);
+      case SortKey.Doc(boolean descending) -> NumericSortColumn.ofSeqNo(descending, false);
+      case SortKey.ShardDoc(boolean descending) -> NumericSortColumn.ofSeqNo(descending, true);
+      case SortKey.GeoDistance distance ->
+          compileDistance(distance, schema.findField(distance.field()));
+      case SortKey.Field field -> compileField(field, schema.findField(field.field()));
+    };
+  }
+
+  private static SortColumn compileDistance(SortKey.GeoDistance key, @Nullable SchemaField field) {
+    if (field == null
+        ? !key.ignoreUnmapped()
+        : field.getType() != FieldType.GEO_POINT || !field.hasDocValues()) {
+      throw WulanException.illegalArgument(
+          "[_geo_distance] needs a geo_point field with doc values, which ["
+              + key.field()
+              + "] is not");
+    }
+    return NumericSortColumn.ofDistance(key, field == null ? key.field() : field.getPath());
+  }
+
+  private static SortColumn compileField(SortKey.Field key, @Nullable SchemaField field) {
+    FieldType type;
+    if (field != null) {
+      checkDocValues(field);
+      type = field.getType();
+    } else {
+      type = key.unmappedType() == null ? null : FieldType.findByName(key.unmappedType());
+    }
+    if (type == null) {
+      throw new WulanException(
+          400,
+          "query_shard_exception",
+          "No mapping found for [" + key.field() + "] in order to sort on");
+    } else if (type.isNumeric() || type == FieldType.DATE || type == FieldType.BOOLEAN) {
+      return NumericSortColumn.ofField(key, type, field);
+    } else if (field != null && type != FieldType.KEYWORD && type != FieldType.IP) {
+      throw WulanException.illegalArgument(
+          "cannot sort on field [" + key.field() + "] of type [" + type.getTypeName() + "]");
+    } else if (key.numericType() != null
+        || (key.mode() != SortKey.Mode.MIN && key.mode() != SortKey.Mode.MAX)) {
+      throw WulanException.illegalArgument(
+          "[numeric_type] and the modes [sum], [avg] and [median] need a numeric field, which ["
+              + key.field()
+              + "] is not");
+    }
+    return new KeywordSortColumn(key, field);
+  }
+
+  /** Throws a 400 unless {@code field} has doc values. */
+  static void checkDocValues(SchemaField field) {
+    if (field.getType() == FieldType.TEXT) {
+      throw WulanException.illegalArgument(
+          "Text fields are not optimised for operations that require per-document field data like aggregations and sorting. Please use a keyword field instead of ["
+              + field.getPath()
+              + "].");
+    } else if (field.getType().isContainer() || !field.hasDocValues()) {
+      throw WulanException.illegalArgument(
+          "Can't load fielddata on [" + field.getPath() + "] because it has no doc values");
+    }
+  }
+
+  /** The relevance score. */
+  record Score(boolean descending) implements SortColumn {
+    @Override
+    public SortField createSortField() {
+      return new SortField(null, SortField.Type.SCORE, !descending);
+    }
+
+    @Override
+    public @Nullable Object toHitValue(@Nullable Object luceneValue, int shardOrdinal) {
+      return luceneValue;
+    }
+
+    @Override
+    public Object toLuceneValue(@Nullable Object value, int shardOrdinal) {
+      return (float) NumericSortColumn.parseDouble(value);
+    }
+  }
+}
