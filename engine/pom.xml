@@ -44,5 +44,10 @@
       <groupId>org.apache.lucene</groupId>
       <artifactId>lucene-join</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

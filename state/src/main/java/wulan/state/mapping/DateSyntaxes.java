@@ -114,13 +114,7 @@ final class DateSyntaxes {
           if (printing) {
             builder.appendOffset("+HH:MM", "Z");
           } else {
-            builder
-                .parseLenient()
-                .optionalStart()
-                .appendOffset("+HH:MM", "Z")
-                .optionalEnd()
-                .parseStrict()
-                .appendPattern("[XX][VV]");
+            builder.appendPattern("[XXX][XX][X][VV]");
           }
         }
         case '[' -> builder.optionalStart();

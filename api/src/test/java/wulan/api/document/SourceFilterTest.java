@@ -1,0 +1,34 @@
+package wulan.api.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wulan.runtime.Json;
+
+class SourceFilterTest {
+  private static final String SOURCE =
+      """
+       { "price" : 1.50, "seller": {"id": "s\\"}", "phone": 7}, "tags": [{"a": 1}, {"b": 2}, 3], "x.\\u0079": [] }""";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      "price"                                       | {"price" : 1.50}
+      ["seller.id", "tags.a"]                       | {"seller": {"id": "s\\"}"},"tags": [{"a": 1}]}
+      "*.phone"                                     | {"seller": {"phone": 7}}
+      "x"                                           | {"x.\\u0079": []}
+      "sell"                                        | {}
+      {"includes": "seller", "excludes": "seller.*"} | {"seller": {}}
+      {"excludes": ["seller", "x.y", "tags.b"]}     | {"price" : 1.50,"tags": [{"a": 1},3]}
+      """)
+  void copiesTheSelectedValuesAsWritten(String filter, String expected) {
+    assertThat(
+            new String(
+                SourceFilter.parse(Json.parse(filter)).filterSource(SOURCE.getBytes(UTF_8)), UTF_8))
+        .isEqualTo(expected);
+  }
+}

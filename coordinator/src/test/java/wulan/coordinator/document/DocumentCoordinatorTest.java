@@ -1,0 +1,243 @@
+package wulan.coordinator.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.api.document.DocumentWrite;
+import wulan.api.document.WriteOptions;
+import wulan.api.document.WriteOutcome;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.replication.protocol.ShardFailures;
+import wulan.replication.protocol.WriteRequest;
+import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.simulation.Simulation;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.IndexMetadata;
+import wulan.state.NodeInfo;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.mapping.Mapping;
+
+/** Drives the coordinator against primaries whose answers the test scripts. */
+class DocumentCoordinatorTest {
+  private static final ShardId SHARD_ID = new ShardId(new IndexUuid(1), 0);
+  private static final WriteOptions OPTIONS =
+      new WriteOptions(Nanos.ofSeconds(10), RefreshPolicy.NONE, 1);
+  private static final WriteResult CREATED =
+      new WriteResult.Success(WriteResult.Kind.CREATED, 1, 0, 1, 2, 2, null);
+
+  private record Attempt(int nodeIndex, WriteRequest request, Callback<WriteResponse> reply) {
+    WriteRequest.Shard getShard() {
+      return request.shards().getFirst();
+    }
+
+    void answer(WriteResponse.Outcome outcome) {
+      reply.onSuccess(new WriteResponse(List.of(outcome)));
+    }
+  }
+
+  private static final class FixedView implements ClusterView {
+    final StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    final List<Listener> listeners = new ArrayList<>();
+
+    @Override
+    public ClusterState getState() {
+      return builder.getState();
+    }
+
+    @Override
+    public void addListener(Listener listener) {
+      listeners.add(listener);
+    }
+
+    @Override
+    public void awaitState(
+        Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
+      callback.onSuccess(getState());
+    }
+
+    void applyChange(StateChange change) {
+      ClusterState previous = getState();
+      builder.apply(change);
+      listeners.forEach(listener -> listener.onStateApplied(previous, getState(), List.of(change)));
+    }
+  }
+
+  private final Simulation simulation = new Simulation(1);
+  private final FixedView view = new FixedView();
+  private final List<ShardCopy> copies = new ArrayList<>();
+  private final List<Attempt> attempts = new ArrayList<>();
+  private final List<WriteOutcome> outcomes = new ArrayList<>();
+  private final List<Failure> refusals = new ArrayList<>();
+  private DocumentCoordinator coordinator;
+
+  @BeforeEach
+  void startNodes() {
+    for (int i = 0; i < 2; i++) {
+      int nodeIndex = i;
+      NodeRuntime runtime = simulation.addMachine("data-" + i).start();
+      NodeIdentity identity = runtime.getIdentity();
+      runtime
+          .getLane(Lane.Kind.DATA)
+          .rpc()
+          .registerHandler(
+              WriteRequest.class,
+              (_, request, reply) -> attempts.add(new Attempt(nodeIndex, request, reply)));
+      view.applyChange(
+          new StateChange.PutNode(
+              new NodeInfo(
+                  identity, "data-" + i, identity.address(), "", false, true, true, false)));
+      copies.add(new ShardCopy(i + 1, identity.id(), identity.bootId(), 0));
+    }
+    view.applyChange(
+        new StateChange.PutIndex(
+            new IndexMetadata(
+                SHARD_ID.index(),
+                "listings",
+                1,
+                1,
+                Settings.EMPTY,
+                Mapping.EMPTY,
+                new TreeMap<>())));
+    coordinator =
+        new DocumentCoordinator(simulation.addMachine("coordinator").start(), view, null, 1000);
+  }
+
+  private void promoteCopy(int nodeIndex, long term) {
+    view.applyChange(
+        new StateChange.PutShard(SHARD_ID, new ShardRouting(term, 0, nodeIndex + 1, copies)));
+    simulation.runFor(Nanos.ofMillis(5));
+  }
+
+  private void submitWrite() {
+    DocumentWrite write =
+        new DocumentWrite(
+            "listings",
+            null,
+            null,
+            new WriteItem.Index("{}".getBytes(UTF_8)),
+            WriteItem.Condition.NONE,
+            false);
+    coordinator.writeDocuments(
+        List.of(write),
+        OPTIONS,
+        Callback.of(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
+    simulation.runFor(Nanos.ofMillis(5));
+  }
+
+  private WriteResult awaitResult() {
+    simulation.runUntil(() -> !outcomes.isEmpty(), Nanos.ofSeconds(12));
+    assertThat(outcomes).hasSize(1);
+    return outcomes.removeFirst().result();
+  }
+
+  private String awaitFailureType() {
+    return ((WriteResult.Failed) awaitResult()).failure().type();
+  }
+
+  private Attempt awaitAttempt(int attemptIndex) {
+    simulation.runUntil(() -> attempts.size() > attemptIndex, Nanos.ofSeconds(1));
+    return attempts.get(attemptIndex);
+  }
+
+  @Test
+  void retriesTheSameRequestAtOnceWhenAFrozenPrimaryIsReplaced() {
+    promoteCopy(0, 1);
+    submitWrite();
+    promoteCopy(1, 2);
+
+    assertThat(attempts).extracting(Attempt::nodeIndex).containsExactly(0, 1);
+    assertThat(attempts)
+        .extracting(attempt -> attempt.getShard().retry())
+        .containsExactly(false, true);
+    assertThat(attempts.get(1).request().requestId())
+        .isEqualTo(attempts.get(0).request().requestId());
+    assertThat(attempts.get(1).getShard().items().getFirst().id())
+        .isEqualTo(attempts.get(0).getShard().items().getFirst().id());
+
+    attempts
+        .get(0)
+        .answer(new WriteResponse.NotExecuted(WulanException.rejected("late answer").getFailure()));
+    attempts.get(1).answer(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void waitsForAPrimaryAndRetriesARefusalAsAFirstAttempt() {
+    submitWrite();
+    assertThat(attempts).isEmpty();
+    promoteCopy(0, 1);
+    awaitAttempt(0)
+        .answer(
+            new WriteResponse.NotExecuted(ShardFailures.createNotPrimary(SHARD_ID, "starting")));
+    assertThat(awaitAttempt(1).getShard().retry()).isFalse();
+  }
+
+  @Test
+  void reportsADefiniteFailureOnlyIfNoAttemptCanHaveBeenExecuted() {
+    submitWrite();
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.NOT_PRIMARY);
+
+    promoteCopy(0, 1);
+    submitWrite();
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
+
+    submitWrite();
+    promoteCopy(1, 2);
+    attempts
+        .getLast()
+        .answer(
+            new WriteResponse.NotExecuted(WulanException.rejected("queue is full").getFailure()));
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
+  }
+
+  @Test
+  void resendsAnUnverifiedRetryOnlyIfThePrimaryRemembersFarEnoughBack() {
+    promoteCopy(0, 1);
+    submitWrite();
+    promoteCopy(1, 2);
+    awaitAttempt(1).answer(new WriteResponse.RetryUnverified(40, Nanos.ofSeconds(60)));
+    assertThat(awaitAttempt(2).getShard().knownCommitPoint()).isEqualTo(40);
+    awaitAttempt(2).answer(new WriteResponse.RetryUnverified(41, Nanos.ofMillis(1)));
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
+    assertThat(attempts).hasSize(3);
+  }
+
+  @Test
+  void rejectsWritesBeyondTheInFlightLimitUntilEarlierOnesComplete() {
+    promoteCopy(0, 1);
+    submitWrite();
+    submitWrite();
+    assertThat(refusals).extracting(Failure::status).containsExactly(429);
+    awaitAttempt(0).answer(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+    submitWrite();
+    assertThat(attempts).hasSize(2);
+  }
+}
