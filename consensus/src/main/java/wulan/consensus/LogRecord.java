@@ -17,7 +17,6 @@ record LogRecord(
     long sequence,
     long term,
     @Nullable NodeId votedFor,
-    LogPosition voteFloor,
     @Nullable MarkTargets targets,
     @Nullable MarkTargets previousTargets,
     @Nullable Snapshot snapshot,

@@ -36,19 +36,21 @@ public final class MarkStore {
   /** Stores the sender's mark. The reply follows the fsync. */
   record StoreMark(long sequence) implements Request<Mark> {}
 
-  /** Reads the sender's mark. */
+  /** Reads the sender's mark, unless the sending process has stored it itself. */
   record ReadMark() implements Request<Mark> {}
 
   /** The highest mark that {@code holder} has of the sender, or 0. */
   record Mark(NodeId holder, long sequence) implements Message {}
 
   /** {@code complete} is false if earlier marks were lost with a corrupt file. */
-  record StoredMarks(SortedMap<NodeId, Long> sequences, boolean complete) {}
+  record StoredMarks(SortedMap<NodeId, StoredMark> marks, boolean complete) {}
+
+  record StoredMark(long sequence, long bootId) {}
 
   private final NodeRuntime runtime;
   private final RecordFile<StoredMarks> file;
   private final BlockingExecutor executor;
-  private final SortedMap<NodeId, Long> sequences;
+  private final SortedMap<NodeId, StoredMark> marks;
   private final boolean complete;
 
   /** A voter waits for one mark at a time, so only its latest request is answered. */
@@ -62,7 +64,7 @@ public final class MarkStore {
     Rpc rpc = runtime.getLane(Lane.Kind.CONTROL).rpc();
     rpc.registerHandler(StoreMark.class, store::storeMark);
     rpc.registerHandler(
-        ReadMark.class, (sender, _, reply) -> reply.onSuccess(store.getMark(sender.id())));
+        ReadMark.class, (sender, _, reply) -> reply.onSuccess(store.getEarlierMark(sender)));
   }
 
   private MarkStore(NodeRuntime runtime) throws IOException {
@@ -73,7 +75,7 @@ public final class MarkStore {
         new RecordFile<>(
             runtime.getDisk().openDirectory("witness"), "marks", FORMAT_VERSION, StoredMarks.class);
     StoredMarks stored = readMarks(file);
-    sequences = new TreeMap<>(stored.sequences());
+    marks = new TreeMap<>(stored.marks());
     complete = stored.complete();
   }
 
@@ -86,17 +88,26 @@ public final class MarkStore {
     }
   }
 
-  private Mark getMark(NodeId voter) {
-    if (!complete && !sequences.containsKey(voter)) {
+  private Mark getEarlierMark(NodeIdentity voter) {
+    StoredMark mark = marks.get(voter.id());
+    if (!complete && mark == null) {
       throw new WulanException(
-          503, "witness_marks_lost_exception", "the mark of " + voter + " was in a corrupt file");
+          503,
+          "witness_marks_lost_exception",
+          "the mark of " + voter.id() + " was in a corrupt file");
     }
-    return new Mark(runtime.getIdentity().id(), sequences.getOrDefault(voter, 0L));
+    return new Mark(
+        runtime.getIdentity().id(),
+        mark == null || mark.bootId() == voter.bootId() ? 0 : mark.sequence());
   }
 
   private void storeMark(NodeIdentity sender, StoreMark request, Callback<Mark> reply) {
-    long highestSequence = sequences.merge(sender.id(), request.sequence(), Math::max);
-    Mark mark = new Mark(runtime.getIdentity().id(), highestSequence);
+    StoredMark highest =
+        marks.merge(
+            sender.id(),
+            new StoredMark(request.sequence(), sender.bootId()),
+            (known, received) -> received.sequence() > known.sequence() ? received : known);
+    Mark mark = new Mark(runtime.getIdentity().id(), highest.sequence());
     pendingReplies.put(sender.id(), () -> reply.onSuccess(mark));
     writeMarks();
   }
@@ -108,10 +119,10 @@ public final class MarkStore {
     writing = true;
     List<Runnable> replies = List.copyOf(pendingReplies.values());
     pendingReplies.clear();
-    StoredMarks marks = new StoredMarks(new TreeMap<>(sequences), complete);
+    StoredMarks content = new StoredMarks(new TreeMap<>(marks), complete);
     executor.submit(
         () -> {
-          file.write(marks);
+          file.write(content);
           return Unit.INSTANCE;
         },
         Callback.of(

@@ -212,8 +212,7 @@ public final class RaftNode {
     return admission.isAdmitted()
         && retirementNanos == 0
         && configuration != null
-        && configuration.contains(localMember.id())
-        && log.getLastPosition().equals(storage.getVoteFloor());
+        && configuration.contains(localMember.id());
   }
 
   private void scheduleElection(int delayTicks) {
@@ -304,6 +303,8 @@ public final class RaftNode {
     if (!admission.isAdmitted() || foreign) {
       return;
     }
+    // Admission can have installed a snapshot.
+    commitTo(0);
     boolean preVote = message instanceof RaftMessage.VoteRequest request && request.preVote();
     if (header.term() > storage.getTerm() && !preVote) {
       stepDown(sender.address() + " is in term " + header.term());
@@ -359,7 +360,7 @@ public final class RaftNode {
     boolean granted =
         available
             && request.header().term() >= storage.getTerm()
-            && request.lastPosition().compareTo(storage.getVoteFloor()) >= 0;
+            && request.lastPosition().compareTo(log.getLastPosition()) >= 0;
     RaftMessage reply =
         new RaftMessage.VoteReply(
             new RaftMessage.Header(request.header().groupId(), storage.getTerm()),

@@ -2,7 +2,6 @@ package wulan.consensus;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class RaftStorage {
   private long sequence;
   private long term;
   private @Nullable NodeId votedFor;
-  private LogPosition voteFloor = LogPosition.START;
+
   private MarkTargets targets = MarkTargets.NONE;
   private @Nullable MarkTargets previousTargets;
   private List<Member> witnesses;
@@ -66,7 +65,7 @@ final class RaftStorage {
     sequence = record.sequence();
     term = record.term();
     votedFor = record.votedFor();
-    voteFloor = record.voteFloor();
+
     targets = Objects.requireNonNullElse(record.targets(), targets);
     previousTargets = record.previousTargets();
     if (record.snapshot() != null) {
@@ -87,11 +86,6 @@ final class RaftStorage {
 
   @Nullable NodeId getVotedFor() {
     return votedFor;
-  }
-
-  /** Returns the newest log that a candidate needs for this vote, though this log may be older. */
-  LogPosition getVoteFloor() {
-    return Collections.max(List.of(voteFloor, log.getLastPosition()));
   }
 
   long getDurableIndex() {
@@ -124,11 +118,6 @@ final class RaftStorage {
   void setTermAndVote(long newTerm, @Nullable NodeId newVotedFor) {
     term = newTerm;
     votedFor = newVotedFor;
-    markDirty();
-  }
-
-  void raiseVoteFloor(LogPosition floor) {
-    voteFloor = Collections.max(List.of(voteFloor, floor));
     markDirty();
   }
 
@@ -235,7 +224,6 @@ final class RaftStorage {
         sequence,
         term,
         votedFor,
-        voteFloor,
         rewrite || targetsChange ? targets : null,
         previousTargets,
         rewrite ? log.getSnapshot() : null,

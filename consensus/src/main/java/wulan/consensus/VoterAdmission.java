@@ -31,14 +31,15 @@ import wulan.runtime.Request;
  *
  * <ul>
  *   <li>another voter and all its witnesses hold no mark past its disk, which is then current; or
- *   <li>all other voters have answered. It then adopts their highest term, abstains in that term,
- *       and votes only for logs as new as their newest.
+ *   <li>all other voters have answered. It then copies their newest log, adopts their highest term,
+ *       and abstains in that term.
  * </ul>
  */
 final class VoterAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterAdmission.class);
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(100);
   private static final long POLL_TIMEOUT_NANOS = Nanos.ofSeconds(2);
+  private static final long COPY_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   /** A sole voter starts without its witnesses after this long, and goes on polling them. */
   private static final long SOLE_VOTER_WAIT_NANOS = Nanos.ofSeconds(5);
@@ -51,7 +52,6 @@ final class VoterAdmission {
   record Status(
       Member member,
       long term,
-      LogPosition voteFloor,
       LogPosition lastPosition,
       @Nullable Configuration configuration,
       SortedSet<NodeAddress> masters)
@@ -67,6 +67,7 @@ final class VoterAdmission {
   private final Map<NodeAddress, Status> statuses = new TreeMap<>();
   private final Map<Member, Long> marks = new LinkedHashMap<>();
   private final Set<List<Object>> pendingCalls = new HashSet<>();
+  private @Nullable LogCopy logCopy;
   private boolean admitted;
   private long startNanos;
   private int pollCount;
@@ -82,12 +83,11 @@ final class VoterAdmission {
     startTargets = storage.listMarkTargets();
     admitted = runtime.getBootCount() == 1 && startSequence == 0;
     lane.rpc()
+        .registerHandler(StatusRequest.class, (_, _, reply) -> reply.onSuccess(createStatus()));
+    lane.rpc()
         .registerHandler(
-            StatusRequest.class,
-            (_, _, reply) -> {
-              Status status = createStatus();
-              storage.runWhenDurable(() -> reply.onSuccess(status));
-            });
+            LogCopy.Fetch.class,
+            (_, fetch, reply) -> reply.onSuccess(LogCopy.create(storage, fetch.lastPosition())));
     lane.scheduler()
         .execute(
             () -> {
@@ -108,12 +108,7 @@ final class VoterAdmission {
   private Status createStatus() {
     RaftLog log = storage.getLog();
     return new Status(
-        localMember,
-        storage.getTerm(),
-        storage.getVoteFloor(),
-        log.getLastPosition(),
-        log.getConfiguration(),
-        masters);
+        localMember, storage.getTerm(), log.getLastPosition(), log.getConfiguration(), masters);
   }
 
   private void pollNodes() {
@@ -127,13 +122,19 @@ final class VoterAdmission {
       }
       addresses.remove(localMember.address());
       addresses.forEach(
-          address -> poll(address, new StatusRequest(), status -> statuses.put(address, status)));
+          address ->
+              poll(
+                  address,
+                  new StatusRequest(),
+                  POLL_TIMEOUT_NANOS,
+                  status -> statuses.put(address, status)));
     }
     List<Member> unreadHolders = !admitted || wasSoleVoter() ? listUnreadHolders() : List.of();
     for (Member holder : unreadHolders) {
       poll(
           holder.address(),
           new MarkStore.ReadMark(),
+          POLL_TIMEOUT_NANOS,
           mark -> marks.putIfAbsent(new Member(mark.holder(), holder.address()), mark.sequence()));
     }
     if (waiting && ++pollCount % FAST_POLL_COUNT == FAST_POLL_COUNT / 2) {
@@ -147,14 +148,14 @@ final class VoterAdmission {
   }
 
   private <R extends Message> void poll(
-      NodeAddress address, Request<R> request, Consumer<R> onReply) {
+      NodeAddress address, Request<R> request, long timeoutNanos, Consumer<R> onReply) {
     List<Object> callKey = List.of(address, request);
     if (pendingCalls.add(callKey)) {
       lane.rpc()
           .call(
               address,
               request,
-              POLL_TIMEOUT_NANOS,
+              timeoutNanos,
               Callback.of(
                   reply -> {
                     pendingCalls.remove(callKey);
@@ -252,14 +253,19 @@ final class VoterAdmission {
       return true;
     }
     List<Status> replies = listGroupStatuses();
-    List<Member> otherVoters = configuration.listOtherVoters(localMember.id());
+    // Another voter at this address is this node's predecessor, whose promises bind only its own
+    // ID.
+    List<Member> otherVoters =
+        configuration.listOtherVoters(localMember.id()).stream()
+            .filter(voter -> !voter.address().equals(localMember.address()))
+            .toList();
     List<Member> missingVoters =
         otherVoters.stream()
             .filter(
                 voter ->
                     replies.stream().noneMatch(status -> status.member().id().equals(voter.id())))
             .toList();
-    if (otherVoters.isEmpty()) {
+    if (otherVoters.isEmpty() && configuration.contains(localMember.id())) {
       waitReason = "restarted; waiting for the witnesses " + listAddresses(listUnreadHolders());
       return listUnreadHolders().isEmpty()
           || lane.scheduler().getNanos() - startNanos > SOLE_VOTER_WAIT_NANOS;
@@ -275,11 +281,41 @@ final class VoterAdmission {
       return false;
     }
     long highestTerm = replies.stream().mapToLong(Status::term).max().orElseThrow();
-    LogPosition floor = Collections.max(replies.stream().map(Status::voteFloor).toList());
-    LOGGER.info("polled all voters: adopting term {} and {}", highestTerm, floor);
+    Status newest = Collections.max(replies, Comparator.comparing(Status::lastPosition));
+    if (newest.lastPosition().compareTo(storage.getLog().getLastPosition()) > 0) {
+      // A copy was the newest log when it was requested, which was after all voters had answered.
+      if (logCopy == null) {
+        waitReason = "restarted; copying the log of " + newest.member().address();
+        fetchLog(newest);
+        return false;
+      }
+      highestTerm = Math.max(highestTerm, logCopy.term());
+      logCopy.installInto(storage);
+      logCopy = null;
+    }
+    LOGGER.info(
+        "polled all voters: adopting term {} and {}",
+        highestTerm,
+        storage.getLog().getLastPosition());
     storage.setTermAndVote(highestTerm, localMember.id());
-    storage.raiseVoteFloor(floor);
     return true;
+  }
+
+  private void fetchLog(Status source) {
+    NodeAddress address = source.member().address();
+    poll(
+        address,
+        new LogCopy.Fetch(storage.getLog().getLastPosition()),
+        COPY_TIMEOUT_NANOS,
+        copy -> {
+          if (copy.lastPosition().compareTo(source.lastPosition()) < 0) {
+            // The source has lost or replaced entries since it answered, so all voters are asked
+            // again.
+            statuses.clear();
+          } else if (!admitted) {
+            logCopy = copy;
+          }
+        });
   }
 
   private boolean canMarksAdmit() {

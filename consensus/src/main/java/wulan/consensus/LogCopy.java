@@ -1,0 +1,42 @@
+package wulan.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Message;
+import wulan.runtime.Request;
+
+/**
+ * What a restarted voter needs to make its log equal to another voter's.
+ *
+ * @param term the source's current term
+ * @param snapshot null if {@code entries} directly follow the requester's log
+ */
+record LogCopy(
+    long term, LogPosition lastPosition, @Nullable Snapshot snapshot, List<LogEntry> entries)
+    implements Message {
+  /** Asks for a copy on behalf of a log that ends at {@code lastPosition}. */
+  record Fetch(LogPosition lastPosition) implements Request<LogCopy> {}
+
+  static LogCopy create(RaftStorage source, LogPosition requesterPosition) {
+    RaftLog log = source.getLog();
+    boolean follows =
+        requesterPosition.index() >= log.getSnapshotIndex() && log.matches(requesterPosition);
+    long firstIndex = (follows ? requesterPosition.index() : log.getSnapshotIndex()) + 1;
+    return new LogCopy(
+        source.getTerm(),
+        log.getLastPosition(),
+        follows ? null : log.getSnapshot(),
+        log.copyEntries(firstIndex, log.getLastIndex(), Long.MAX_VALUE));
+  }
+
+  void installInto(RaftStorage destination) {
+    if (snapshot != null && snapshot.position().index() > destination.getLog().getSnapshotIndex()) {
+      destination.installSnapshot(snapshot);
+    }
+    for (LogEntry entry : entries) {
+      if (!destination.getLog().matches(new LogPosition(entry.term(), entry.index()))) {
+        destination.putEntry(entry);
+      }
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package wulan.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import wulan.consensus.RaftGroup.Voter;
+import wulan.runtime.DiskFile;
+import wulan.runtime.Nanos;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulation.SimulatedMachine;
+import wulan.simulation.Simulation;
+
+class RaftDiskTest {
+  private static void corruptLog(SimulatedDisk disk, String text) throws IOException {
+    try (DiskFile file = disk.getRoot().openDirectory("raft").openFile(LogFile.NAME)) {
+      int offset =
+          new String(file.read(0, (int) file.getSize()), StandardCharsets.ISO_8859_1).indexOf(text);
+      file.write(offset, ByteBuffer.allocate(1));
+      file.sync();
+    }
+  }
+
+  /** Scenario 5. */
+  @Test
+  void committedEntrySurvivesPowerLossOfAllVoters() {
+    for (int seed = 0; seed < 30; seed++) {
+      RaftGroup group = new RaftGroup(seed, 3, seed % 2);
+      group.commit("entry");
+      group.voters.forEach(voter -> voter.machine.losePower());
+      group.voters.forEach(Voter::start);
+      group.awaitConvergence();
+      assertThat(group.awaitLeader().appliedIndex).isGreaterThan(2);
+    }
+  }
+
+  /** Scenario 5. */
+  @Test
+  void fsyncOfOverwrittenEntriesMakesNothingDurable() throws IOException {
+    Simulation simulation = new Simulation(1);
+    SimulatedMachine machine = simulation.addMachine("voter");
+    AtomicInteger writeCount = new AtomicInteger();
+    RaftStorage storage = new RaftStorage(machine.start(), writeCount::incrementAndGet);
+    machine.setDiskStalled(true);
+    storage.putEntry(new LogEntry(1, 1, null, new byte[1]));
+    storage.putEntry(new LogEntry(1, 2, null, new byte[1]));
+    simulation.runFor(Nanos.ofSeconds(1));
+    storage.putEntry(new LogEntry(2, 2, null, new byte[1]));
+    machine.setDiskStalled(false);
+    simulation.runUntil(() -> writeCount.get() == 1, RaftGroup.TIMEOUT_NANOS);
+    assertThat(storage.getDurableIndex()).isEqualTo(1);
+    simulation.runUntil(() -> storage.getDurableIndex() == 2, RaftGroup.TIMEOUT_NANOS);
+    machine.losePower();
+    assertThat(new RaftStorage(machine.start(), () -> {}).getLog().getLastPosition())
+        .isEqualTo(new LogPosition(2, 2));
+  }
+
+  /** Scenario 6. */
+  @Test
+  void wipedVoterNeitherVotesNorBootstrapsUntilALeaderAddsIt() {
+    RaftGroup group = new RaftGroup(2, 3, 1);
+    Voter leader = group.awaitLeader();
+    Voter wiped = group.listFollowers().getFirst();
+    leader.machine.kill();
+    wiped.restartWithDisk(new SimulatedDisk());
+    group.runSeconds(20);
+    assertThat(group.hasLeader()).isFalse();
+    leader.start();
+    group.awaitConvergence();
+    group.runSeconds(1);
+    leader.machine.kill();
+    group.commit("with the vote of the new disk");
+  }
+
+  /** Scenario 7. */
+  @Test
+  void voterChangesCommitSinglyAcrossLeaderFailures() {
+    for (int delayMillis = 0; delayMillis < 600; delayMillis += 7) {
+      RaftGroup group = new RaftGroup(delayMillis, 5, 1);
+      Voter leader = group.awaitLeader();
+      group
+          .listFollowers()
+          .subList(0, 2)
+          .forEach(voter -> voter.restartWithDisk(new SimulatedDisk()));
+      group.simulation.runFor(Nanos.ofMillis(delayMillis));
+      leader.machine.losePower();
+      group.runSeconds(3);
+      leader.start();
+      group.awaitConvergence();
+      assertThat(group.awaitLeader().raft.getStatus().voters()).hasSize(5);
+    }
+  }
+
+  /** Scenario 8. */
+  @Test
+  void voterWithACorruptEntryWaitsForAllOthersAndIsRepaired() throws IOException {
+    RaftGroup group = new RaftGroup(3, 3, 1);
+    Voter leader = group.awaitLeader();
+    List<Voter> followers = group.listFollowers();
+    Voter corrupted = followers.getFirst();
+    group.isolate(followers.getLast());
+    group.commit("committed");
+    group.commit("later");
+    leader.machine.kill();
+    corrupted.machine.kill();
+    corruptLog(corrupted.machine.getDisk(), "committed");
+    group.network.heal();
+    corrupted.start();
+    group.runSeconds(20);
+    assertThat(group.hasLeader()).isFalse();
+    leader.start();
+    group.awaitConvergence();
+  }
+
+  /** Scenario 8. */
+  @Test
+  void soleVoterWithACorruptEntryStops() throws IOException {
+    RaftGroup group = new RaftGroup(4, 1, 0);
+    Voter voter = group.voters.getFirst();
+    group.commit("committed");
+    group.commit("later");
+    voter.machine.kill();
+    corruptLog(voter.machine.getDisk(), "committed");
+    voter.start();
+    group.runSeconds(1);
+    assertThat(voter.machine.getHaltReason()).contains("corrupt");
+  }
+
+  /** The † rule of a restarted master: its old disk and a lagging voter must not form a quorum. */
+  @Test
+  void voterWithAnOldDiskDoesNotVoteUntilItHasPolledAllOthers() {
+    for (int witnessCount = 0; witnessCount < 4; witnessCount++) {
+      RaftGroup group = new RaftGroup(witnessCount, 3, witnessCount);
+      Voter leader = group.awaitLeader();
+      List<Voter> followers = group.listFollowers();
+      Voter restored = followers.getFirst();
+      SimulatedDisk backup = restored.machine.getDisk().copy();
+      group.isolate(followers.getLast());
+      group.commit("committed");
+      leader.machine.kill();
+      restored.restartWithDisk(backup);
+      group.network.heal();
+      group.runSeconds(20);
+      assertThat(group.hasLeader()).isFalse();
+      leader.start();
+
+      group.awaitConvergence();
+    }
+  }
+
+  @Test
+  void witnessMarksLetTwoOfThreeVotersRestartIntoAQuorum() {
+    RaftGroup group = new RaftGroup(5, 3, 3);
+    group.commit("before");
+    group.voters.forEach(voter -> voter.machine.losePower());
+    SimulatedMachine witness = group.witnesses.getLast();
+    witness.kill();
+    group.voters.subList(0, 2).forEach(Voter::start);
+    group.runSeconds(5);
+    assertThat(group.voters.getFirst().raft.getStatus().description()).contains("witness-2");
+    group.startWitness(witness);
+    group.commit("after");
+  }
+
+  @Test
+  void marksGoToAllOtherVotersWhileNoWitnessAnswers() {
+    RaftGroup group = new RaftGroup(6, 3, 2);
+    Voter restored = group.listFollowers().getFirst();
+    SimulatedDisk backup = restored.machine.getDisk().copy();
+    group.witnesses.forEach(SimulatedMachine::kill);
+    group.commit("committed");
+    group.runSeconds(1);
+    group.witnesses.forEach(group::startWitness);
+    group.awaitLeader().machine.kill();
+    restored.restartWithDisk(backup);
+    group.runSeconds(10);
+    assertThat(group.hasLeader()).isFalse();
+  }
+
+  @Test
+  void soleVoterStopsOnAMarkPastItsDisk() {
+    RaftGroup group = new RaftGroup(7, 1, 2);
+    Voter voter = group.voters.getFirst();
+    SimulatedDisk backup = voter.machine.getDisk().copy();
+    group.commit("committed");
+    voter.restartWithDisk(backup);
+    group.runSeconds(10);
+    assertThat(voter.machine.getHaltReason()).contains("older than a witness mark");
+    assertThat(group.leaderTerms).hasSize(1);
+  }
+
+  @Test
+  void failedFsyncStopsTheVoter() {
+    RaftGroup group = new RaftGroup(8, 3, 1);
+    Voter follower = group.listFollowers().getFirst();
+    follower.machine.getDisk().failNextSync();
+    group.commit("entry");
+    group.runSeconds(1);
+    assertThat(follower.machine.getHaltReason()).contains("cannot write the Raft log");
+  }
+}

@@ -1,0 +1,126 @@
+package wulan.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import wulan.consensus.RaftGroup.Voter;
+import wulan.runtime.Cancellable;
+
+class RaftElectionTest {
+  /** Scenario 2. */
+  @Test
+  void laggingVoterCannotWin() {
+    for (int seed = 0; seed < 20; seed++) {
+      RaftGroup group = new RaftGroup(seed, 3, 1);
+      Voter leader = group.awaitLeader();
+      List<Voter> followers = group.listFollowers();
+      group.isolate(followers.getFirst());
+      group.commit("mapping");
+      group.network.heal();
+      group.isolate(leader);
+      group.runSeconds(5);
+      assertThat(group.awaitLeader()).isSameAs(followers.getLast());
+    }
+  }
+
+  /** Scenario 3. */
+  @Test
+  void entryOfAnEarlierTermCommitsOnlyWithOneOfTheCurrentTerm() {
+    RaftGroup group = new RaftGroup(1, 3, 1);
+    Voter leader = group.awaitLeader();
+    long oldTerm = leader.leaderTerm;
+    String fullMessage = "x".repeat(600_000);
+    Cancellable filter =
+        group.network.addFilter(
+            (source, _, message) ->
+                switch (message) {
+                  case RaftMessage.VoteRequest _ -> source.equals(leader.getAddress());
+                  case RaftMessage.Append append ->
+                      append.entries().stream().allMatch(entry -> entry.term() == oldTerm);
+                  default -> true;
+                });
+    group.isolate(leader);
+    leader.propose(fullMessage);
+    group.runSeconds(4);
+    group.network.heal();
+    AtomicBoolean durableOnFollower = new AtomicBoolean();
+    group.network.addFilter(
+        (_, _, message) -> {
+          if (message instanceof RaftMessage.AppendReply reply
+              && reply.durableIndex() > leader.appliedIndex) {
+            durableOnFollower.set(true);
+          }
+          return true;
+        });
+    group.runSeconds(5);
+    assertThat(durableOnFollower).isTrue();
+    assertThat(group.isCommitted(fullMessage)).isFalse();
+    filter.cancel();
+    group.runUntil(() -> group.isCommitted(fullMessage));
+  }
+
+  /** Scenario 4. */
+  @Test
+  void partiallyConnectedVoterDoesNotDeposeAHealthyLeader() {
+    RaftGroup group = new RaftGroup(2, 3, 1);
+    group.network.blockOneWay(
+        group.awaitLeader().getAddress(), group.listFollowers().getFirst().getAddress());
+    group.runSeconds(30);
+    group.network.heal();
+    group.commit("entry");
+    assertThat(group.leaderTerms).hasSize(1);
+  }
+
+  /** Scenario 4. */
+  @Test
+  void leaderThatCannotReceiveStepsDown() {
+    RaftGroup group = new RaftGroup(3, 3, 1);
+    Voter leader = group.awaitLeader();
+    group
+        .listFollowers()
+        .forEach(follower -> group.network.blockOneWay(follower.getAddress(), leader.getAddress()));
+    group.runSeconds(5);
+    assertThat(leader.isLeader()).isFalse();
+    group.commit("entry");
+  }
+
+  @Test
+  void deposedLeaderConfirmsNothing() {
+    RaftGroup group = new RaftGroup(4, 3, 1);
+    Voter leader = group.awaitLeader();
+    long term = leader.leaderTerm;
+    leader.machine.setPaused(true);
+    group.runSeconds(5);
+    AtomicBoolean confirmed = new AtomicBoolean();
+    leader.execute(() -> leader.raft.confirmLeadership(term, () -> confirmed.set(true)));
+    group.runSeconds(1);
+    leader.machine.setPaused(false);
+    group.runSeconds(5);
+    assertThat(confirmed).isFalse();
+  }
+
+  @Test
+  void leaderWithAStalledDiskIsReplaced() {
+    RaftGroup group = new RaftGroup(5, 3, 1);
+    Voter leader = group.awaitLeader();
+    leader.machine.setDiskStalled(true);
+    group.commit("entry");
+    group.runSeconds(10);
+    assertThat(group.awaitLeader()).isNotSameAs(leader);
+  }
+
+  @Test
+  void voterBehindTheCompactedLogGetsTheSnapshotInChunks() {
+    RaftGroup group = new RaftGroup(6, 3, 1);
+    Voter follower = group.listFollowers().getFirst();
+    follower.machine.kill();
+    group.commit("compacted");
+    group.awaitLeader().compactLog(2_000_000);
+    group.commit("kept");
+    follower.start();
+    group.awaitConvergence();
+    assertThat(follower.snapshotCount).isEqualTo(1);
+  }
+}

@@ -1,0 +1,97 @@
+package wulan.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import wulan.consensus.RaftGroup.Voter;
+import wulan.runtime.Nanos;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulation.SimulatedMachine;
+import wulan.simulation.SimulatedNetwork;
+
+/** Random faults against the invariants of {@link RaftGroup}. {@code -Dwulan.seeds} adds runs. */
+class RaftRandomizedTest {
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("wulan.seeds", 300));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsCommittedEntriesAndRecovers(int seed) {
+    RaftGroup group = new RaftGroup(seed, seed % 4 == 0 ? 5 : 3, seed % 3);
+    SplittableRandom random = group.simulation.getRandom();
+    // One disk is unreliable, since an entry is lost for certain when a quorum loses it.
+    Voter unreliable = group.voters.getFirst();
+    List<SimulatedDisk> backups = new ArrayList<>(List.of(unreliable.machine.getDisk().copy()));
+    group.network.setConditions(
+        new SimulatedNetwork.Conditions(
+            Nanos.ofMillis(1 + random.nextInt(20)), random.nextDouble(0.1), 0.05, 0.05));
+    for (int step = 0; step < 120; step++) {
+      Voter voter = group.voters.get(random.nextInt(group.voters.size()));
+      int fault = random.nextInt(20);
+      if (fault == 0 && !backups.isEmpty()) {
+        unreliable.restartWithDisk(backups.get(random.nextInt(backups.size())).copy());
+      } else if (fault == 1) {
+        backups.add(unreliable.machine.getDisk().copy());
+      } else if (fault == 2 && !group.witnesses.isEmpty() && seed % 5 == 0 && group.isConverged()) {
+        backups.clear();
+        unreliable.restartWithDisk(new SimulatedDisk());
+      } else {
+        injectFault(group, voter, fault);
+      }
+      for (int i = random.nextInt(4); i > 0; i--) {
+        String text = step + "-" + i;
+        group.voters.stream().filter(Voter::isLeader).forEach(leader -> leader.propose(text));
+        group.simulation.runFor(Nanos.ofMillis(random.nextInt(random.nextBoolean() ? 10 : 1500)));
+      }
+    }
+    repairAll(group);
+    group.network.setConditions(SimulatedNetwork.Conditions.RELIABLE);
+    group.runSeconds(10);
+    group.awaitConvergence();
+    group.commit("final");
+  }
+
+  private static void injectFault(RaftGroup group, Voter voter, int fault) {
+    SplittableRandom random = group.simulation.getRandom();
+    switch (fault) {
+      case 3 -> voter.machine.kill();
+      case 4 -> voter.machine.losePower();
+      case 5 -> voter.machine.setPaused(true);
+      case 6 -> group.isolate(voter);
+      case 7 ->
+          group.network.blockOneWay(
+              voter.getAddress(),
+              group.voters.get(random.nextInt(group.voters.size())).getAddress());
+      case 8 -> voter.machine.setDiskStalled(true);
+      case 9 -> voter.compactLog(8);
+      case 10 -> voter.machine.getDisk().losePowerAfter(random.nextInt(8));
+      case 11 ->
+          group.witnesses.stream()
+              .filter(_ -> random.nextBoolean())
+              .forEach(SimulatedMachine::losePower);
+      case 12, 13 -> repairVoter(voter);
+      case 14 -> group.network.heal();
+      case 15, 16, 17 -> repairAll(group);
+      default -> {}
+    }
+  }
+
+  private static void repairVoter(Voter voter) {
+    voter.machine.getDisk().losePowerAfter(-1);
+    voter.machine.setDiskStalled(false);
+    voter.machine.setPaused(false);
+    if (!voter.machine.isRunning()) {
+      voter.start();
+    }
+  }
+
+  private static void repairAll(RaftGroup group) {
+    group.network.heal();
+    group.voters.forEach(RaftRandomizedTest::repairVoter);
+    group.witnesses.stream().filter(witness -> !witness.isRunning()).forEach(group::startWitness);
+  }
+}

@@ -1,0 +1,191 @@
+package wulan.coordinator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.master.protocol.JoinRequest;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.simulation.SimulatedDisk;
+import wulan.state.ClusterState;
+import wulan.state.MasterClient;
+import wulan.state.NodeInfo;
+
+class FailureDetectionTest {
+  private final ControlPlaneCluster cluster = ControlPlaneCluster.start(1, 3, 6);
+  private final Node observer = cluster.dataNodes.getFirst();
+  private final Node target = cluster.dataNodes.getLast();
+
+  private long runUntilOffline() {
+    return cluster.runUntil(() -> !observer.seesOnline(target));
+  }
+
+  private void assertNoNewVersion(Runnable faults) {
+    long version = observer.getState().version();
+    faults.run();
+    cluster.runSeconds(5);
+    assertThat(observer.getState().version()).isEqualTo(version);
+  }
+
+  private void pauseNodes(List<Node> nodes, long millis) {
+    nodes.forEach(node -> node.machine.setPaused(true));
+    cluster.simulation.runFor(Nanos.ofMillis(millis));
+    nodes.forEach(node -> node.machine.setPaused(false));
+  }
+
+  private boolean hasOldDisk(Node node) {
+    cluster.awaitConvergence();
+    return observer.getState().getNode(node.getId()).oldDisk();
+  }
+
+  @Test
+  void killedNodeIsMarkedOfflineAtOnce() {
+    target.machine.kill();
+    assertThat(runUntilOffline()).isLessThan(100);
+  }
+
+  @Test
+  void frozenNodeIsMarkedOfflineAfterTheSilenceTimeoutAndRejoins() {
+    target.machine.setPaused(true);
+    assertThat(runUntilOffline()).isBetween(1100L, 1700L);
+    target.machine.setPaused(false);
+    assertThat(cluster.runUntil(() -> observer.seesOnline(target))).isLessThan(1000);
+  }
+
+  @Test
+  void nodeThatCannotHearTheMasterIsMarkedOffline() {
+    cluster.network.blockOneWay(cluster.awaitLeader().getAddress(), target.getAddress());
+    assertThat(runUntilOffline()).isLessThan(3500);
+  }
+
+  @Test
+  void pauseOfTheWholeClusterEvictsNobody() {
+    assertNoNewVersion(() -> pauseNodes(cluster.nodes, 20_000));
+  }
+
+  @Test
+  void massSilenceExtendsTheTimeout() {
+    assertNoNewVersion(() -> pauseNodes(cluster.dataNodes, 5000));
+  }
+
+  @Test
+  void growingHeartbeatDelaysExtendTheTimeout() {
+    assertNoNewVersion(
+        () -> {
+          for (long millis = 900; millis < 4000; millis += 300) {
+            pauseNodes(List.of(target), millis);
+            cluster.runSeconds(1);
+          }
+        });
+  }
+
+  @Test
+  void flappingNodeGetsALongerTimeout() {
+    for (int i = 0; i < 3; i++) {
+      pauseNodes(List.of(target), 2200);
+      assertThat(observer.seesOnline(target)).isFalse();
+      cluster.awaitConvergence();
+      cluster.runSeconds(1);
+    }
+    assertNoNewVersion(() -> pauseNodes(List.of(target), 2200));
+  }
+
+  @Test
+  void nodeWithAStalledDiskIsOfflineUntilTheFsyncEnds() {
+    target.pendingSyncNanos = Nanos.ofSeconds(6);
+    runUntilOffline();
+    assertNoNewVersion(() -> {});
+    target.pendingSyncNanos = 0;
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void nodeInSeveralFailedPairsIsFailedItself() {
+    cluster
+        .dataNodes
+        .subList(0, 3)
+        .forEach(
+            peer ->
+                target.submit(
+                    new ControlPlaneCluster.ReportUnreachable(peer.getId()),
+                    MasterClient.Completion.APPLIED_LOCALLY));
+    runUntilOffline();
+    assertThat(cluster.dataNodes.subList(0, 5)).allMatch(observer::seesOnline);
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void nodeWhosePeersHaveFailedIsNotBlamed() {
+    List<Node> peers = cluster.dataNodes.subList(1, 4);
+    peers.forEach(peer -> peer.machine.setPaused(true));
+    peers.forEach(
+        peer ->
+            target.submit(
+                new ControlPlaneCluster.ReportUnreachable(peer.getId()),
+                MasterClient.Completion.APPLIED_LOCALLY));
+    cluster.simulation.addInvariant(() -> assertThat(observer.seesOnline(target)).isTrue());
+    cluster.runSeconds(5);
+  }
+
+  /** Scenario 10. */
+  @Test
+  void nodeThatRejoinsDuringItsRemovalStaysOnline() {
+    for (int delayMillis = 0; delayMillis < 30; delayMillis++) {
+      target.machine.kill();
+      cluster.simulation.runFor(Nanos.ofMillis(delayMillis));
+      target.start();
+      cluster.awaitConvergence();
+      assertNoNewVersion(() -> {});
+    }
+  }
+
+  @Test
+  void delayedJoinOfAnEarlierProcessIsRefused() {
+    NodeInfo earlier = observer.getState().getNode(target.getId());
+    target.restart();
+    cluster.awaitConvergence();
+    JoinRequest join =
+        new JoinRequest(
+            earlier, observer.getState().clusterUuid(), earlier.identity().bootId(), true, 0);
+    assertThatThrownBy(() -> observer.submit(join, MasterClient.Completion.APPLIED_LOCALLY))
+        .hasMessageContaining("another process");
+  }
+
+  @Test
+  void diskFromBeforeTheRegisteredBootIsOld() {
+    SimulatedDisk backup = target.machine.getDisk().copy();
+    target.restart();
+    assertThat(hasOldDisk(target)).isFalse();
+    // Restarts without a master raise the boot count past the one on record.
+    target.restartWithDisk(backup);
+    target.restart();
+    target.restart();
+    assertThat(hasOldDisk(target)).isTrue();
+  }
+
+  @Test
+  void diskBehindTheReportedWalPositionIsOldEvenAfterAllMastersRestart() {
+    target.walPosition = 8192;
+    observer.walPosition = 8192;
+    cluster.runSeconds(2);
+    cluster.nodes.forEach(node -> node.machine.losePower());
+    target.walPosition = 4096;
+    cluster.nodes.forEach(Node::start);
+    assertThat(hasOldDisk(target)).isTrue();
+    assertThat(hasOldDisk(observer)).isFalse();
+  }
+
+  @Test
+  void wipedNodeReplacesItsPredecessorWithoutAWaitForItsLease() {
+    NodeId predecessor = target.getId();
+    target.restartWithDisk(new SimulatedDisk());
+    cluster.awaitConvergence();
+    List<ClusterState> results =
+        observer.addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+    assertThat(cluster.runUntil(() -> !results.isEmpty())).isLessThan(100);
+    cluster.runUntil(() -> observer.getState().getNode(predecessor) == null);
+  }
+}

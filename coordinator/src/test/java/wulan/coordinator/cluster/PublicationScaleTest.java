@@ -1,0 +1,166 @@
+package wulan.coordinator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.master.protocol.Publication;
+import wulan.master.protocol.SnapshotCodec;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
+import wulan.runtime.codec.MessageTypes;
+import wulan.state.MasterClient;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateChange;
+
+/** S1 at Wulan Market's counts: 3 masters, 400 data nodes and 24,000 shard copies. */
+class PublicationScaleTest {
+  private static final int DATA_NODE_COUNT = 400;
+  private static final int INDEX_COUNT = 120;
+  private static final int SHARD_COUNT = 100;
+
+  private final ControlPlaneCluster cluster = new ControlPlaneCluster(1, 3, DATA_NODE_COUNT, false);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long masterBytes;
+
+  /** Scenarios 36 and 37. */
+  @Test
+  void joinsChangesAndAnUnreadSocketCauseNoElectionAndNoFullState() throws IOException {
+    cluster.masters.forEach(Node::start);
+    Node leader = cluster.awaitLeader();
+    long term = cluster.getTerm();
+    ShardId shardId = createIndices(leader);
+    int fullStateBytes = SnapshotCodec.encodeState(leader.getState()).length;
+    assertThat(fullStateBytes).isLessThan(1_000_000);
+
+    long versionBeforeJoins = leader.getState().version();
+    cluster.dataNodes.forEach(Node::start);
+    long joinMillis = cluster.runUntil(() -> leader.getState().nodes().size() == 403);
+    cluster.awaitConvergence();
+    cluster.runSeconds(2);
+    assertThat(leader.getState().version() - versionBeforeJoins)
+        .as("versions for 400 joins")
+        .isLessThan(DATA_NODE_COUNT / 2);
+    assertThat(leader.master.getStats().snapshotBytes()).isZero();
+
+    cluster.network.addFilter(
+        (source, _, message) -> {
+          if (source.equals(leader.getAddress()) && message instanceof Publication) {
+            masterBytes += MessageTypes.CODEC.encode(message).length;
+          }
+          return true;
+        });
+    long startNanos = cluster.simulation.getNanos();
+    leader.submit(
+        new ControlPlaneCluster.PutRouting(shardId, createRouting(0)),
+        MasterClient.Completion.ACKNOWLEDGED);
+    long changeMillis = Nanos.toMillis(cluster.simulation.getNanos() - startNanos);
+    long bytesPerNode = masterBytes / 402;
+    assertThat(changeMillis).isLessThan(100);
+    assertThat(bytesPerNode).isBetween(1L, 300L);
+
+    sendChangesPastAnUnreadSocket(leader, shardId);
+    assertThat(cluster.getTerm()).isEqualTo(term);
+
+    long snapshotCount = countSnapshots();
+    leader.machine.kill();
+    cluster.awaitConvergence();
+    assertThat(countSnapshots()).as("snapshots after an election").isEqualTo(snapshotCount);
+    System.out.printf(
+        Locale.ROOT,
+        "full state %d bytes; 400 joins %d ms; one change %d bytes a node, %d ms%n",
+        fullStateBytes,
+        joinMillis,
+        bytesPerNode,
+        changeMillis);
+  }
+
+  private void sendChangesPastAnUnreadSocket(Node leader, ShardId shardId) {
+    Node frozen = cluster.dataNodes.getLast();
+    frozen.machine.setPaused(true);
+    AtomicInteger unreadCount = new AtomicInteger();
+    Cancellable filter =
+        cluster.network.addFilter(
+            (_, destination, _) -> {
+              unreadCount.addAndGet(destination.equals(frozen.getAddress()) ? 1 : 0);
+              return true;
+            });
+    AtomicInteger completedCount = new AtomicInteger();
+    for (int i = 0; i < 300; i++) {
+      cluster
+          .dataNodes
+          .get(i)
+          .service
+          .getMasterClient()
+          .submit(
+              new ControlPlaneCluster.PutRouting(shardId, createRouting(i)),
+              MasterClient.Completion.APPLIED_LOCALLY,
+              Nanos.ofSeconds(1),
+              Callback.of(_ -> completedCount.incrementAndGet(), _ -> {}));
+      cluster.simulation.runFor(Nanos.ofMillis(10));
+      assertThat(leader.master.getStats().queuedRequestCount()).isLessThan(20);
+    }
+    cluster.runSeconds(1);
+    filter.cancel();
+    assertThat(completedCount).hasValue(300);
+    assertThat(unreadCount).hasValueLessThan(20);
+    frozen.machine.setPaused(false);
+    cluster.awaitConvergence();
+  }
+
+  private long countSnapshots() {
+    return cluster.nodes.stream().mapToLong(node -> node.service.getStats().snapshotCount()).sum();
+  }
+
+  private ShardId createIndices(Node leader) {
+    ShardId shardId = null;
+    for (int index = 0; index < INDEX_COUNT; index++) {
+      ControlPlaneCluster.AddIndex add =
+          new ControlPlaneCluster.AddIndex(
+              new IndexUuid(Ids.generateId(random)), "listings-" + index, SHARD_COUNT);
+      List<StateChange> changes =
+          new ArrayList<>(
+              List.of(new StateChange.PutIndex(ControlPlaneCluster.createMetadata(add))));
+      for (int number = 0; number < SHARD_COUNT; number++) {
+        shardId = new ShardId(add.uuid(), number);
+        changes.add(
+            new StateChange.PutShard(shardId, createRouting(random.nextInt(DATA_NODE_COUNT))));
+      }
+      leader.submit(
+          new ControlPlaneCluster.ApplyChanges(changes), MasterClient.Completion.APPLIED_LOCALLY);
+    }
+    cluster.runSeconds(1);
+    return shardId;
+  }
+
+  /**
+   * Returns a started shard with IDs of real length, whose primary is on node {@code nodeIndex}.
+   */
+  private ShardRouting createRouting(int nodeIndex) {
+    List<ShardCopy> copies =
+        IntStream.of(nodeIndex, random.nextInt(DATA_NODE_COUNT))
+            .mapToObj(SplittableRandom::new)
+            .map(
+                node ->
+                    new ShardCopy(
+                        Ids.generateId(random),
+                        new NodeId(Ids.generateId(node)),
+                        Ids.generateId(node),
+                        0))
+            .toList();
+    return new ShardRouting(1, 2, copies.getFirst().allocationId(), copies);
+  }
+}

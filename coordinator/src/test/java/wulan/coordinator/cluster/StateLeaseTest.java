@@ -1,0 +1,114 @@
+package wulan.coordinator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.runtime.Nanos;
+import wulan.state.ClusterState;
+import wulan.state.MasterClient;
+
+/** The † acknowledgement rule. The cluster checks after every event that no stale lease is held. */
+class StateLeaseTest {
+  @Test
+  void minorityIslandStopsServingBeforeAChangeIsAcknowledged() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.start(1, 3, 5);
+    Node isolated = cluster.dataNodes.getLast();
+    cluster.isolate(cluster.awaitLeader(), cluster.dataNodes.get(3), isolated);
+    cluster.dataNodes.getFirst().addIndex("listings");
+    assertThatThrownBy(
+            () ->
+                cluster.simulation.<ClusterState>awaitResult(
+                    callback ->
+                        isolated.service.getClusterView().awaitLease(Nanos.ofSeconds(1), callback),
+                    Nanos.ofSeconds(2)))
+        .hasMessageContaining("cluster_block_exception");
+    cluster.network.heal();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void changeIsNotAcknowledgedWhileAMajorityIslandServesWithoutIt() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.start(2, 3, 5);
+    List<Node> island = cluster.dataNodes.subList(2, 5);
+    cluster.isolate(island.toArray(Node[]::new));
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .dataNodes
+                    .getFirst()
+                    .submit(
+                        cluster.createAddIndex("listings"), MasterClient.Completion.ACKNOWLEDGED))
+        .hasMessageContaining(MasterClient.NOT_ACKNOWLEDGED);
+    assertThat(island).allMatch(node -> node.hasLease() && !node.hasIndex("listings"));
+  }
+
+  @Test
+  void newDataNodesDoNotOutvoteAnIslandThatPollsTheOldSet() {
+    ControlPlaneCluster cluster = new ControlPlaneCluster(3, 3, 7, false);
+    cluster.nodes.subList(0, 6).forEach(Node::start);
+    cluster.awaitConvergence();
+    cluster.runSeconds(1);
+    List<Node> island = cluster.dataNodes.subList(0, 2);
+    cluster.isolate(island.toArray(Node[]::new));
+    cluster.dataNodes.subList(3, 7).forEach(Node::start);
+    cluster.runSeconds(3);
+    List<ClusterState> results =
+        cluster.dataNodes.getLast().addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+    cluster.runSeconds(10);
+    cluster.awaitLeader().restart();
+    cluster.runSeconds(10);
+    assertThat(results).isEmpty();
+    assertThat(island).allMatch(Node::hasLease);
+    cluster.network.heal();
+    cluster.runUntil(() -> !results.isEmpty());
+  }
+
+  @Test
+  void acknowledgedOfflineMarkEndsTheWaitEvenForTheNextMaster() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.start(4, 3, 3);
+    Node client = cluster.dataNodes.getFirst();
+    cluster.dataNodes.getLast().machine.kill();
+    client.addIndex("first");
+    cluster.runSeconds(2);
+    cluster.awaitLeader().master.handOverLeadership(() -> {});
+    cluster.runSeconds(1);
+    List<ClusterState> results =
+        client.addIndexAsync("second", MasterClient.Completion.ACKNOWLEDGED);
+    assertThat(cluster.runUntil(() -> !results.isEmpty())).isLessThan(100);
+  }
+
+  @Test
+  void nodeMarkedOfflineCannotRenewThroughWitnesses() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.start(5, 3, 3);
+    Node node = cluster.dataNodes.getLast();
+    cluster.network.partition(
+        List.of(node.getAddress()), cluster.masters.stream().map(Node::getAddress).toList());
+    cluster.dataNodes.getFirst().addIndex("listings");
+    cluster.runSeconds(10);
+    assertThat(node.hasLease()).isFalse();
+  }
+
+  @Test
+  void witnessSuppliesTheDeltasThatALostMasterDidNotDeliver() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.start(6, 3, 3);
+    Node node = cluster.dataNodes.getLast();
+    cluster.network.blockOneWay(cluster.awaitLeader().getAddress(), node.getAddress());
+    cluster.dataNodes.getFirst().addIndex("listings", MasterClient.Completion.APPLIED_LOCALLY);
+    cluster.masters.forEach(master -> master.machine.kill());
+    cluster.simulation.addInvariant(() -> assertThat(node.hasLease()).isTrue());
+    cluster.runSeconds(10);
+    assertThat(node.hasIndex("listings")).isTrue();
+  }
+
+  @Test
+  void restartedNodeIsNoWitnessUntilAMasterHasUpdatedIt() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.start(7, 3, 3);
+    cluster.masters.forEach(master -> master.machine.kill());
+    cluster.dataNodes.subList(1, 3).forEach(Node::restart);
+    cluster.runSeconds(10);
+    assertThat(cluster.dataNodes).noneMatch(Node::hasLease);
+  }
+}
