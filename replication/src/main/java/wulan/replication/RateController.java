@@ -40,9 +40,7 @@ final class RateController {
       raise(usedBytesPerSecond, 2);
     } else if (baselineNanos == 0
         || tailNanos <= baselineNanos * TOLERANCE + deviationNanos + NOISE_NANOS) {
-      updateBaseline(
-          baselineNanos == 0 ? tailNanos : Math.min(tailNanos, baselineNanos),
-          BASELINE_WEIGHT / 10);
+      baselineNanos = baselineNanos == 0 ? tailNanos : baselineNanos;
       raise(usedBytesPerSecond, 1.1);
     } else if (bytesPerSecond > MIN_BYTES_PER_SECOND) {
       bytesPerSecond =

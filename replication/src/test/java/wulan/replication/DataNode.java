@@ -1,0 +1,96 @@
+package wulan.replication;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import wulan.replication.testing.FlatDocumentProcessor;
+import wulan.replication.testing.MemoryStore;
+import wulan.replication.testing.MemoryStoreProvider;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeRuntime;
+import wulan.simulation.SimulatedMachine;
+import wulan.state.NodeInfo;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+
+/** A simulated machine that runs the replication service. */
+final class DataNode {
+  static final ReplicationOptions OPTIONS = new ReplicationOptions(64 << 10, 4, 4 << 20, 4 << 20);
+
+  final SimulatedMachine machine;
+  private final ScriptedMaster master;
+  NodeRuntime runtime;
+  ScriptedMasterLink link;
+  MemoryStoreProvider stores;
+  ReplicationService service;
+
+  DataNode(SimulatedMachine machine, ScriptedMaster master) {
+    this.machine = machine;
+    this.master = master;
+    start();
+  }
+
+  void start() {
+    start(false);
+  }
+
+  /** Starts a process and registers it; {@code oldDisk} is the verdict of the master's check. */
+  void start(boolean oldDisk) {
+    runtime = machine.start();
+    link = new ScriptedMasterLink(master, runtime);
+    try {
+      stores = new MemoryStoreProvider(runtime.getDisk());
+      service =
+          new ReplicationService(runtime, link, link, stores, new FlatDocumentProcessor(), OPTIONS);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    NodeInfo node =
+        new NodeInfo(
+            runtime.getIdentity(),
+            getAddress().host(),
+            getAddress(),
+            "",
+            false,
+            true,
+            true,
+            oldDisk);
+    master.commit(builder -> builder.apply(new StateChange.PutNode(node)));
+  }
+
+  NodeId getId() {
+    return runtime.getIdentity().id();
+  }
+
+  NodeAddress getAddress() {
+    return machine.getAddress();
+  }
+
+  void markOnline(boolean online) {
+    master.commit(builder -> markOnline(builder, online));
+  }
+
+  void markOnline(StateBuilder builder, boolean online) {
+    builder.apply(
+        new StateChange.PutNode(builder.getState().getNode(getId()).withStatus(online, 0)));
+  }
+
+  /** Cuts the power, and lets the master notice. */
+  void crash() {
+    machine.losePower();
+    markOnline(false);
+  }
+
+  MemoryStore getStore() {
+    return stores.findStore(ShardFixture.SHARD);
+  }
+
+  boolean isReadable() {
+    return service.getReadLeases().isReadable(ShardFixture.SHARD);
+  }
+
+  /** Returns the source that a search of this copy would see, or null. */
+  String search(String id) {
+    return ShardFixture.toText(getStore().getSearchableDocuments().get(id));
+  }
+}

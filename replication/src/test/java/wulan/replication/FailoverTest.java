@@ -1,0 +1,381 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.replication.ShardFixture.SHARD;
+import static wulan.replication.ShardFixture.createIndexItem;
+import static wulan.replication.ShardFixture.createItem;
+import static wulan.replication.ShardFixture.getResults;
+import static wulan.replication.ShardFixture.toSource;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.master.shard.ShardSupervisor;
+import wulan.replication.ShardFixture.Reply;
+import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Nanos;
+import wulan.state.MasterRequest;
+import wulan.state.ShardRouting;
+import wulan.state.StateChange;
+import wulan.state.shard.ChangeInSyncRequest;
+
+/** Terms, the in-sync set and retries (P1, P2). */
+final class FailoverTest {
+  private ShardFixture fixture;
+  private DataNode first;
+  private DataNode second;
+  private DataNode third;
+
+  private void startShard(int copyCount) {
+    fixture = new ShardFixture(2, copyCount);
+    first = fixture.nodes.get(0);
+    second = fixture.nodes.get(1);
+    third = fixture.nodes.get(2);
+    fixture.put("a", "1");
+  }
+
+  /** Scenario 13. */
+  @Test
+  void rejectsWriteAndRemovalFromStalePrimary() {
+    startShard(2);
+    first.link.receivesStates = false;
+    first.markOnline(false);
+    fixture.put("a", "2");
+
+    Reply<WriteResponse.Outcome> stale = fixture.startWrite(first, createIndexItem("a", "stale"));
+    fixture.runForMillis(20_000);
+
+    assertThat(stale.done).isFalse();
+    assertThat(fixture.findPrimary()).isSameAs(second);
+    first.link.receivesStates = true;
+    first.markOnline(true);
+    assertThat(fixture.await(stale)).isInstanceOf(WriteResponse.Unknown.class);
+    fixture.assertConverges(List.of(first, second));
+    assertThat(first.search("a")).isEqualTo("2");
+  }
+
+  /** Scenario 14, and: the primary proceeds only after applying the removal. */
+  @Test
+  void holdsWriteUntilRemovalOfReplicaIsApplied() {
+    startShard(2);
+    first.link.setConnected(false);
+    fixture.separate(first, second);
+    Reply<WriteResponse.Outcome> write = fixture.startWrite(first, createIndexItem("a", "2"));
+    fixture.runForMillis(8000);
+    assertThat(write.done).isFalse();
+
+    first.link.sendsRequests = true;
+    fixture.waitUntil(() -> !fixture.isActive(second));
+    fixture.runForMillis(1000);
+    assertThat(write.done).isFalse();
+
+    first.link.receivesStates = true;
+    assertThat(
+            ((WriteResult.Success) getResults(fixture.await(write)).getFirst())
+                .successfulCopyCount())
+        .isEqualTo(1);
+    assertThat(fixture.master.unreachablePeers).containsExactly(second.getId());
+  }
+
+  @Test
+  void keepsUnreachableCopyInSyncWhileNoRequestIsHeldUp() {
+    startShard(2);
+    second.crash();
+
+    fixture.runForMillis(60_000);
+
+    assertThat(fixture.getCopy(second).isInSync()).isTrue();
+  }
+
+  /** Scenario 15. */
+  @Test
+  void waitsForFailedPrimaryWhenRemovalSharesItsBatch() {
+    startShard(2);
+    second.crash();
+    ShardRouting routing = fixture.getRouting();
+    ChangeInSyncRequest removal =
+        new ChangeInSyncRequest(
+            SHARD,
+            routing.primaryTerm(),
+            routing.epoch(),
+            List.of(),
+            List.of(
+                new ChangeInSyncRequest.Removal(fixture.getCopy(second).allocationId(), false)));
+    first.machine.losePower();
+    fixture.master.commit(
+        builder -> {
+          fixture.master.execute(builder, first.runtime.getIdentity(), removal);
+          first.markOnline(builder, false);
+        });
+
+    second.start();
+    fixture.runForMillis(120_000);
+
+    assertThat(fixture.findPrimary()).isNull();
+    assertThat(ShardSupervisor.explainMissingPrimary(fixture.master.getState(), SHARD))
+        .contains("data-0")
+        .doesNotContain("data-1");
+    first.start();
+    assertThat(fixture.get("a")).isEqualTo("1");
+  }
+
+  /** Scenario 16. */
+  @Test
+  void copiesConvergeAfterSuccessorCrashesDuringResynchronization() {
+    startShard(3);
+    fixture.separate(first, second);
+    fixture.startWrite(first, createIndexItem("a", "only-on-third"));
+    fixture.runForMillis(100);
+    fixture.separate(second, third);
+    first.crash();
+    fixture.runForMillis(100);
+    assertThat(fixture.findPrimary()).isSameAs(second);
+    second.crash();
+    fixture.simulation.getNetwork().heal();
+
+    fixture.put("b", "1");
+    first.start();
+    second.start();
+
+    fixture.assertConverges(fixture.nodes);
+    assertThat(second.search("a")).isEqualTo("only-on-third");
+  }
+
+  /** Scenario 17. */
+  @Test
+  void restartedReplicaKeepsWritesAboveItsRememberedCommitPoint() {
+    startShard(2);
+    fixture.put("a", "2");
+    second.crash();
+    first.crash();
+    second.start();
+
+    assertThat(fixture.get("a")).isEqualTo("2");
+    assertThat(fixture.findPrimary()).isSameAs(second);
+  }
+
+  /** Scenario 18, and: a requested copy counts until a later epoch excludes it. */
+  @Test
+  void countsCopyWhoseAdditionIsPendingOrTimedOut() {
+    startShard(1);
+    first.link.sendsRequests = false;
+    fixture.addCopy(second, null);
+    fixture.waitUntil(first.link::hasPendingRequests);
+    fixture.separate(first, second);
+
+    Reply<WriteResponse.Outcome> write = fixture.startWrite(first, createIndexItem("a", "2"));
+    fixture.runForMillis(25_000);
+    assertThat(write.done).isFalse();
+
+    first.link.sendsRequests = true;
+    getResults(fixture.await(write));
+    assertThat(fixture.isActive(second)).isFalse();
+  }
+
+  @Test
+  void delayedAdditionFailsAfterLaterEpoch() {
+    startShard(1);
+    fixture.addCopy(second, null);
+    fixture.waitUntil(() -> fixture.isActive(second));
+    MasterRequest addition = fixture.master.executedRequests.getLast();
+    fixture.separate(first, second);
+    fixture.put("a", "2");
+
+    fixture.master.commit(
+        builder -> fixture.master.execute(builder, first.runtime.getIdentity(), addition));
+
+    assertThat(fixture.isActive(second)).isFalse();
+  }
+
+  /** Scenario 19. */
+  @Test
+  void masterRejectsAdditionOfRestartedCopy() {
+    startShard(1);
+    first.link.sendsRequests = false;
+    fixture.addCopy(second, null);
+    fixture.waitUntil(first.link::hasPendingRequests);
+    second.crash();
+    second.start();
+
+    first.link.deliverRequests();
+
+    assertThat(fixture.getCopy(second).isInSync()).isFalse();
+  }
+
+  /** Scenario 19. */
+  @Test
+  void masterRejectsAdditionFromEarlierTerm() {
+    startShard(2);
+    first.link.setConnected(false);
+    first.link.receivesStates = true;
+    fixture.addCopy(third, null);
+    fixture.waitUntil(first.link::hasPendingRequests);
+    first.markOnline(false);
+    first.markOnline(true);
+
+    first.link.deliverRequests();
+
+    assertThat(fixture.getCopy(third).isInSync()).isFalse();
+  }
+
+  /** Scenario 21. */
+  @Test
+  void relocationNeverHasTwoWritablePrimaries() {
+    startShard(1);
+    fixture.addCopy(second, first);
+    fixture.waitUntil(
+        () -> fixture.isActive(second) && first.link.getState().equals(fixture.master.getState()));
+    first.link.receivesStates = false;
+
+    fixture.waitUntil(() -> fixture.findPrimary() == second);
+    fixture.put("a", "2");
+
+    Reply<WriteResponse.Outcome> stale = fixture.startWrite(first, createIndexItem("a", "stale"));
+    fixture.runForMillis(10_000);
+    first.link.receivesStates = true;
+
+    assertThat(fixture.await(stale)).isNotInstanceOf(WriteResponse.Completed.class);
+    assertThat(fixture.get("a")).isEqualTo("2");
+    assertThat(fixture.getCopy(first)).isNull();
+  }
+
+  @Test
+  void nodeThatShutsDownHandsOverItsPrimary() {
+    startShard(2);
+
+    fixture.master.commit(
+        builder ->
+            builder.apply(
+                new StateChange.PutNode(
+                    builder.getState().getNode(first.getId()).withShuttingDown())));
+    fixture.waitUntil(() -> fixture.findPrimary() == second);
+
+    assertThat(fixture.put("a", "2").successfulCopyCount()).isEqualTo(2);
+  }
+
+  /** Scenario 23. */
+  @Test
+  void retryAfterFailoverDoesNotUndoLaterDelete() {
+    startShard(2);
+    long requestId = fixture.createRequestId();
+    WriteItem item = createIndexItem("b", "1");
+    List<WriteResult> original =
+        getResults(
+            fixture.await(
+                fixture.startWrite(
+                    first,
+                    requestId,
+                    RefreshPolicy.NONE,
+                    fixture.createAttempt(first, 1, -1, item))));
+    fixture.write(createItem("b", new WriteItem.Delete()));
+    first.crash();
+
+    WriteResponse.Outcome retry =
+        fixture.await(
+            fixture.startWrite(
+                second, requestId, RefreshPolicy.NONE, fixture.createAttempt(second, 2, -1, item)));
+
+    assertThat(getResults(retry).getFirst())
+        .usingRecursiveComparison()
+        .ignoringFields("successfulCopyCount")
+        .isEqualTo(original.getFirst());
+    assertThat(fixture.get("b")).isNull();
+  }
+
+  /** Scenario 23. */
+  @Test
+  void retryBeyondTheRequestTableIsNotExecuted() {
+    startShard(2);
+    long requestId = fixture.createRequestId();
+    long startNanos = fixture.simulation.getNanos();
+    WriteItem item = createIndexItem("b", "1");
+    fixture.await(
+        fixture.startWrite(
+            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, -1, item)));
+    fixture.runForMillis(70_000);
+    fixture.write(
+        IntStream.range(0, 300)
+            .mapToObj(i -> createIndexItem("id-" + i, "1"))
+            .toArray(WriteItem[]::new));
+
+    WriteResponse.Outcome retry =
+        fixture.await(
+            fixture.startWrite(
+                first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, -1, item)));
+
+    assertThat(
+            ((WriteResponse.RetryUnverified) retry)
+                .precedesFirstAttempt(fixture.simulation.getNanos() - startNanos))
+        .isFalse();
+  }
+
+  @Test
+  void delayedAttemptCannotWriteWhatTheClientSawFail() {
+    startShard(2);
+    long requestId = fixture.createRequestId();
+    WriteItem item = createItem("a", new WriteItem.Create(toSource("late")));
+    assertThat(
+            getResults(
+                    fixture.await(
+                        fixture.startWrite(
+                            first,
+                            requestId,
+                            RefreshPolicy.NONE,
+                            fixture.createAttempt(first, 2, -1, item))))
+                .getFirst())
+        .isInstanceOf(WriteResult.Failed.class);
+    fixture.write(createItem("a", new WriteItem.Delete()));
+
+    fixture.await(
+        fixture.startWrite(
+            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, -1, item)));
+
+    assertThat(fixture.get("a")).isNull();
+  }
+
+  /** Scenario 24, and: an answer that writes nothing waits for the operation it depends on. */
+  @Test
+  void noopWaitsForTheWriteThatItMatches() {
+    startShard(2);
+    second.machine.setDiskStalled(true);
+    fixture.startWrite(first, createIndexItem("a", "2"));
+    fixture.runForMillis(100);
+
+    Reply<WriteResponse.Outcome> noop =
+        fixture.startWrite(
+            first, createItem("a", new WriteItem.Update(toSource("2"), null, true, false)));
+    fixture.runForMillis(2000);
+
+    assertThat(noop.done).isFalse();
+    second.machine.setDiskStalled(false);
+    assertThat(((WriteResult.Success) getResults(fixture.await(noop)).getFirst()).kind())
+        .isEqualTo(WriteResult.Kind.NOOP);
+  }
+
+  @Test
+  void stalePrimaryReportsNoVersionConflict() {
+    startShard(2);
+    first.link.setConnected(false);
+    first.markOnline(false);
+    fixture.write(createItem("a", new WriteItem.Delete()));
+
+    Reply<WriteResponse.Outcome> create =
+        fixture.startWrite(first, createItem("a", new WriteItem.Create(toSource("2"))));
+
+    assertThat(fixture.await(create)).isInstanceOf(WriteResponse.Unknown.class);
+  }
+
+  @Test
+  void writeOnBrokenPairWaitsLessThanThreeSeconds() {
+    startShard(2);
+    fixture.separate(first, second);
+    long startNanos = fixture.simulation.getNanos();
+
+    fixture.put("a", "2");
+
+    assertThat(fixture.simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(3));
+  }
+}

@@ -1,0 +1,266 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.replication.protocol.GetResponse;
+import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Nanos;
+import wulan.simulation.SimulatedNetwork;
+import wulan.state.ShardCopy;
+
+/** Writes and reads one shard under random faults; {@code -Dwulan.seedCount} runs more seeds. */
+final class RandomFaultTest {
+  private static final int WRITER_COUNT = 3;
+
+  private ShardFixture fixture;
+  private SplittableRandom random;
+  private final long[] acknowledgedCounts = new long[WRITER_COUNT];
+  private final long[] refreshedCounts = new long[WRITER_COUNT];
+  private boolean stopping;
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("wulan.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("wulan.seedCount", 24));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsAcknowledgedWritesAndAppliesRetriesOnce(long seed) {
+    int copyCount = 1 + (int) (seed % 3);
+    fixture = new ShardFixture(seed, copyCount);
+    random = fixture.simulation.getRandom().split();
+    fixture
+        .simulation
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(Nanos.ofMillis(2), 0.01, 0.02, 0.02));
+    for (int writer = 0; writer < WRITER_COUNT; writer++) {
+      startWrite(writer, fixture.createRequestId(), 1, -1, fixture.simulation.getNanos());
+    }
+    startGet();
+    startRefresh();
+    for (int step = 0; step < 25; step++) {
+      injectFault(fixture.nodes.get(random.nextInt(3)), copyCount);
+      for (int check = random.nextInt(60); check > 0; check--) {
+        fixture.runForMillis(50);
+        checkSearches();
+      }
+    }
+    fixture.nodes.forEach(this::repairNode);
+    fixture.simulation.getNetwork().heal();
+    fixture
+        .simulation
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(Nanos.ofMillis(2), 0, 0, 0));
+    long[] before = acknowledgedCounts.clone();
+    fixture.waitUntil(() -> acknowledgedCounts[0] > before[0]);
+    stopping = true;
+    fixture.runForMillis(40_000);
+    fixture.assertConverges(
+        fixture.nodes.stream().filter(node -> fixture.getCopy(node) != null).toList());
+    for (int writer = 0; writer < WRITER_COUNT; writer++) {
+      assertThat(parseCount(fixture.get("writer-" + writer)))
+          .isBetween(acknowledgedCounts[writer], acknowledgedCounts[writer] + 1);
+    }
+  }
+
+  private void injectFault(DataNode node, int copyCount) {
+    if (!node.machine.isRunning() || random.nextInt(3) == 0) {
+      repairNode(node);
+      return;
+    }
+    switch (random.nextInt(11)) {
+      case 0 -> node.crash();
+      case 1 -> node.machine.kill();
+      case 2 -> node.machine.setPaused(true);
+      case 3 -> node.markOnline(false);
+      case 4 -> node.link.setConnected(false);
+      case 5 ->
+          fixture
+              .simulation
+              .getNetwork()
+              .blockOneWay(node.getAddress(), fixture.nodes.get(random.nextInt(3)).getAddress());
+      case 6 -> node.machine.setDiskStalled(true);
+      case 7 -> {
+        if (node.getStore() != null) {
+          node.getStore().startFailing();
+        }
+      }
+      case 8 -> {
+        List<ShardCopy> copies = fixture.getRouting().copies();
+        DataNode primary = fixture.findPrimary();
+        if (fixture.getCopy(node) == null && primary != null) {
+          fixture.addCopy(node, copies.size() == copyCount ? primary : null);
+        }
+      }
+      case 9 -> node.machine.getDisk().setFull(true);
+      default -> fixture.simulation.getNetwork().heal();
+    }
+  }
+
+  private void repairNode(DataNode node) {
+    node.machine.setDiskStalled(false);
+    node.machine.getDisk().setFull(false);
+    if (node.machine.isRunning()) {
+      node.machine.setPaused(false);
+      node.link.setConnected(true);
+      node.markOnline(true);
+    } else {
+      node.start();
+    }
+  }
+
+  /** Each writer counts in its own document, so its version shows a lost or repeated write. */
+  private void startWrite(
+      int writer, long requestId, int attempt, long knownCommitPoint, long startNanos) {
+    DataNode node = chooseNode();
+    if (node == null) {
+      schedule(() -> startWrite(writer, requestId, attempt, knownCommitPoint, startNanos));
+      return;
+    }
+    long count = acknowledgedCounts[writer] + 1;
+    WriteItem item =
+        ShardFixture.createIndexItem("writer-" + writer, count + " " + "x".repeat(2000));
+    whenDone(
+        fixture.startWrite(
+            node,
+            requestId,
+            RefreshPolicy.NONE,
+            fixture.createAttempt(node, attempt, knownCommitPoint, item)),
+        outcome -> {
+          if (outcome instanceof WriteResponse.Completed(List<WriteResult> results)) {
+            assertThat(((WriteResult.Success) results.getFirst()).version()).isEqualTo(count);
+            acknowledgedCounts[writer] = count;
+            startWrite(
+                writer,
+                fixture.createRequestId(),
+                1,
+                ((WriteResult.Success) results.getFirst()).seqNo(),
+                fixture.simulation.getNanos());
+          } else if (outcome instanceof WriteResponse.RetryUnverified unverified) {
+            if (unverified.precedesFirstAttempt(fixture.simulation.getNanos() - startNanos)) {
+              startWrite(writer, requestId, attempt + 1, unverified.seqNo(), startNanos);
+            } else {
+              resolveUnknownOutcome(writer, count);
+            }
+          } else {
+            startWrite(writer, requestId, attempt + 1, knownCommitPoint, startNanos);
+          }
+        });
+  }
+
+  /** Writes the same count with an external version, which either succeeds or finds it written. */
+  private void resolveUnknownOutcome(int writer, long count) {
+    DataNode node = chooseNode();
+    if (node == null) {
+      schedule(() -> resolveUnknownOutcome(writer, count));
+      return;
+    }
+    WriteItem item =
+        new WriteItem(
+            "writer-" + writer,
+            null,
+            new WriteItem.Index(ShardFixture.toSource(count + " ")),
+            new WriteItem.ExternalVersion(count, true));
+    whenDone(
+        fixture.startWrite(node, item),
+        outcome -> {
+          if (outcome instanceof WriteResponse.Completed(List<WriteResult> results)) {
+            assertThat(results.getFirst()).isInstanceOf(WriteResult.Success.class);
+            acknowledgedCounts[writer] = count;
+            startWrite(writer, fixture.createRequestId(), 1, -1, fixture.simulation.getNanos());
+          } else {
+            resolveUnknownOutcome(writer, count);
+          }
+        });
+  }
+
+  private void startGet() {
+    DataNode node = chooseNode();
+    if (node == null) {
+      schedule(this::startGet);
+      return;
+    }
+    long minCount = acknowledgedCounts[0];
+    whenDone(
+        fixture.startGet(node, "writer-0"),
+        outcome -> {
+          if (outcome instanceof GetResponse.Completed(List<StoredDocument> documents)) {
+            assertThat(parseCount(ShardFixture.toText(documents.getFirst())))
+                .isGreaterThanOrEqualTo(minCount);
+          }
+          startGet();
+        });
+  }
+
+  private void startRefresh() {
+    DataNode node = chooseNode();
+    if (node == null) {
+      schedule(this::startRefresh);
+      return;
+    }
+    long[] counts = acknowledgedCounts.clone();
+    whenDone(
+        fixture.startMaintenance(node, new MaintenanceRequest.Refresh()),
+        outcome -> {
+          if (outcome != null && outcome.failure() == null) {
+            System.arraycopy(counts, 0, refreshedCounts, 0, WRITER_COUNT);
+            checkSearches();
+          }
+          startRefresh();
+        });
+  }
+
+  private void checkSearches() {
+    for (DataNode node : fixture.nodes) {
+      if (node.machine.isRunning() && node.isReadable()) {
+        for (int writer = 0; writer < WRITER_COUNT; writer++) {
+          assertThat(parseCount(node.search("writer-" + writer)))
+              .isGreaterThanOrEqualTo(refreshedCounts[writer]);
+        }
+      }
+    }
+  }
+
+  /** Mostly the primary, and sometimes a node that may wrongly believe to be it. */
+  private DataNode chooseNode() {
+    DataNode node =
+        random.nextInt(5) > 0 ? fixture.findPrimary() : fixture.nodes.get(random.nextInt(3));
+    return node == null || node.link.getState().version() == 0 ? null : node;
+  }
+
+  /** Passes on the outcome, or null if there is none within two seconds. */
+  private <T> void whenDone(ShardFixture.Reply<T> reply, Consumer<T> action) {
+    pollReply(reply, fixture.simulation.getNanos() + Nanos.ofSeconds(2), action);
+  }
+
+  private <T> void pollReply(ShardFixture.Reply<T> reply, long deadlineNanos, Consumer<T> action) {
+    schedule(
+        () -> {
+          if (reply.done || fixture.simulation.getNanos() > deadlineNanos) {
+            action.accept(reply.value);
+          } else {
+            pollReply(reply, deadlineNanos, action);
+          }
+        });
+  }
+
+  private void schedule(Runnable action) {
+    if (!stopping) {
+      fixture.simulation.schedule(random.nextLong(Nanos.ofMillis(60)), action);
+    }
+  }
+
+  private static long parseCount(String value) {
+    return value == null ? 0 : Long.parseLong(value.substring(0, value.indexOf(' ')));
+  }
+}

@@ -1,0 +1,186 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.replication.ShardFixture.createIndexItem;
+import static wulan.replication.ShardFixture.createItem;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.api.write.WriteItem;
+import wulan.replication.ShardFixture.Reply;
+import wulan.replication.protocol.GetResponse;
+import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.MaintenanceResponse;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+
+/** The read barrier, read leases and refreshes (P4). */
+final class ReadSafetyTest {
+  private final ShardFixture fixture = new ShardFixture(3, 2);
+  private final DataNode first = fixture.nodes.get(0);
+  private final DataNode second = fixture.nodes.get(1);
+
+  @BeforeEach
+  void writeDocument() {
+    fixture.put("a", "1");
+    fixture.refresh();
+  }
+
+  /** Scenario 25. */
+  @Test
+  void isolatedPrimaryNeverAnswersGetWithOlderValue() {
+    isolateFirstNode();
+    fixture.put("a", "2");
+
+    assertThat(fixture.await(fixture.startGet(first, "a"))).isInstanceOf(GetResponse.Failed.class);
+  }
+
+  /** Scenario 25. */
+  @Test
+  void confirmationFromBeforeAPauseDoesNotAnswerALaterGet() {
+    first.link.setConnected(false);
+    Cancellable pauseAtAck =
+        fixture
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, _, message) -> {
+                  if (message instanceof StreamMessage.Ack) {
+                    first.machine.setPaused(true);
+                  }
+                  return true;
+                });
+    fixture.startGet(first, "a");
+    fixture.runForMillis(100);
+    pauseAtAck.cancel();
+    first.markOnline(false);
+    fixture.put("a", "2");
+
+    Reply<GetResponse.Outcome> get = fixture.startGet(first, "a");
+    fixture.runForMillis(100);
+    first.machine.setPaused(false);
+
+    assertThat(fixture.await(get)).isInstanceOf(GetResponse.Failed.class);
+  }
+
+  /** Scenario 26. */
+  @Test
+  void neitherGetNorSearchSeesWriteThatFailoverDiscards() {
+    first.link.setConnected(false);
+    fixture.separate(first, second);
+    fixture.startWrite(first, createIndexItem("a", "discarded"));
+    fixture.runForMillis(100);
+    Reply<GetResponse.Outcome> get = fixture.startGet(first, "a");
+    fixture.runForMillis(2000);
+    assertThat(first.search("a")).isEqualTo("1");
+
+    first.markOnline(false);
+    first.link.receivesStates = true;
+
+    assertThat(fixture.await(get)).isInstanceOf(GetResponse.Failed.class);
+    assertThat(fixture.get("a")).isEqualTo("1");
+  }
+
+  /** Scenario 27, and: after a removal, a refresh waits for the removed copy's lease. */
+  @Test
+  void removedReplicaIsUnreadableWhenRefreshCompletes() {
+    second.link.setConnected(false);
+    fixture.separate(first, second);
+    second.markOnline(false);
+    fixture.write(createItem("a", new WriteItem.Delete()));
+    assertThat(second.isReadable()).as("writes do not wait for the lease").isTrue();
+
+    fixture.refresh();
+
+    assertThat(second.isReadable()).isFalse();
+    assertThat(first.search("a")).isNull();
+  }
+
+  @Test
+  void deposedPrimaryWithSlowClockIsUnreadableWhenRefreshCompletes() {
+    first.crash();
+    first.machine.setClockRate(0.91);
+    first.start();
+    fixture.waitUntil(() -> fixture.isActive(first));
+    second.crash();
+    second.start();
+    fixture.assertConverges(List.of(first, second));
+    isolateFirstNode();
+    fixture.put("a", "2");
+    assertThat(first.isReadable()).isTrue();
+
+    fixture.refresh();
+
+    assertThat(first.isReadable()).isFalse();
+  }
+
+  @Test
+  void delayedGrantIsMeasuredFromTheReplicasSendTime() {
+    second.link.setConnected(false);
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof StreamMessage.LeaseGrant) {
+                second.machine.setPaused(true);
+              }
+              return true;
+            });
+    fixture.runForMillis(2100);
+    second.markOnline(false);
+    fixture.put("a", "2");
+    fixture.refresh();
+
+    second.machine.setPaused(false);
+    fixture.runForMillis(10);
+
+    assertThat(second.isReadable()).isFalse();
+  }
+
+  @Test
+  void stalePrimaryCompletesNoRefresh() {
+    isolateFirstNode();
+    fixture.put("a", "2");
+
+    assertThat(
+            fixture
+                .await(fixture.startMaintenance(first, new MaintenanceRequest.Refresh()))
+                .failure())
+        .isNotNull();
+  }
+
+  /** Scenario 28. */
+  @Test
+  void recoveredCopyIsReadableOnlyPastEarlierRefreshes() {
+    DataNode third = fixture.nodes.get(2);
+    fixture.put("a", "2");
+    fixture.addCopy(third, null);
+    Reply<MaintenanceResponse.Outcome> overlapping =
+        fixture.startMaintenance(first, new MaintenanceRequest.Refresh());
+    fixture.refresh();
+
+    fixture.waitUntil(third::isReadable);
+
+    assertThat(fixture.await(overlapping).failure()).isNull();
+    assertThat(fixture.nodes).allMatch(node -> node.search("a").equals("2"));
+  }
+
+  @Test
+  void searchedShardStaysReadableThroughFailover() {
+    first.machine.setPaused(true);
+    fixture.simulation.schedule(Nanos.ofMillis(1800), () -> first.markOnline(false));
+
+    for (int step = 0; step < 200; step++) {
+      fixture.runForMillis(50);
+      assertThat(second.isReadable()).isTrue();
+    }
+  }
+
+  private void isolateFirstNode() {
+    first.link.setConnected(false);
+    fixture.separate(first, second);
+    first.markOnline(false);
+  }
+}

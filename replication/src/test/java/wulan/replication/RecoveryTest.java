@@ -1,0 +1,404 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.replication.ShardFixture.SHARD;
+import static wulan.replication.ShardFixture.createIndexItem;
+import static wulan.replication.ShardFixture.getResults;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.api.write.RefreshPolicy;
+import wulan.master.shard.ShardSupervisor;
+import wulan.replication.ShardFixture.Reply;
+import wulan.replication.protocol.CopyStats;
+import wulan.replication.protocol.GetResponse;
+import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.WriteRequest;
+import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Disk;
+import wulan.runtime.DiskFile;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
+import wulan.runtime.Rpc;
+import wulan.runtime.ShardId;
+import wulan.simulation.SimulatedDisk;
+import wulan.state.Settings;
+import wulan.state.StateChange;
+import wulan.state.shard.AcceptDataLossRequest;
+
+/** Restarts, catch-up, and damaged, full, empty and old disks. */
+final class RecoveryTest {
+  private final ShardFixture fixture = new ShardFixture(4, 2);
+  private final DataNode first = fixture.nodes.get(0);
+  private final DataNode second = fixture.nodes.get(1);
+  private final DataNode third = fixture.nodes.get(2);
+
+  @BeforeEach
+  void writeDocument() {
+    fixture.put("a", "1");
+  }
+
+  @Test
+  void returningCopyCatchesUpFromTheWal() {
+    second.crash();
+    fixture.put("a", "2");
+    fixture.runForMillis(2000);
+    second.start();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(fixture.getStats(second).recovery()).isNull();
+  }
+
+  @Test
+  void copyBehindTheWalCopiesFiles() {
+    second.crash();
+    fixture.rollOverWal();
+    second.start();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(fixture.getStats(second).recovery().copiedBytes()).isGreaterThan(1_000_000);
+    assertThat(first.service.getStats().walSegmentCount())
+        .isLessThanOrEqualTo(DataNode.OPTIONS.retainedSegmentCount());
+  }
+
+  /** Scenario 30. */
+  @Test
+  void acknowledgedWritesSurvivePowerLossAtAnyDiskOperation() {
+    for (int operationCount = 1; operationCount < 60; operationCount++) {
+      first.machine.getDisk().losePowerAfter(operationCount);
+      List<String> acknowledged = new ArrayList<>();
+      for (int i = 0; first.machine.isRunning(); i++) {
+        Reply<WriteResponse.Outcome> write =
+            fixture.startWrite(
+                fixture.findPrimary(),
+                createIndexItem("id-" + i, operationCount + "x".repeat(30_000)));
+        fixture.waitUntil(() -> write.done || !first.machine.isRunning());
+        if (write.value instanceof WriteResponse.Completed) {
+          acknowledged.add("id-" + i);
+        }
+      }
+      second.machine.losePower();
+      first.machine.getDisk().losePower(fixture.simulation.getRandom());
+      fixture.master.commit(
+          builder -> List.of(first, second).forEach(node -> node.markOnline(builder, false)));
+      first.start();
+      second.start();
+
+      for (String id : acknowledged) {
+        assertThat(fixture.get(id)).startsWith(operationCount + "x");
+      }
+      fixture.assertConverges(List.of(first, second));
+    }
+  }
+
+  /** Scenario 31. */
+  @Test
+  void failedFsyncStopsTheNodeWithoutAcknowledging() {
+    second.machine.getDisk().failNextSync();
+    first.link.setConnected(false);
+
+    Reply<WriteResponse.Outcome> write = fixture.startWrite(first, createIndexItem("a", "2"));
+    fixture.runForMillis(5000);
+
+    assertThat(second.machine.getHaltReason()).contains("fsync");
+    assertThat(write.done).isFalse();
+    first.link.setConnected(true);
+    second.start();
+    fixture.assertConverges(List.of(first, second));
+  }
+
+  /** Scenario 32. */
+  @Test
+  void lastCopyWithFullDiskKeepsItsWrites() {
+    second.crash();
+    fixture.put("a", "2");
+    first.machine.getDisk().setFull(true);
+    assertThat(
+            fixture
+                .await(fixture.startMaintenance(first, new MaintenanceRequest.Flush()))
+                .failure())
+        .isNotNull();
+    fixture.runForMillis(20_000);
+
+    first.machine.getDisk().setFull(false);
+
+    assertThat(fixture.get("a")).isEqualTo("2");
+    fixture.flush(first);
+  }
+
+  /** Scenario 32. */
+  @Test
+  void primaryWithFailedStoreIsReplaced() {
+    first.getStore().startFailing();
+    fixture.put("a", "2");
+
+    fixture.waitUntil(() -> fixture.getCopy(first) == null);
+    fixture.addCopy(first, null);
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(first.search("a")).isEqualTo("2");
+  }
+
+  /** Scenario 33. */
+  @Test
+  void fileCopyRestartsAfterCorruptChunkAndLostSource() {
+    fixture.rollOverWal();
+    AtomicInteger chunkCount = new AtomicInteger();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof Rpc.Reply reply
+                  && reply.result() instanceof FileCopyMessages.Chunk(byte[] bytes)) {
+                bytes[0] ^= (byte) (chunkCount.incrementAndGet() == 2 ? 1 : 0);
+              }
+              return true;
+            });
+    fixture.addCopy(third, null);
+    fixture.waitUntil(() -> chunkCount.get() > 5);
+    assertThat(fixture.isActive(third)).isFalse();
+
+    first.crash();
+    fixture.put("a", "2");
+
+    fixture.assertConverges(List.of(second, third));
+  }
+
+  /** Scenario 34. */
+  @Test
+  void fileCopyRespectsTheCeiling() {
+    Settings settings =
+        new Settings(
+            new TreeMap<>(Map.of("indices.recovery.max_bytes_per_sec", TextNode.valueOf("256kb"))));
+    fixture.master.commit(
+        builder -> builder.apply(new StateChange.PutSettings(settings, Settings.EMPTY)));
+    fixture.rollOverWal();
+
+    fixture.addCopy(third, null);
+    fixture.assertConverges(fixture.nodes);
+
+    CopyStats.Recovery recovery = fixture.getStats(third).recovery();
+    assertThat(recovery.elapsedNanos())
+        .isGreaterThan(
+            Nanos.ofSeconds(recovery.totalBytes() - FileCopyTarget.CHUNK_BYTES) / (256 << 10));
+  }
+
+  @Test
+  void shardThatCannotCommitDoesNotPinTheWal() {
+    ShardId otherShard = new ShardId(new IndexUuid(8), 0);
+    fixture.createIndex(otherShard, List.of(first));
+    fixture.runForMillis(100);
+    first.link.setConnected(false);
+    fixture.separate(first, second);
+    fixture.startWrite(first, createIndexItem("a", "uncommitted"));
+
+    for (int i = 0; i < 60; i++) {
+      WriteRequest.Shard attempt =
+          new WriteRequest.Shard(
+              otherShard, 1, 1, false, -1, List.of(createIndexItem("b", "x".repeat(40_000))));
+      getResults(
+          fixture.await(
+              fixture.startWrite(first, fixture.createRequestId(), RefreshPolicy.NONE, attempt)));
+      fixture.runForMillis(300);
+    }
+
+    assertThat(first.service.getStats().walSegmentCount())
+        .isLessThanOrEqualTo(DataNode.OPTIONS.retainedSegmentCount() + 1);
+    restartAll();
+    assertThat(fixture.get("a")).isEqualTo("uncommitted");
+  }
+
+  @Test
+  void restartWaitsForAllCopiesAndPromotesTheLongestLog() {
+    fixture.separate(first, second);
+    fixture.startWrite(first, createIndexItem("a", "2"));
+    fixture.runForMillis(100);
+    crashAll();
+    fixture.simulation.getNetwork().heal();
+    second.start();
+    fixture.runForMillis(25_000);
+    assertThat(fixture.findPrimary()).isNull();
+
+    first.start();
+
+    assertThat(fixture.get("a")).isEqualTo("2");
+  }
+
+  @Test
+  void restartedCopyNeitherServesNorConfirms() {
+    first.link.setConnected(false);
+    second.machine.kill();
+    second.start();
+
+    Reply<GetResponse.Outcome> get = fixture.startGet(first, "a");
+    fixture.runForMillis(10_000);
+
+    assertThat(get.done).isFalse();
+    assertThat(second.isReadable()).isFalse();
+  }
+
+  @Test
+  void oldDiskIsNeverPromoted() {
+    SimulatedDisk backup = second.machine.getDisk().copy();
+    fixture.put("a", "2");
+    crashAll();
+    second.machine.replaceDisk(backup);
+    second.start(true);
+    fixture.runForMillis(120_000);
+    assertThat(fixture.findPrimary()).isNull();
+
+    first.start();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(second.search("a")).isEqualTo("2");
+  }
+
+  @Test
+  void lateCopyThatHoldsMoreIsKeptAndReported() {
+    SimulatedDisk backup = second.machine.getDisk().copy();
+    fixture.put("a", "2");
+    fixture.flush(first);
+    crashAll();
+    second.machine.replaceDisk(backup);
+    second.start(false);
+    fixture.put("b", "1");
+
+    first.start();
+    fixture.runForMillis(30_000);
+
+    assertThat(fixture.isActive(first)).isFalse();
+    assertThat(fixture.getStats(first).phase()).isEqualTo(CopyStats.Phase.FAILED);
+    assertThat(first.search("a")).isEqualTo("2");
+  }
+
+  /** Scenario 20. */
+  @Test
+  void lastCopyOnEmptyDiskLeavesShardUnavailableUntilOverride() {
+    second.crash();
+    fixture.put("a", "2");
+    first.crash();
+    first.machine.replaceDisk(new SimulatedDisk());
+    first.start();
+    second.start();
+    fixture.runForMillis(120_000);
+    assertThat(fixture.findPrimary()).isNull();
+
+    acceptDataLoss(second);
+
+    assertThat(fixture.get("a")).isEqualTo("1");
+  }
+
+  /** Scenario 20. */
+  @Test
+  void lastCopyWithoutItsStoreIsNeverPromoted() throws IOException {
+    second.crash();
+    fixture.rollOverWal();
+    fixture.flush(first);
+    fixture.rollOverWal();
+    first.crash();
+    first.machine.getDisk().getRoot().openDirectory("stores").deleteFile(SHARD.toString());
+
+    first.start();
+    fixture.runForMillis(120_000);
+
+    assertThat(fixture.findPrimary()).isNull();
+    assertThat(ShardSupervisor.explainMissingPrimary(fixture.master.getState(), SHARD))
+        .contains("no in-sync copy remains");
+  }
+
+  @Test
+  void overrideRebuildsCopiesOfTheAbandonedHistory() {
+    second.crash();
+    fixture.put("a", "2");
+    fixture.flush(first);
+    first.crash();
+    second.start();
+    acceptDataLoss(second);
+    fixture.put("b", "1");
+
+    first.start();
+    fixture.addCopy(first, null);
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(first.search("a")).isEqualTo("1");
+  }
+
+  @Test
+  void copyWithCorruptWalIsNeverPromoted() throws IOException {
+    fixture.put("b", "2");
+    fixture.put("c", "3");
+    crashAll();
+    Disk wal = first.machine.getDisk().getRoot().openDirectory("wal");
+    try (DiskFile segment = wal.openFile(wal.listFiles().getFirst())) {
+      segment.write(4096 + 50, ByteBuffer.wrap(new byte[] {1, 2, 3, 4}));
+      segment.sync();
+    }
+    first.start();
+    fixture.runForMillis(120_000);
+    assertThat(fixture.findPrimary()).isNull();
+
+    second.start();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(first.search("b")).isEqualTo("2");
+    second.crash();
+    first.crash();
+    first.start();
+    assertThat(fixture.get("b")).isEqualTo("2");
+  }
+
+  @Test
+  void filesAreDeletedOnlyOnceTheReplacementIsInSync() throws IOException {
+    fixture.flush(first);
+    fixture.runForMillis(200);
+    fixture.flush(second);
+    long allocationId = fixture.getCopy(second).allocationId();
+    fixture.master.commit(
+        builder ->
+            builder.apply(
+                new StateChange.PutShard(
+                    SHARD,
+                    ShardSupervisor.retireCopy(
+                        builder.getState(), fixture.getRouting(), allocationId))));
+    fixture.runForMillis(10_000);
+    assertThat(second.stores.listShards()).containsExactly(SHARD);
+
+    fixture.addCopy(third, null);
+    fixture.assertConverges(List.of(first, third));
+    fixture.runForMillis(100);
+
+    assertThat(second.stores.listShards()).isEmpty();
+  }
+
+  private void crashAll() {
+    first.machine.losePower();
+    second.machine.losePower();
+    fixture.master.commit(
+        builder -> List.of(first, second).forEach(node -> node.markOnline(builder, false)));
+  }
+
+  private void restartAll() {
+    crashAll();
+    fixture.simulation.getNetwork().heal();
+    first.start();
+    second.start();
+  }
+
+  private void acceptDataLoss(DataNode node) {
+    fixture.master.commit(
+        builder ->
+            fixture.master.execute(
+                builder,
+                node.runtime.getIdentity(),
+                new AcceptDataLossRequest(SHARD, node.getId())));
+  }
+}

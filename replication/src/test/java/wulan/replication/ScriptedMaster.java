@@ -1,0 +1,98 @@
+package wulan.replication;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import wulan.master.MasterContext;
+import wulan.master.shard.ShardSupervisor;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.Request;
+import wulan.runtime.Rpc;
+import wulan.runtime.Scheduler;
+import wulan.simulation.Simulation;
+import wulan.state.ClusterState;
+import wulan.state.MasterRequest;
+import wulan.state.NodeReport;
+import wulan.state.PutMappingRequest;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.StateDelta;
+
+/**
+ * A master with the real {@link ShardSupervisor}, but no consensus, allocator or failure detector:
+ * the test decides when nodes go offline and when states reach them.
+ */
+final class ScriptedMaster implements MasterContext {
+  private final Scheduler scheduler;
+  private final ShardSupervisor supervisor = new ShardSupervisor(this);
+  private final List<ClusterState> states = new ArrayList<>(List.of(ClusterState.EMPTY));
+  private final List<List<StateChange>> deltas = new ArrayList<>(List.of(List.of()));
+  final List<MasterRequest> executedRequests = new ArrayList<>();
+  final List<NodeId> unreachablePeers = new ArrayList<>();
+
+  ScriptedMaster(Simulation simulation) {
+    scheduler = simulation.addMachine("master").start().getLane(Lane.Kind.STATE).scheduler();
+    scheduler.scheduleRepeating(Nanos.ofMillis(100), () -> commit(_ -> {}));
+  }
+
+  ClusterState getState() {
+    return states.getLast();
+  }
+
+  ClusterState getState(long version) {
+    return states.get((int) version);
+  }
+
+  List<StateChange> getChanges(long version) {
+    return deltas.get((int) version);
+  }
+
+  /** Commits one batch. */
+  void commit(Consumer<StateBuilder> batch) {
+    ClusterState state = getState();
+    StateBuilder builder = new StateBuilder(state);
+    batch.accept(builder);
+    supervisor.reconcile(builder);
+    if (!builder.getChanges().isEmpty()) {
+      deltas.add(builder.getChanges());
+      states.add(
+          state.apply(new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges())));
+    }
+  }
+
+  void execute(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    executedRequests.add(request);
+    if (request instanceof PutMappingRequest(List<IndexUuid> indices, JsonNode patch)) {
+      builder.apply(new StateChange.MergeMapping(indices.getFirst(), patch));
+    } else {
+      supervisor.executeRequest(builder, sender, request);
+    }
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public NodeReport getNodeReport(NodeId nodeId) {
+    return null;
+  }
+
+  @Override
+  public void reportUnreachablePeer(NodeId reporter, NodeId peer) {
+    unreachablePeers.add(peer);
+  }
+
+  @Override
+  public <R extends Message, Q extends Request<R>> void registerQueryHandler(
+      Class<Q> type, Rpc.Handler<Q, R> handler) {
+    throw new AssertionError("unexpected query type " + type);
+  }
+}

@@ -1,0 +1,139 @@
+package wulan.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
+import wulan.runtime.Scheduler;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+import wulan.state.MasterRequest;
+
+/** One process's connection to the {@link ScriptedMaster}, polled every few milliseconds. */
+final class ScriptedMasterLink implements ClusterView, MasterClient {
+  private static final long POLL_NANOS = Nanos.ofMillis(5);
+
+  private final ScriptedMaster master;
+  private final NodeIdentity identity;
+  private final Scheduler scheduler;
+  private final List<Listener> listeners = new ArrayList<>();
+  private final Waiters waiters = new Waiters();
+  private final List<Runnable> pendingRequests = new ArrayList<>();
+  private ClusterState state = ClusterState.EMPTY;
+
+  /** While false, requests are held; they still execute later, even after their timeout. */
+  boolean sendsRequests = true;
+
+  boolean receivesStates = true;
+
+  ScriptedMasterLink(ScriptedMaster master, NodeRuntime runtime) {
+    this.master = master;
+    this.identity = runtime.getIdentity();
+    this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    scheduler.scheduleRepeating(POLL_NANOS, this::poll);
+  }
+
+  void setConnected(boolean connected) {
+    sendsRequests = connected;
+    receivesStates = connected;
+  }
+
+  boolean hasPendingRequests() {
+    return !pendingRequests.isEmpty();
+  }
+
+  void deliverRequests() {
+    List<Runnable> requests = List.copyOf(pendingRequests);
+    pendingRequests.clear();
+    requests.forEach(Runnable::run);
+  }
+
+  @Override
+  public ClusterState getState() {
+    return state;
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void awaitState(
+      Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback) {
+    waiters.await(
+        () -> condition.test(state),
+        scheduler.getNanos() + timeoutNanos,
+        callback.onResult(_ -> callback.onSuccess(state)));
+  }
+
+  @Override
+  public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
+    callback.onSuccess(state);
+  }
+
+  @Override
+  public void submit(
+      MasterRequest request,
+      Completion completion,
+      long timeoutNanos,
+      Callback<ClusterState> callback) {
+    AtomicLong version = new AtomicLong(Long.MAX_VALUE);
+    AtomicReference<WulanException> refusal = new AtomicReference<>();
+    pendingRequests.add(
+        () -> {
+          try {
+            master.commit(builder -> master.execute(builder, identity, request));
+          } catch (WulanException failure) {
+            refusal.set(failure);
+          }
+          version.set(master.getState().version());
+        });
+    awaitState(
+        applied -> applied.version() >= version.get(),
+        timeoutNanos,
+        callback.onResult(
+            applied -> {
+              if (refusal.get() != null) {
+                callback.onFailure(refusal.get());
+              } else {
+                callback.onSuccess(applied);
+              }
+            }));
+  }
+
+  @Override
+  public <R extends Message> void query(
+      Request<R> request, long timeoutNanos, Callback<R> callback) {
+    throw new AssertionError("unexpected query " + request);
+  }
+
+  private void poll() {
+    if (sendsRequests) {
+      deliverRequests();
+    }
+    while (receivesStates && state.version() < master.getState().version()) {
+      ClusterState previous = state;
+      boolean snapshot = previous.version() == 0;
+      state = snapshot ? master.getState() : master.getState(previous.version() + 1);
+      listeners.forEach(
+          listener ->
+              listener.onStateApplied(
+                  previous, state, snapshot ? null : master.getChanges(state.version())));
+    }
+    waiters.completeSatisfied();
+    waiters.failExpired(
+        scheduler.getNanos(), () -> new Failure(503, "timeout_exception", "no such state"));
+  }
+}

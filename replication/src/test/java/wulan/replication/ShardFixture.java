@@ -1,0 +1,333 @@
+package wulan.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.replication.protocol.CopyStats;
+import wulan.replication.protocol.CopyStatsRequest;
+import wulan.replication.protocol.GetRequest;
+import wulan.replication.protocol.GetResponse;
+import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.MaintenanceResponse;
+import wulan.replication.protocol.WriteRequest;
+import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.Lane;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
+import wulan.runtime.Rpc;
+import wulan.runtime.ShardId;
+import wulan.simulation.Simulation;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateChange;
+import wulan.state.mapping.Mapping;
+
+/** One shard on simulated data nodes, with a client that sends single attempts. */
+final class ShardFixture {
+  static final ShardId SHARD = new ShardId(new IndexUuid(7), 0);
+  static final long TIMEOUT_NANOS = Nanos.ofSeconds(60);
+
+  /** The outcome of a call, null until it arrives or if the transport fails. */
+  static final class Reply<T> {
+    T value;
+    boolean done;
+  }
+
+  final Simulation simulation;
+  final ScriptedMaster master;
+  final List<DataNode> nodes = new ArrayList<>();
+  private final Rpc client;
+  private long nextId = 1;
+
+  /**
+   * Starts three nodes, and a shard with copies on the first {@code copyCount}; node 0 is primary.
+   */
+  ShardFixture(long seed, int copyCount) {
+    simulation = new Simulation(seed);
+    master = new ScriptedMaster(simulation);
+    client = simulation.addMachine("client").start().getLane(Lane.Kind.DATA).rpc();
+    for (int i = 0; i < 3; i++) {
+      nodes.add(new DataNode(simulation.addMachine("data-" + i), master));
+    }
+    createIndex(SHARD, nodes.subList(0, copyCount));
+    waitUntil(() -> nodes.subList(0, copyCount).stream().allMatch(node -> node.getStore() != null));
+    runForMillis(50);
+  }
+
+  void createIndex(ShardId shardId, List<DataNode> holders) {
+    Mapping mapping =
+        Mapping.EMPTY.merge(Json.parse(toBytes("{'properties':{'value':{'type':'keyword'}}}")));
+    IndexMetadata index =
+        new IndexMetadata(
+            shardId.index(),
+            "index-" + shardId.index(),
+            1,
+            holders.size() - 1,
+            Settings.EMPTY,
+            mapping,
+            new TreeMap<>());
+    List<ShardCopy> copies =
+        holders.stream().map(node -> new ShardCopy(nextId++, node.getId(), 0, 0)).toList();
+    master.commit(
+        builder -> {
+          builder.apply(new StateChange.PutIndex(index));
+          builder.apply(
+              new StateChange.PutShard(shardId, ShardRouting.UNASSIGNED.withCopies(copies)));
+        });
+  }
+
+  /** Does what the allocator does; {@code replaced} is null unless this is a relocation. */
+  void addCopy(DataNode node, DataNode replaced) {
+    List<ShardCopy> copies = new ArrayList<>(getRouting().copies());
+    copies.add(
+        new ShardCopy(
+            nextId++, node.getId(), 0, replaced == null ? 0 : getCopy(replaced).allocationId()));
+    master.commit(
+        builder -> builder.apply(new StateChange.PutShard(SHARD, getRouting().withCopies(copies))));
+  }
+
+  ShardRouting getRouting() {
+    return master.getState().getShard(SHARD);
+  }
+
+  ShardCopy getCopy(DataNode node) {
+    return getRouting().findCopy(node.getId());
+  }
+
+  boolean isActive(DataNode node) {
+    return getCopy(node) != null && getCopy(node).isActive(master.getState());
+  }
+
+  /** Returns the node of the active primary, or null. */
+  DataNode findPrimary() {
+    return findPrimary(SHARD);
+  }
+
+  DataNode findPrimary(ShardId shardId) {
+    ShardCopy copy = master.getState().getShard(shardId).findActivePrimary(master.getState());
+    return copy == null
+        ? null
+        : nodes.stream().filter(node -> node.getId().equals(copy.nodeId())).findAny().orElse(null);
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    simulation.runUntil(condition, 2 * TIMEOUT_NANOS);
+  }
+
+  void runForMillis(long millis) {
+    simulation.runFor(Nanos.ofMillis(millis));
+  }
+
+  <T> T await(Reply<T> reply) {
+    waitUntil(() -> reply.done);
+    return reply.value;
+  }
+
+  void separate(DataNode first, DataNode second) {
+    simulation.getNetwork().partition(List.of(first.getAddress()), List.of(second.getAddress()));
+  }
+
+  /** Loses the messages of {@code type} that are sent to {@code destination}, until cancelled. */
+  Cancellable dropMessages(Class<?> type, DataNode destination) {
+    return simulation
+        .getNetwork()
+        .addFilter(
+            (_, address, message) ->
+                !(address.equals(destination.getAddress()) && type.isInstance(message)));
+  }
+
+  long createRequestId() {
+    return nextId++;
+  }
+
+  Reply<WriteResponse.Outcome> startWrite(DataNode node, WriteItem... items) {
+    return startWrite(
+        node, createRequestId(), RefreshPolicy.NONE, createAttempt(node, 1, -1, items));
+  }
+
+  /** Describes an attempt under the term that {@code node} believes in. */
+  WriteRequest.Shard createAttempt(
+      DataNode node, int attempt, long knownCommitPoint, WriteItem... items) {
+    return new WriteRequest.Shard(
+        SHARD,
+        getKnownState(node).getShard(SHARD).primaryTerm(),
+        attempt,
+        attempt > 1,
+        knownCommitPoint,
+        List.of(items));
+  }
+
+  Reply<WriteResponse.Outcome> startWrite(
+      DataNode node, long requestId, RefreshPolicy refresh, WriteRequest.Shard shard) {
+    return call(
+        node,
+        new WriteRequest(
+            requestId, getKnownState(node).version(), TIMEOUT_NANOS, refresh, List.of(shard)),
+        response -> response.shards().getFirst());
+  }
+
+  List<WriteResult> write(WriteItem... items) {
+    waitUntil(() -> findPrimary() != null);
+    return getResults(await(startWrite(findPrimary(), items)));
+  }
+
+  /** Indexes a document, and expects the acknowledgement. */
+  WriteResult.Success put(String id, String value) {
+    return (WriteResult.Success) write(createIndexItem(id, value)).getFirst();
+  }
+
+  /** Writes enough to make the WAL release its oldest segments. */
+  void rollOverWal() {
+    for (int i = 0; i < 40; i++) {
+      put("filler-" + i, "x".repeat(40_000));
+      runForMillis(100);
+    }
+  }
+
+  Reply<GetResponse.Outcome> startGet(DataNode node, String id) {
+    return call(
+        node,
+        new GetRequest(
+            getKnownState(node).version(),
+            TIMEOUT_NANOS,
+            List.of(new GetRequest.Shard(SHARD, List.of(id), true))),
+        response -> response.shards().getFirst());
+  }
+
+  /** Returns the {@code value} field of the document on the primary, or null. */
+  String get(String id) {
+    waitUntil(() -> findPrimary() != null);
+    return toText(
+        ((GetResponse.Completed) await(startGet(findPrimary(), id))).documents().getFirst());
+  }
+
+  Reply<MaintenanceResponse.Outcome> startMaintenance(
+      DataNode node, MaintenanceRequest.Action action) {
+    return call(
+        node,
+        new MaintenanceRequest(
+            getKnownState(node).version(), TIMEOUT_NANOS, action, List.of(SHARD)),
+        response -> response.shards().getFirst());
+  }
+
+  void refresh() {
+    assertThat(await(startMaintenance(findPrimary(), new MaintenanceRequest.Refresh())).failure())
+        .isNull();
+  }
+
+  void flush(DataNode node) {
+    assertThat(await(startMaintenance(node, new MaintenanceRequest.Flush())).failure()).isNull();
+  }
+
+  CopyStats getStats(DataNode node) {
+    return await(
+        call(
+            node,
+            new CopyStatsRequest(List.of(SHARD.index())),
+            response -> response.copies().getFirst()));
+  }
+
+  /** Expects the copies on {@code holders} to become active, with equal documents. */
+  void assertConverges(List<DataNode> holders) {
+    waitUntil(() -> holders.stream().allMatch(this::isActive));
+    refresh();
+    for (DataNode node : holders) {
+      waitUntil(node::isReadable);
+      assertThat(describeDocuments(node)).isEqualTo(describeDocuments(findPrimary()));
+    }
+  }
+
+  static List<WriteResult> getResults(WriteResponse.Outcome outcome) {
+    assertThat(outcome).isInstanceOf(WriteResponse.Completed.class);
+    return ((WriteResponse.Completed) outcome).results();
+  }
+
+  static WriteItem createIndexItem(String id, String value) {
+    return createItem(id, new WriteItem.Index(toSource(value)));
+  }
+
+  static WriteItem createItem(String id, WriteItem.Action action) {
+    return new WriteItem(id, null, action, WriteItem.Condition.NONE);
+  }
+
+  static byte[] toSource(String value) {
+    return toBytes("{'value':'" + value + "'}");
+  }
+
+  static byte[] toBytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  static String toText(StoredDocument document) {
+    return document == null || document.deleted()
+        ? null
+        : Json.parse(document.source()).path("value").asText();
+  }
+
+  private static List<String> describeDocuments(DataNode node) {
+    return node.getStore().getSearchableDocuments().entrySet().stream()
+        .map(
+            entry ->
+                "%s %d/%d %d"
+                    .formatted(
+                        entry.getKey(),
+                        entry.getValue().primaryTerm(),
+                        entry.getValue().seqNo(),
+                        Arrays.hashCode(entry.getValue().source())))
+        .toList();
+  }
+
+  /** A node that is cut off from the master is addressed by a coordinator that is as stale. */
+  private ClusterState getKnownState(DataNode node) {
+    return node.link.receivesStates ? master.getState() : node.link.getState();
+  }
+
+  private <R extends Message, T> Reply<T> call(
+      DataNode node, Request<R> request, Function<R, T> extractor) {
+    Reply<T> reply = new Reply<>();
+    send(node, request, extractor, reply);
+    return reply;
+  }
+
+  /** Sends again if only a connection to an earlier process of the node was reset. */
+  private <R extends Message, T> void send(
+      DataNode node, Request<R> request, Function<R, T> extractor, Reply<T> reply) {
+    NodeRuntime process = node.runtime;
+    client.call(
+        node.getAddress(),
+        request,
+        TIMEOUT_NANOS + Nanos.ofSeconds(10),
+        Callback.of(
+            response -> {
+              reply.value = extractor.apply(response);
+              reply.done = true;
+            },
+            failure -> {
+              if (failure.hasType(Rpc.DISCONNECTED)
+                  && node.machine.isRunning()
+                  && node.runtime == process) {
+                send(node, request, extractor, reply);
+              } else {
+                reply.done = true;
+              }
+            }));
+  }
+}

@@ -1,0 +1,183 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.replication.ShardFixture.createIndexItem;
+import static wulan.replication.ShardFixture.createItem;
+import static wulan.replication.ShardFixture.getResults;
+import static wulan.replication.ShardFixture.toBytes;
+import static wulan.replication.ShardFixture.toSource;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.replication.ShardFixture.Reply;
+import wulan.replication.protocol.WriteRequest;
+import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Failure;
+import wulan.runtime.Message;
+
+/** Versions, conditions, partial updates, dynamic mappings and limits on a healthy shard. */
+final class WriteSemanticsTest {
+  private final ShardFixture fixture = new ShardFixture(1, 2);
+  private final DataNode primary = fixture.nodes.get(0);
+  private final DataNode replica = fixture.nodes.get(1);
+
+  @Test
+  void executesItemsOfOneRequestInOrder() {
+    List<WriteResult> results =
+        fixture.write(
+            createItem("a", new WriteItem.Update(toSource("0"), null, true, false)),
+            createItem("a", new WriteItem.Create(toSource("1"))),
+            createItem("a", new WriteItem.Create(toSource("2"))),
+            createItem("a", new WriteItem.Update(toSource("1"), null, true, false)),
+            createItem("a", new WriteItem.Update(toSource("1"), null, false, false)),
+            createItem("a", new WriteItem.Delete()),
+            createItem("a", new WriteItem.Delete()),
+            createItem("a", new WriteItem.Update(toSource("3"), toSource("upsert"), true, false)));
+
+    assertThat(results.stream().map(WriteSemanticsTest::describe))
+        .containsExactly(
+            "404",
+            "CREATED 1",
+            "409",
+            "NOOP 1",
+            "UPDATED 2",
+            "DELETED 3",
+            "NOT_FOUND 4",
+            "CREATED 5");
+    assertThat(fixture.get("a")).isEqualTo("upsert");
+  }
+
+  @Test
+  void checksSequenceNumberAndTerm() {
+    WriteResult.Success first = fixture.put("a", "1");
+    WriteItem.Condition condition = new WriteItem.IfSeqNo(first.seqNo(), first.primaryTerm());
+    WriteItem item = new WriteItem("a", null, new WriteItem.Index(toSource("2")), condition);
+
+    assertThat(first.successfulCopyCount()).isEqualTo(2);
+    assertThat(fixture.write(item, item).stream().map(WriteSemanticsTest::describe))
+        .containsExactly("UPDATED 2", "409");
+  }
+
+  /** Scenario 22. */
+  @Test
+  void tombstoneRefusesOlderExternalVersionAfterFailoverAndRestart() {
+    fixture.write(
+        new WriteItem("a", null, new WriteItem.Delete(), new WriteItem.ExternalVersion(3, false)));
+    fixture.rollOverWal();
+    primary.crash();
+    replica.crash();
+    replica.start();
+
+    List<WriteResult> results =
+        fixture.write(
+            new WriteItem(
+                "a",
+                null,
+                new WriteItem.Index(toSource("late")),
+                new WriteItem.ExternalVersion(2, false)),
+            new WriteItem(
+                "a",
+                null,
+                new WriteItem.Index(toSource("equal")),
+                new WriteItem.ExternalVersion(3, false)));
+
+    assertThat(results.stream().map(WriteSemanticsTest::describe)).containsExactly("409", "409");
+    assertThat(fixture.get("a")).isNull();
+  }
+
+  @Test
+  void commitsNewFieldsOfOneRequestInOneMappingChange() {
+    WriteItem[] items =
+        IntStream.range(0, 50)
+            .mapToObj(
+                i -> createItem("id-" + i, new WriteItem.Index(toBytes("{'field" + i + "':1}"))))
+            .toArray(WriteItem[]::new);
+
+    assertThat(fixture.write(items)).allMatch(WriteResult.Success.class::isInstance);
+    assertThat(fixture.master.executedRequests).hasSize(1);
+  }
+
+  /** Scenario 12. */
+  @Test
+  void oneFieldTypeWinsAndReplicaAwaitsTheMapping() {
+    replica.link.receivesStates = false;
+    Reply<WriteResponse.Outcome> number =
+        fixture.startWrite(primary, createItem("a", new WriteItem.Index(toBytes("{'size':1}"))));
+    Reply<WriteResponse.Outcome> text =
+        fixture.startWrite(primary, createItem("b", new WriteItem.Index(toBytes("{'size':'L'}"))));
+
+    assertThat(
+            Stream.of(number, text)
+                .map(reply -> describe(getResults(fixture.await(reply)).getFirst())))
+        .containsExactlyInAnyOrder("CREATED 1", "400");
+    fixture.runForMillis(2000);
+    assertThat(replica.getStore().getAppliedDocuments()).isEmpty();
+    replica.link.receivesStates = true;
+    fixture.assertConverges(List.of(primary, replica));
+  }
+
+  @Test
+  void writesWithRefreshAreSearchableOnEveryCopyWhenAnswered() {
+    for (RefreshPolicy policy : List.of(RefreshPolicy.IMMEDIATE, RefreshPolicy.WAIT_FOR)) {
+      WriteRequest.Shard attempt =
+          fixture.createAttempt(primary, 1, -1, createIndexItem("a", policy.name()));
+      getResults(
+          fixture.await(fixture.startWrite(primary, fixture.createRequestId(), policy, attempt)));
+
+      assertThat(primary.search("a")).isEqualTo(policy.name());
+      assertThat(replica.search("a")).isEqualTo(policy.name());
+    }
+  }
+
+  @Test
+  void idleShardSendsOnlyLeaseRounds() {
+    fixture.put("a", "1");
+    fixture.runForMillis(3000);
+    List<Message> messages = new ArrayList<>();
+    fixture.simulation.getNetwork().addFilter((_, _, message) -> messages.add(message));
+
+    fixture.runForMillis(20_000);
+
+    assertThat(messages).hasSizeLessThanOrEqualTo(33);
+    assertThat(replica.isReadable()).isTrue();
+    assertThat(replica.search("a")).isEqualTo("1");
+  }
+
+  /** Scenarios 39 and 40. */
+  @Test
+  void stalledReplicaCausesRejectionsAndOneRemoval() {
+    replica.machine.setDiskStalled(true);
+    List<Reply<WriteResponse.Outcome>> replies =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                i -> fixture.startWrite(primary, createIndexItem("id-" + i, "x".repeat(2000))))
+            .toList();
+
+    List<WriteResponse.Outcome> outcomes = replies.stream().map(fixture::await).toList();
+
+    assertThat(outcomes).anyMatch(WriteResponse.Completed.class::isInstance);
+    assertThat(outcomes)
+        .filteredOn(outcome -> !(outcome instanceof WriteResponse.Completed))
+        .hasSizeGreaterThan(1000)
+        .allMatch(
+            outcome ->
+                outcome instanceof WriteResponse.NotExecuted(Failure failure)
+                    && failure.status() == 429);
+    assertThat(fixture.master.executedRequests).hasSize(1);
+    replica.machine.setDiskStalled(false);
+    fixture.assertConverges(List.of(primary, replica));
+  }
+
+  private static String describe(WriteResult result) {
+    return switch (result) {
+      case WriteResult.Success success -> success.kind() + " " + success.version();
+      case WriteResult.Failed(Failure failure) -> Integer.toString(failure.status());
+    };
+  }
+}

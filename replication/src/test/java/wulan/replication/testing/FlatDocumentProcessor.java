@@ -1,0 +1,43 @@
+package wulan.replication.testing;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import wulan.replication.DocumentProcessor;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
+
+/** Handles flat JSON objects whose fields are {@code long} or {@code keyword}. */
+public final class FlatDocumentProcessor implements DocumentProcessor {
+  @Override
+  public JsonNode validateDocument(IndexMetadata index, String id, byte[] source) {
+    JsonNode mapped = index.mapping().toJson().path("properties");
+    ObjectNode added = Json.createObject();
+    for (Map.Entry<String, JsonNode> field : Json.parse(source).properties()) {
+      String type = field.getValue().isNumber() ? "long" : "keyword";
+      if (!mapped.has(field.getKey())) {
+        added.putObject(field.getKey()).put("type", type);
+      } else if (!mapped.get(field.getKey()).path("type").asText().equals(type)) {
+        throw new WulanException(
+            400, "mapper_parsing_exception", "field [" + field.getKey() + "] is not a " + type);
+      }
+    }
+    return added.isEmpty() ? null : Json.createObject().set("properties", added);
+  }
+
+  @Override
+  public JsonNode combineMappingPatches(IndexMetadata index, List<JsonNode> patches) {
+    ObjectNode combined = Json.createObject();
+    patches.reversed().forEach(patch -> combined.setAll((ObjectNode) patch.get("properties")));
+    return Json.createObject().set("properties", combined);
+  }
+
+  @Override
+  public byte[] mergeSource(byte[] source, byte[] partial) {
+    ObjectNode original = (ObjectNode) Json.parse(source);
+    ObjectNode merged = original.deepCopy().setAll((ObjectNode) Json.parse(partial));
+    return merged.equals(original) ? null : Json.toBytes(merged);
+  }
+}
