@@ -2,8 +2,10 @@ package wulan.server;
 
 import java.io.Closeable;
 import java.io.IOException;
+import wulan.coordinator.search.ShardSearchService;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SourceProcessor;
+import wulan.engine.search.LuceneNodeSearcher;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.replication.ReplicationOptions;
 import wulan.replication.ReplicationService;
@@ -11,11 +13,13 @@ import wulan.server.runtime.FileDisk;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
+import wulan.state.ShardSearchCounter;
 
 /** The modules that only a data node has: shard storage, replication and shard search. */
 final class DataServices implements Closeable {
   final LuceneStoreProvider stores;
   final ReplicationService replication;
+  final ShardSearchService search;
 
   DataServices(
       ProcessRuntime runtime, ClusterView view, MasterClient masterClient, IndexSchemas schemas)
@@ -31,6 +35,14 @@ final class DataServices implements Closeable {
             stores,
             new SourceProcessor(schemas),
             ReplicationOptions.forHeap(Runtime.getRuntime().maxMemory()));
+    search =
+        new ShardSearchService(
+            runtime,
+            view,
+            replication.getReadLeases(),
+            new LuceneNodeSearcher(stores, schemas),
+            new ShardSearchCounter(),
+            replication::recordSearchLatency);
   }
 
   @Override

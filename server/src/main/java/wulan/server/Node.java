@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.rest.http.ActiveRequests;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.HttpServer;
 import wulan.rest.http.OriginGuard;
@@ -34,6 +35,7 @@ public final class Node implements Closeable {
   private final ProcessRuntime runtime;
   private final NodeAssembly assembly;
   private final EventLoopGroup httpLoops;
+  private final GracefulStop gracefulStop;
 
   /** Starts a node. {@code haltAction} ends it abruptly after a failed fsync or a defect. */
   public Node(NodeOptions options, Runnable haltAction) throws IOException {
@@ -62,6 +64,7 @@ public final class Node implements Closeable {
             : new OriginGuard(
                 false,
                 new CredentialGuard(security.readAdminSecretHash(), assembly.getClusterView()));
+    ActiveRequests activeRequests = new ActiveRequests();
     HttpServer httpServer =
         new HttpServer(
             assembly.getRouter(),
@@ -69,11 +72,20 @@ public final class Node implements Closeable {
             runtime.getPool(NodeRuntime.Pool.WRITE),
             guard,
             (_, _, _, _) -> {},
+            activeRequests,
             security == null ? null : security.createHttpContext(),
             options.getMaxBodyBytes());
     ChannelFuture transportBinding = runtime.getTransport().bind(options.getTransportBindAddress());
     ChannelFuture httpBinding =
         httpServer.bind(options.getHttpBindAddress(), httpLoops, EventLoops.getServerChannelType());
+    gracefulStop =
+        new GracefulStop(
+            runtime,
+            assembly.getClusterView(),
+            assembly.getMasterClient(),
+            assembly.getMasterService(),
+            httpBinding.channel(),
+            activeRequests);
     runtime.startLoops();
     awaitBinding(transportBinding, options.getTransportBindAddress());
     awaitBinding(httpBinding, options.getHttpBindAddress());
@@ -87,7 +99,7 @@ public final class Node implements Closeable {
 
   /** Moves this node's primaries and mastership to other nodes, waiting a bounded time. */
   public void handOverDuties() {
-    assembly.handOverDuties();
+    gracefulStop.run();
   }
 
   /** Stops at once, as a kill would, and releases the threads, ports and files. */

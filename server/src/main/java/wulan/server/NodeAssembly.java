@@ -82,10 +82,12 @@ final class NodeAssembly implements Closeable {
     return router;
   }
 
-  void handOverDuties() {
-    if (masterService != null) {
-      masterService.handOverLeadership(() -> {});
-    }
+  MasterClient getMasterClient() {
+    return clusterService.getMasterClient();
+  }
+
+  @Nullable MasterService getMasterService() {
+    return masterService;
   }
 
   @Override

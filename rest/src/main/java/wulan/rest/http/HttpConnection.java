@@ -153,6 +153,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     context.channel().config().setAutoRead(queuedExchanges.isEmpty());
     if (exchange != null) {
       executing = true;
+      server.activeRequests().addRequest();
       exchange.execute(
           context.executor(),
           context.alloc(),
@@ -163,7 +164,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Callable from any thread; the listener runs on the connection's loop. */
   private void sendResponse(
       ChannelHandlerContext context, HttpRequest request, FullHttpResponse response) {
-    boolean keepAlive = HttpUtil.isKeepAlive(request);
+    boolean keepAlive = HttpUtil.isKeepAlive(request) && !server.activeRequests().isDraining();
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
     if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
       response
@@ -174,6 +175,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     Future<?> sendTimer = write.isDone() ? null : scheduleClose(context);
     write.addListener(
         result -> {
+          server.activeRequests().removeRequest();
           if (sendTimer != null) {
             sendTimer.cancel(false);
           }

@@ -30,6 +30,7 @@ public record HttpServer(
     Executor parsingExecutor,
     RequestGuard guard,
     RequestObserver observer,
+    ActiveRequests activeRequests,
     @Nullable SslContext sslContext,
     long maxBodyBytes) {
   private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;

@@ -1,0 +1,104 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminCommandTest {
+  @TempDir Path directory;
+
+  private static int runAdmin(TestCluster cluster, String... arguments) {
+    return Wulan.createCommandLine()
+        .execute(
+            Stream.of(
+                    Stream.of("admin"),
+                    Stream.of(arguments),
+                    Stream.of("--url", cluster.getUri(0).toString()))
+                .flatMap(words -> words)
+                .toArray(String[]::new));
+  }
+
+  private static void writeListings(TestCluster cluster, int firstId, int count) {
+    String bulk =
+        IntStream.range(firstId, firstId + count)
+            .mapToObj(id -> "{\"index\":{\"_id\":\"" + id + "\"}}\n{\"price\":" + id + "}\n")
+            .collect(Collectors.joining());
+    assertThat(cluster.sendOk("POST", "/listings/_bulk", bulk).path("errors").asBoolean(true))
+        .isFalse();
+  }
+
+  private static int countListings(TestCluster cluster) {
+    cluster.sendOk("POST", "/listings/_refresh", null);
+    return cluster.sendOk("GET", "/listings/_count", null).path("count").asInt();
+  }
+
+  @Test
+  void addsDrainsAndForgetsDataNodeWithoutLosingListings() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      cluster.sendOk("PUT", "/listings", "{\"settings\":{\"number_of_shards\":4}}");
+      writeListings(cluster, 0, 200);
+      cluster.addNode();
+      assertThat(runAdmin(cluster, "drain", "node-9")).isEqualTo(1);
+      assertThat(runAdmin(cluster, "forget", "node-1")).isEqualTo(1);
+      assertThat(runAdmin(cluster, "drain", "node-1")).isZero();
+      cluster.stopNode(1);
+      cluster.waitForGreen();
+      assertThat(runAdmin(cluster, "forget", "node-1")).isZero();
+      assertThat(runAdmin(cluster, "drain", "--undo", "node-1")).isZero();
+      assertThat(cluster.sendOk("GET", "/_cluster/settings", null).path("persistent")).isEmpty();
+      assertThat(cluster.sendOk("GET", "/_cat/shards?format=json", null).findValuesAsText("node"))
+          .hasSize(8)
+          .containsOnly("node-0", "node-2");
+      assertThat(countListings(cluster)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void promotesStaleCopyOnlyAfterDataLossIsAccepted() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      assertThat(runAdmin(cluster, "drain", "node-0")).isZero();
+      cluster.sendOk("PUT", "/listings", "{\"settings\":{\"number_of_shards\":1}}");
+      cluster.waitForGreen();
+      writeListings(cluster, 0, 10);
+      cluster.stopNode(1);
+      writeListings(cluster, 10, 5);
+      cluster.stopNode(2);
+      cluster.startNode(1);
+      assertThat(
+              cluster
+                  .sendOk(1, "GET", "/_cluster/health?wait_for_nodes=2", null)
+                  .path("status")
+                  .asText())
+          .isEqualTo("red");
+      assertThat(cluster.send("PUT", "/listings/_doc/x?timeout=200ms", "{}").status())
+          .isEqualTo(503);
+      assertThat(
+              cluster
+                  .sendOk(
+                      "GET",
+                      "/_cluster/allocation/explain",
+                      "{\"index\":\"listings\",\"shard\":0,\"primary\":true}")
+                  .toString())
+          .contains("node-2");
+      assertThat(
+              runAdmin(
+                  cluster,
+                  "accept-data-loss",
+                  "--index",
+                  "listings",
+                  "--shard",
+                  "0",
+                  "--node",
+                  "node-1"))
+          .isZero();
+      writeListings(cluster, 100, 1);
+      assertThat(countListings(cluster)).isEqualTo(11);
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.runtime.Json;
+import wulan.runtime.NodeAddress;
+import wulan.server.launcher.ClusterLauncher;
+import wulan.server.launcher.ClusterOptions;
+import wulan.server.launcher.Manifest;
+import wulan.server.launcher.NodeClient;
+import wulan.server.launcher.NodeProcess;
+import wulan.server.security.CertificateAuthority;
+
+class SecurityTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir Path directory;
+
+  private CertificateAuthority authority;
+  private String adminCredential;
+  private Manifest manifest;
+
+  @BeforeEach
+  void createCertificates() throws IOException {
+    authority = new CertificateAuthority(directory.resolve("certs"));
+    adminCredential =
+        "admin:" + authority.createFiles(List.of("127.0.0.1"), Duration.ofDays(1)).orElseThrow();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    if (manifest != null) {
+      manifest.killAll();
+    }
+  }
+
+  private Manifest startNodes(
+      String name, int nodeCount, CertificateAuthority issuer, List<NodeAddress> masters)
+      throws Exception {
+    ClusterOptions options = new ClusterOptions();
+    options.directory = directory.resolve(name);
+    options.masterCount = 0;
+    options.dataNodeCount = nodeCount;
+    options.heapSize = "256m";
+    options.host = "127.0.0.1";
+    options.firstHttpPort = TestCluster.findFreePortRange(nodeCount);
+    options.securityDirectory = issuer.getNodeDirectory().path();
+    options.masterAddresses = masters;
+    options.noWait = true;
+    return ClusterLauncher.startCluster(options);
+  }
+
+  private NodeClient.Response send(String credential, String method, String path, String body)
+      throws Exception {
+    return new NodeClient(authority.getNodeDirectory().getCaCertificate(), credential)
+        .send(
+            method,
+            manifest.nodes().getLast().http() + path,
+            body == null ? null : Json.parse(body),
+            TIMEOUT);
+  }
+
+  private void startCluster(int nodeCount) throws Exception {
+    manifest = startNodes("cluster", nodeCount, authority, List.of());
+    NodeClient client =
+        new NodeClient(authority.getNodeDirectory().getCaCertificate(), adminCredential);
+    TestCluster.waitUntil(
+        () ->
+            client
+                .fetchHealth(manifest.nodes().getLast())
+                .map(health -> health.path("number_of_nodes").asInt() == nodeCount)
+                .orElse(false));
+  }
+
+  @Test
+  void enforcesRolesByIndexPatternOverTls() throws Exception {
+    startCluster(2);
+    String secret =
+        send(
+                adminCredential,
+                "PUT",
+                "/_security/credentials/site",
+                "{\"read\":[\"listings-*\"],\"write\":[\"drafts\"]}")
+            .body()
+            .path("secret")
+            .asText();
+    String site = "site:" + secret;
+    assertThat(send(adminCredential, "PUT", "/listings-a/_doc/1", "{\"price\":1}").status())
+        .isEqualTo(201);
+    assertThat(send(adminCredential, "PUT", "/payments/_doc/1", "{\"card\":1}").status())
+        .isEqualTo(201);
+
+    assertThat(send(site, "GET", "/listings-a/_doc/1", null).status()).isEqualTo(200);
+    assertThat(send(site, "GET", "/listings-a*/_search", null).status()).isEqualTo(200);
+    assertThat(send(site, "PUT", "/drafts/_doc/1", "{}").status()).isEqualTo(201);
+    for (String refused :
+        List.of(
+            "PUT /listings-a/_doc/1 {}",
+            "GET /payments/_doc/1",
+            "GET /_search",
+            "GET /*/_count",
+            "GET /listings-a,payments/_search",
+            "GET /_search?index=payments",
+            "GET /-listings-a/_search",
+            "DELETE /drafts",
+            "GET /_cluster/state",
+            "GET /_cat/shards",
+            "PUT /_security/credentials/root {\"admin\":[\"*\"]}",
+            "POST /listings-a/_mget {\"docs\":[{\"_index\":\"payments\",\"_id\":\"1\"}]}",
+            "POST /_reindex {\"source\":{\"index\":\"payments\"},\"dest\":{\"index\":\"drafts\"}}",
+            "POST /_aliases {\"actions\":[{\"add\":{\"index\":\"payments\",\"alias\":\"listings-p\"}}]}")) {
+      String[] words = refused.split(" ");
+      assertThat(send(site, words[0], words[1], words.length > 2 ? words[2] : null).status())
+          .as(refused)
+          .isEqualTo(403);
+    }
+    assertThat(send(null, "GET", "/", null).status()).isEqualTo(401);
+    assertThat(send("site:wrong", "GET", "/", null).status()).isEqualTo(401);
+    assertThat(send(adminCredential, "DELETE", "/_security/credentials/site", null).status())
+        .isEqualTo(200);
+    assertThat(send(site, "GET", "/listings-a/_doc/1", null).status()).isEqualTo(401);
+
+    manifest.killAll();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(secret))
+            .as("%s holds the secret", file)
+            .isFalse();
+      }
+    }
+  }
+
+  @Test
+  void refusesNodeWithForeignCertificate() throws Exception {
+    startCluster(1);
+    CertificateAuthority foreignAuthority =
+        new CertificateAuthority(directory.resolve("foreign-certs"));
+    foreignAuthority.createFiles(List.of("127.0.0.1"), Duration.ofDays(1));
+    // The foreign node trusts the cluster, so that the refusal has to come from the cluster's side.
+    Files.copy(
+        authority.getNodeDirectory().getCaCertificate(),
+        foreignAuthority.getNodeDirectory().getCaCertificate(),
+        StandardCopyOption.REPLACE_EXISTING);
+    NodeProcess member = manifest.nodes().getFirst();
+    Manifest foreign =
+        startNodes("foreign", 1, foreignAuthority, List.of(NodeAddress.parse(member.transport())));
+    try {
+      TestCluster.waitUntil(
+          () -> Files.readString(Path.of(member.logFile())).contains("SSLHandshakeException"));
+      assertThat(
+              send(adminCredential, "GET", "/_cluster/health", null)
+                  .body()
+                  .path("number_of_nodes")
+                  .asInt())
+          .isEqualTo(1);
+    } finally {
+      foreign.killAll();
+    }
+  }
+
+  @Test
+  void refusesToListenUnprotectedBeyondLoopback() {
+    NodeOptions options = new NodeOptions();
+    options.roles = Set.of(NodeOptions.Role.MASTER);
+    options.httpBindAddress = new NodeAddress("0.0.0.0", 9200);
+    assertThatThrownBy(options::validate).hasMessageContaining("--insecure");
+  }
+}
