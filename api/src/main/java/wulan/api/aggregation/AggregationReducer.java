@@ -9,6 +9,9 @@ import wulan.api.aggregation.AggregationResult.HistogramBuckets;
 import wulan.api.aggregation.AggregationResult.RangeBuckets;
 import wulan.api.aggregation.AggregationResult.Stats;
 import wulan.api.aggregation.AggregationResult.TermBuckets;
+import wulan.api.aggregation.AggregationResult.TopHits;
+import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
 import wulan.runtime.WulanException;
 
 /**
@@ -85,6 +88,12 @@ public final class AggregationReducer {
             stats.sum() + other.sum(),
             Math.min(stats.min(), other.min()),
             Math.max(stats.max(), other.max()));
+      }
+      case TopHits(var hits) -> {
+        HitsRequest request = ((AggregationType.TopHits) aggregation.type()).request();
+        yield new TopHits(
+            Hits.merge(
+                List.of(hits, ((TopHits) right).hits()), request.sort(), request.getLimit()));
       }
       case DistinctValues values -> {
         DistinctCounter counter =

@@ -1,6 +1,7 @@
 package wulan.api.aggregation;
 
 import java.util.List;
+import wulan.api.search.Hits;
 
 /** The immutable result of one aggregation over some shards; see {@link AggregationReducer}. */
 public sealed interface AggregationResult {
@@ -54,4 +55,7 @@ public sealed interface AggregationResult {
    * @param registers HyperLogLog registers afterwards, and empty before
    */
   record DistinctValues(long[] hashes, byte[] registers) implements AggregationResult {}
+
+  /** Fetched hits; until the result is finished, also those before {@code from}. */
+  record TopHits(Hits hits) implements AggregationResult {}
 }

@@ -4,12 +4,13 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
+import wulan.api.search.HitsRequest;
 
 /** What an aggregation computes. */
 public sealed interface AggregationType {
   /** Returns whether the aggregation can have sub-aggregations. */
   default boolean hasBuckets() {
-    return !(this instanceof Metric || this instanceof Cardinality);
+    return !(this instanceof Metric || this instanceof Cardinality || this instanceof TopHits);
   }
 
   /**
@@ -91,4 +92,6 @@ public sealed interface AggregationType {
 
   /** The count is exact up to {@code precisionThreshold} values. */
   record Cardinality(ValueSource source, int precisionThreshold) implements AggregationType {}
+
+  record TopHits(HitsRequest request) implements AggregationType {}
 }

@@ -6,6 +6,8 @@ import wulan.api.aggregation.AggregationResult.FixedBuckets;
 import wulan.api.aggregation.AggregationResult.HistogramBuckets;
 import wulan.api.aggregation.AggregationResult.RangeBuckets;
 import wulan.api.aggregation.AggregationResult.TermBuckets;
+import wulan.api.aggregation.AggregationResult.TopHits;
+import wulan.api.search.HitsRequest;
 
 /** Turns one fully merged result into the buckets of the response, within the bucket limit. */
 final class ResultFinisher {
@@ -36,6 +38,10 @@ final class ResultFinisher {
       case RangeBuckets(var format, var buckets, var from, var to) ->
           new RangeBuckets(format, finishBuckets(aggregation, buckets), from, to);
       case FixedBuckets(var buckets) -> new FixedBuckets(finishBuckets(aggregation, buckets));
+      case TopHits(var hits) -> {
+        HitsRequest request = ((AggregationType.TopHits) aggregation.type()).request();
+        yield new TopHits(hits.slice(request.from(), request.size()));
+      }
       default -> result;
     };
   }

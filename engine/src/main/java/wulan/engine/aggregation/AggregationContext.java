@@ -3,10 +3,13 @@ package wulan.engine.aggregation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.apache.lucene.util.ArrayUtil;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.Bucket;
 import wulan.engine.query.QueryCompiler;
+import wulan.engine.search.HitFetcher;
+import wulan.engine.search.HitRanker;
 import wulan.runtime.WulanException;
 
 /** What the collectors of one {@link Aggregator} share: the schema and the memory account. */
@@ -22,11 +25,13 @@ final class AggregationContext {
   private static final AtomicLong RESERVED_BYTES = new AtomicLong();
 
   final QueryCompiler compiler;
+  final Function<HitRanker, HitFetcher> fetcherFactory;
   boolean needsScores;
   private long usedBytes;
   private long reservedBytes;
 
-  AggregationContext(QueryCompiler compiler) {
+  AggregationContext(QueryCompiler compiler, Function<HitRanker, HitFetcher> fetcherFactory) {
+    this.fetcherFactory = fetcherFactory;
     this.compiler = compiler;
   }
 

@@ -2,6 +2,7 @@ package wulan.engine.aggregation;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.IndexSearcher;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.engine.query.QueryCompiler;
+import wulan.engine.search.HitFetcher;
+import wulan.engine.search.HitRanker;
 import wulan.engine.store.ShardSnapshot;
 
 /**
@@ -31,9 +34,17 @@ public final class Aggregator implements AutoCloseable {
   private final DocumentBatch batch = new DocumentBatch(BATCH_SIZE);
 
   /** Throws a 400 if an aggregation does not fit the mapping. */
-  public Aggregator(List<Aggregation> aggregations, QueryCompiler compiler) {
-    context = new AggregationContext(compiler);
-    collectors = new CollectorGroup(context, aggregations, null);
+  public Aggregator(
+      List<Aggregation> aggregations,
+      QueryCompiler compiler,
+      Function<HitRanker, HitFetcher> fetcherFactory) {
+    context = new AggregationContext(compiler, fetcherFactory);
+    try {
+      collectors = new CollectorGroup(context, aggregations, null);
+    } catch (RuntimeException exception) {
+      context.releaseMemory();
+      throw exception;
+    }
   }
 
   /** Returns whether documents must be passed with their scores. */

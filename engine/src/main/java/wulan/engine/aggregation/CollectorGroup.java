@@ -95,6 +95,8 @@ final class CollectorGroup {
           new NestedCollector(context, nestedPath, path, children);
       case AggregationType.ReverseNested(var path) ->
           new ReverseNestedCollector(context, nestedPath, path, children);
+      case AggregationType.TopHits(var request) ->
+          new TopHitsCollector(context, request, nestedPath);
       case AggregationType.Metric metric -> new StatsCollector(context, metric);
       case AggregationType.Cardinality cardinality ->
           new CardinalityCollector(context, cardinality);

@@ -86,7 +86,13 @@ final class IndexSearch {
 
   PartialResult search(List<Shard> shards, Runnable checkDeadline) throws IOException {
     try (Aggregator aggregator =
-        body.aggregations().isEmpty() ? null : new Aggregator(body.aggregations(), compiler)) {
+        body.aggregations().isEmpty()
+            ? null
+            : new Aggregator(
+                body.aggregations(),
+                compiler,
+                topHitsRanker ->
+                    new HitFetcher(index.name(), schema, topHitsRanker, body.query(), compiler))) {
       return search(shards, aggregator, checkDeadline);
     }
   }

@@ -17,6 +17,7 @@ import wulan.api.aggregation.ValueSource;
 import wulan.api.query.Query;
 import wulan.rest.query.JsonOptions;
 import wulan.rest.query.QueryParser;
+import wulan.rest.search.HitsParser;
 import wulan.runtime.WulanException;
 
 /** Parses the {@code aggs} section of a search. Malformed input is a 400. */
@@ -96,6 +97,7 @@ public final class AggregationParser {
           case "min", "max", "sum", "avg", "stats", "value_count" ->
               new AggregationType.Metric(
                   MetricKind.valueOf(typeName.toUpperCase(Locale.ROOT)), parseValueSource(options));
+          case "top_hits" -> new AggregationType.TopHits(HitsParser.parseInnerHits(options));
           case "cardinality" ->
               new AggregationType.Cardinality(
                   parseValueSource(options),

@@ -22,14 +22,17 @@ import wulan.api.aggregation.DistinctCounter;
 import wulan.api.aggregation.Rounding;
 import wulan.api.aggregation.TermsRefinement;
 import wulan.api.aggregation.ValueFormat;
+import wulan.rest.search.HitsWriter;
 import wulan.runtime.Json;
 
 /** Writes finished aggregation results in OpenSearch's JSON format. */
 public final class AggregationWriter {
   private final JsonGenerator generator;
   private final boolean typedKeys;
+  private final boolean totalAsInteger;
 
-  private AggregationWriter(JsonGenerator generator, boolean typedKeys) {
+  private AggregationWriter(JsonGenerator generator, boolean typedKeys, boolean totalAsInteger) {
+    this.totalAsInteger = totalAsInteger;
     this.generator = generator;
     this.typedKeys = typedKeys;
   }
@@ -39,11 +42,12 @@ public final class AggregationWriter {
       JsonGenerator generator,
       List<Aggregation> aggregations,
       List<AggregationResult> results,
-      boolean typedKeys)
+      boolean typedKeys,
+      boolean totalAsInteger)
       throws IOException {
     if (!results.isEmpty()) {
       generator.writeObjectFieldStart("aggregations");
-      new AggregationWriter(generator, typedKeys).writeAll(aggregations, results);
+      new AggregationWriter(generator, typedKeys, totalAsInteger).writeAll(aggregations, results);
       generator.writeEndObject();
     }
   }
@@ -67,6 +71,12 @@ public final class AggregationWriter {
         case RangeBuckets ranges -> writeRanges(aggregation, ranges);
         case FixedBuckets(var buckets) -> writeFixedBuckets(aggregation, buckets);
         case Stats stats -> writeStats(((AggregationType.Metric) aggregation.type()).kind(), stats);
+        case AggregationResult.TopHits(var hits) ->
+            HitsWriter.writeHits(
+                generator,
+                hits,
+                ((AggregationType.TopHits) aggregation.type()).request(),
+                totalAsInteger);
         case DistinctValues values ->
             generator.writeNumberField("value", DistinctCounter.estimateCount(values));
       }
@@ -92,6 +102,7 @@ public final class AggregationWriter {
       case AggregationType.ReverseNested _ -> "reverse_nested";
       case AggregationType.Metric metric -> metric.kind().name().toLowerCase(Locale.ROOT);
       case AggregationType.Cardinality _ -> "cardinality";
+      case AggregationType.TopHits _ -> "top_hits";
     };
   }
 

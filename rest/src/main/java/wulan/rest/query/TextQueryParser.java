@@ -1,5 +1,6 @@
 package wulan.rest.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -79,6 +80,10 @@ final class TextQueryParser {
   }
 
   static Query parseQueryString(JsonOptions options) {
+    JsonNode fieldArray = options.findNode("fields");
+    if (fieldArray != null && fieldArray.valueStream().anyMatch(JsonNode::isNull)) {
+      throw options.createFailure("field name in [fields] cannot be null");
+    }
     List<String> fields = options.getStrings("fields");
     String defaultField = options.findString("default_field");
     if (defaultField != null && !fields.isEmpty()) {

@@ -60,7 +60,11 @@ record SearchResponseWriter(boolean typedKeys, boolean totalAsInteger, boolean h
     writeShards(generator, response.shardCount(), response.failures());
     HitsWriter.writeHits(generator, response, totalAsInteger);
     AggregationWriter.writeAggregations(
-        generator, response.body().aggregations(), response.aggregations(), typedKeys);
+        generator,
+        response.body().aggregations(),
+        response.aggregations(),
+        typedKeys,
+        totalAsInteger);
   }
 
   static void writeTermination(JsonGenerator generator, SearchResponse response)

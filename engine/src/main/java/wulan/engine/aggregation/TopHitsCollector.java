@@ -1,0 +1,144 @@
+package wulan.engine.aggregation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Scorable;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.AggregationResult;
+import wulan.api.search.Hit;
+import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
+import wulan.engine.search.HitFetcher;
+import wulan.engine.search.HitRanker;
+import wulan.engine.search.ShardHitsCollector;
+import wulan.engine.store.ShardSnapshot;
+import wulan.runtime.WulanException;
+
+/**
+ * Computes {@code top_hits}. Each bucket buffers its matches and ranks them when the buffer is full
+ * or the result is built, so the many buckets that a terms aggregation omits are never ranked.
+ */
+final class TopHitsCollector implements BucketCollector {
+  /** A match is a segment index, a doc ID and the bits of a score. */
+  private static final int INTS_PER_MATCH = 3;
+
+  private static final int MAX_BUFFER_LENGTH = 4096 * INTS_PER_MATCH;
+  private static final int BYTES_PER_HIT = 200;
+
+  private static final class BucketState {
+    int[] matches = {};
+    int length;
+    Hits ranked = Hits.EMPTY;
+  }
+
+  private static final class FixedScore extends Scorable {
+    float value;
+
+    @Override
+    public float score() {
+      return value;
+    }
+  }
+
+  private final AggregationContext context;
+  private final HitsRequest request;
+  private final HitRanker ranker;
+  private final HitFetcher fetcher;
+  private final List<Segment> segments = new ArrayList<>();
+  private final Map<Integer, ShardSnapshot> snapshotsByOrdinal = new HashMap<>();
+  private BucketState[] buckets = {};
+
+  TopHitsCollector(AggregationContext context, HitsRequest request, @Nullable String nestedPath) {
+    if (nestedPath != null) {
+      throw WulanException.illegalArgument(
+          "[top_hits] is not supported on nested documents; put it inside [reverse_nested]");
+    }
+    this.context = context;
+    this.request = request;
+    ranker = new HitRanker(request, context.compiler.getSchema());
+    fetcher = context.fetcherFactory.apply(ranker);
+    context.needsScores |= request.needsScores();
+  }
+
+  @Override
+  public void beginSegment(Segment segment) {
+    segments.add(segment);
+    snapshotsByOrdinal.put(segment.shardOrdinal(), segment.snapshot());
+  }
+
+  @Override
+  public void collect(DocumentBatch batch) throws IOException {
+    if (buckets.length < batch.bucketCount) {
+      buckets =
+          Arrays.copyOf(buckets, context.reserveCapacity(buckets.length, batch.bucketCount, 48));
+    }
+    for (int entry = 0; entry < batch.size; entry++) {
+      if (buckets[batch.buckets[entry]] == null) {
+        buckets[batch.buckets[entry]] = new BucketState();
+      }
+      BucketState bucket = buckets[batch.buckets[entry]];
+      if (bucket.length == MAX_BUFFER_LENGTH) {
+        rankMatches(bucket);
+      }
+      bucket.matches = context.growArray(bucket.matches, bucket.length + (long) INTS_PER_MATCH);
+      bucket.matches[bucket.length++] = segments.size() - 1;
+      bucket.matches[bucket.length++] = batch.docs[entry];
+      bucket.matches[bucket.length++] = Float.floatToRawIntBits(batch.scores[entry]);
+    }
+  }
+
+  @Override
+  public AggregationResult buildResult(int parent) throws IOException {
+    if (parent >= buckets.length || buckets[parent] == null) {
+      return new AggregationResult.TopHits(Hits.EMPTY);
+    }
+    rankMatches(buckets[parent]);
+    List<Hit> hits = new ArrayList<>();
+    for (Hit hit : buckets[parent].ranked.hits()) {
+      Hit fetched =
+          fetcher.fetchHit(requireNonNull(snapshotsByOrdinal.get(hit.shardOrdinal())), hit);
+      byte[] source = requireNonNull(fetched.content()).source();
+      context.reserveBytes(BYTES_PER_HIT + (source == null ? 0L : source.length));
+      hits.add(fetched);
+    }
+    return new AggregationResult.TopHits(buckets[parent].ranked.withHits(hits));
+  }
+
+  private void rankMatches(BucketState bucket) throws IOException {
+    List<Hits> parts = new ArrayList<>(List.of(bucket.ranked));
+    for (int offset = 0; offset < bucket.length; ) {
+      Segment first = segments.get(bucket.matches[offset]);
+      ShardHitsCollector collector = ranker.createCollector(first.snapshot(), first.shardOrdinal());
+      while (offset < bucket.length
+          && segments.get(bucket.matches[offset]).shardOrdinal() == first.shardOrdinal()) {
+        offset = replaySegment(bucket, offset, collector);
+      }
+      parts.add(collector.toHits());
+    }
+    bucket.ranked = Hits.merge(parts, request.sort(), request.getLimit());
+    bucket.length = 0;
+  }
+
+  /** Collects the matches of the segment that starts at {@code start}; returns where they end. */
+  private int replaySegment(BucketState bucket, int start, ShardHitsCollector collector)
+      throws IOException {
+    int[] matches = bucket.matches;
+    FixedScore score = new FixedScore();
+    LeafCollector leafCollector = collector.getLeafCollector(segments.get(matches[start]).leaf());
+    leafCollector.setScorer(score);
+    int offset = start;
+    for (; offset < bucket.length && matches[offset] == matches[start]; offset += INTS_PER_MATCH) {
+      score.value = Float.intBitsToFloat(matches[offset + 2]);
+      leafCollector.collect(matches[offset + 1]);
+    }
+    leafCollector.finish();
+    return offset;
+  }
+}

@@ -1,0 +1,103 @@
+package wulan.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.server.TestCluster;
+
+/**
+ * Sends random searches to Wulan Search and to OpenSearch 3.5, and compares the answers. Options:
+ * {@code -Dwulan.peer.url}, {@code -Dwulan.differential.seed}, {@code -Dwulan.differential.count}.
+ */
+@EnabledIfSystemProperty(named = SearchServer.PEER_PROPERTY, matches = ".+")
+class DifferentialTest {
+  private static final long SEED = Long.getLong("wulan.differential.seed", 1);
+  private static final int REQUEST_COUNT = Integer.getInteger("wulan.differential.count", 1000);
+  private static final String SINGLE_INDEX = "wulan-test-single";
+  private static final String SHARDED_INDEX = "wulan-test-sharded";
+
+  private static TestCluster cluster;
+  private static SearchServer actualServer;
+  private static SearchServer peer;
+
+  @BeforeAll
+  static void loadIndices(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 2);
+    actualServer = new SearchServer(cluster.getUri(0));
+    peer = new SearchServer(URI.create(System.getProperty(SearchServer.PEER_PROPERTY)));
+    List<ObjectNode> documents =
+        IntStream.range(0, 200).mapToObj(new RandomRequests(SEED)::createDocument).toList();
+    for (SearchServer server : List.of(actualServer, peer)) {
+      server.loadIndex(SINGLE_INDEX, RandomRequests.createIndexDefinition(1), documents);
+      server.loadIndex(SHARDED_INDEX, RandomRequests.createIndexDefinition(4), documents);
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void matchesAndScoresAsThePeerDoes() {
+    compareSearches(SINGLE_INDEX, RandomRequests::createQuerySearch);
+  }
+
+  @Test
+  void aggregatesAsThePeerDoes() {
+    compareSearches(SHARDED_INDEX, RandomRequests::createAggregationSearch);
+  }
+
+  @Test
+  void highlightsAsThePeerDoes() {
+    compareSearches(SINGLE_INDEX, RandomRequests::createHighlightSearch);
+  }
+
+  private static void compareSearches(
+      String index, Function<RandomRequests, ObjectNode> generator) {
+    RandomRequests requests = new RandomRequests(SEED);
+    List<String> differences = new ArrayList<>();
+    for (int i = 0; i < REQUEST_COUNT; i++) {
+      ObjectNode body = generator.apply(requests);
+      JsonNode expected = peer.summarizeSearch(index, body);
+      JsonNode actual = actualServer.summarizeSearch(index, body);
+      String difference;
+      if (expected.path("status").asInt() >= 500 || expected.path("failed").asInt() > 0) {
+        difference = actual.path("status").asInt() >= 500 ? actual.toString() : null;
+      } else if (expected.has("status") || actual.has("status")) {
+        difference =
+            expected.path("status").equals(actual.path("status"))
+                ? null
+                : "expected " + expected.path("error") + ", but was " + actual.path("error");
+      } else {
+        difference = JsonComparison.findDifference("", expected, actual, false);
+      }
+      if (difference != null) {
+        differences.add(body + "\n    " + difference);
+      }
+    }
+    differences.sort(Comparator.comparingInt(difference -> difference.indexOf('\n')));
+    assertThat(differences.size())
+        .withFailMessage(
+            "seed %d: %d of %d searches differ; the shortest:\n%s",
+            SEED,
+            differences.size(),
+            REQUEST_COUNT,
+            String.join("\n", differences.subList(0, Math.min(25, differences.size()))))
+        .isZero();
+  }
+}

@@ -1,0 +1,100 @@
+package wulan.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Map;
+import wulan.runtime.Json;
+
+/** A Wulan Search or OpenSearch node that tests load and search over HTTP. */
+record SearchServer(URI uri) {
+  /** Names an OpenSearch 3.5 node, on which tests recreate the indices {@code wulan-test-*}. */
+  static final String PEER_PROPERTY = "wulan.peer.url";
+
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** Recreates an index with documents whose IDs are in the field {@code id}. */
+  void loadIndex(String index, String definition, Iterable<? extends JsonNode> documents) {
+    send("DELETE", "/" + index, "");
+    assertThat(send("PUT", "/" + index, definition).path("error").toString()).isEmpty();
+    StringBuilder bulk = new StringBuilder();
+    for (JsonNode document : documents) {
+      bulk.append("{\"index\":{\"_id\":")
+          .append(document.get("id"))
+          .append("}}\n")
+          .append(document)
+          .append('\n');
+    }
+    assertThat(
+            send("POST", "/" + index + "/_bulk?refresh=true", bulk.toString())
+                .path("errors")
+                .asBoolean(true))
+        .isFalse();
+  }
+
+  /**
+   * Returns what is comparable between servers: {@code status} and {@code error} of a failure, or
+   * {@code total}, {@code aggregations}, and by ID the hits' {@code scores}, {@code sort} values,
+   * {@code highlight} and {@code matched} queries. With a sort, {@code order} lists the IDs.
+   */
+  JsonNode summarizeSearch(String index, JsonNode body) {
+    JsonNode response = send("POST", "/" + index + "/_search?typed_keys=true", body.toString());
+    ObjectNode summary = Json.createObject();
+    if (response.has("error")) {
+      return summary
+          .put("status", response.path("status").asInt())
+          .put(
+              "error",
+              response.at("/error/reason").asText()
+                  + " "
+                  + response.at("/error/root_cause/0/reason").asText());
+    }
+    summary.set("total", response.at("/hits/total/value"));
+    summary.set("failed", response.at("/_shards/failed"));
+    if (response.has("aggregations")) {
+      summary.set("aggregations", response.get("aggregations"));
+    }
+    for (JsonNode hit : response.at("/hits/hits")) {
+      String id = hit.get("_id").asText();
+      if (hit.has("sort")) {
+        summary.withArrayProperty("order").add(id);
+      }
+      Map.of(
+              "_score",
+              "scores",
+              "sort",
+              "sort",
+              "highlight",
+              "highlight",
+              "matched_queries",
+              "matched")
+          .forEach(
+              (key, section) -> {
+                if (hit.hasNonNull(key)) {
+                  summary.withObjectProperty(section).set(id, hit.get(key));
+                }
+              });
+    }
+    return summary;
+  }
+
+  JsonNode send(String method, String path, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(uri.resolve(path))
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    try {
+      return Json.parse(CLIENT.send(request, HttpResponse.BodyHandlers.ofString()).body());
+    } catch (IOException | InterruptedException exception) {
+      throw new IllegalStateException(method + " " + path + " failed on " + uri, exception);
+    }
+  }
+}
