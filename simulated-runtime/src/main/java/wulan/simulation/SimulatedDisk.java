@@ -40,7 +40,12 @@ public final class SimulatedDisk {
 
   /** Fails the next file sync. Its blocks stay readable, but no later sync makes them durable. */
   public void failNextSync() {
-    nextSyncFails = true;
+    setNextSyncFails(true);
+  }
+
+  /** Arms or disarms {@link #failNextSync}. */
+  public void setNextSyncFails(boolean fails) {
+    nextSyncFails = fails;
   }
 
   /** Cuts the machine's power in the middle of a task, after this many more changes or syncs. */

@@ -29,13 +29,16 @@ final class SimulatedEndpoint implements Network {
   }
 
   final SimulatedProcess process;
+  final SimulatedLoop loop;
   final Lane.Kind lane;
   final Map<NodeAddress, Link> links = new LinkedHashMap<>();
   private final SimulatedNetwork network;
   private final Map<Class<?>, BiConsumer<NodeIdentity, Message>> handlers = new HashMap<>();
   private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
 
-  SimulatedEndpoint(SimulatedNetwork network, SimulatedProcess process, Lane.Kind lane) {
+  SimulatedEndpoint(
+      SimulatedNetwork network, SimulatedProcess process, SimulatedLoop loop, Lane.Kind lane) {
+    this.loop = loop;
     this.network = network;
     this.process = process;
     this.lane = lane;
@@ -44,7 +47,7 @@ final class SimulatedEndpoint implements Network {
   @Override
   public void send(NodeAddress destination, Message message) {
     if (destination.equals(process.getIdentity().address())) {
-      process.execute(() -> dispatch(process.getIdentity(), message));
+      loop.execute(() -> dispatch(process.getIdentity(), message));
     } else if (process.isAlive()) {
       network.transmit(this, destination, message);
     }
@@ -84,6 +87,6 @@ final class SimulatedEndpoint implements Network {
 
   void notifyDisconnect(NodeAddress address) {
     links.remove(address);
-    process.runTask(() -> disconnectListeners.forEach(listener -> listener.accept(address)));
+    loop.runTask(() -> disconnectListeners.forEach(listener -> listener.accept(address)));
   }
 }

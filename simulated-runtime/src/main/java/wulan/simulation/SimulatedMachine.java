@@ -3,10 +3,13 @@ package wulan.simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.BootRecord;
 import wulan.runtime.Invariants;
+import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
@@ -17,13 +20,13 @@ public final class SimulatedMachine {
 
   private final Simulation simulation;
   private final NodeAddress address;
-  private final List<Runnable> stalledTasks = new ArrayList<>();
+  private final Map<NodeRuntime.Pool, List<Runnable>> stalledTasks =
+      new EnumMap<>(NodeRuntime.Pool.class);
   private SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
   private @Nullable String haltReason;
   private double clockRate = 1;
   private long wallOffsetMillis;
-  private boolean diskStalled;
 
   SimulatedMachine(Simulation simulation, NodeAddress address) {
     this.simulation = simulation;
@@ -56,10 +59,30 @@ public final class SimulatedMachine {
 
   /** While the disk is stalled, tasks of the sync and background pools do not run. */
   public void setDiskStalled(boolean stalled) {
-    diskStalled = stalled;
-    if (!stalled) {
-      stalledTasks.forEach(task -> simulation.schedule(0, task));
-      stalledTasks.clear();
+    setPoolStalled(NodeRuntime.Pool.SYNC, stalled);
+    setPoolStalled(NodeRuntime.Pool.BACKGROUND, stalled);
+  }
+
+  /** Holds or releases the tasks of one thread pool. */
+  public void setPoolStalled(NodeRuntime.Pool pool, boolean stalled) {
+    if (stalled) {
+      stalledTasks.putIfAbsent(pool, new ArrayList<>());
+    } else if (stalledTasks.containsKey(pool)) {
+      stalledTasks.remove(pool).forEach(task -> simulation.schedule(0, task));
+    }
+  }
+
+  /** Holds or releases the event loop of {@code lane}, while the process's other loops run. */
+  public void setLoopStalled(Lane.Kind lane, boolean stalled) {
+    if (process != null) {
+      process.getEndpoint(lane).loop.setStalled(stalled);
+    }
+  }
+
+  /** Resets the connections of the running process, which both ends notice. */
+  public void resetConnections() {
+    if (process != null) {
+      simulation.getNetwork().resetConnections(process);
     }
   }
 
@@ -116,9 +139,9 @@ public final class SimulatedMachine {
     return START_WALL_MILLIS + wallOffsetMillis + Nanos.toMillis(simulation.getNanos());
   }
 
-  void runUnlessStalled(Runnable task) {
-    if (diskStalled) {
-      stalledTasks.add(task);
+  void runUnlessStalled(NodeRuntime.Pool pool, Runnable task) {
+    if (stalledTasks.containsKey(pool)) {
+      stalledTasks.get(pool).add(task);
     } else {
       task.run();
     }

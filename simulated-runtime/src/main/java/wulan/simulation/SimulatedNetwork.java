@@ -34,11 +34,19 @@ public final class SimulatedNetwork {
     public static final Conditions RELIABLE = new Conditions(Nanos.ofMillis(1), 0, 0, 0);
   }
 
+  /** Chooses messages to hold while later ones pass them. */
+  @FunctionalInterface
+  public interface DelayRule {
+    /** Returns how much later than usual {@code message} arrives. */
+    long computeDelayNanos(NodeAddress source, NodeAddress destination, Message message);
+  }
+
   private record Direction(NodeAddress source, NodeAddress destination) {}
 
   private final Simulation simulation;
   private final Set<Direction> blockedDirections = new HashSet<>();
   private final List<Filter> filters = new ArrayList<>();
+  private final List<DelayRule> delayRules = new ArrayList<>();
   private Conditions conditions = Conditions.RELIABLE;
   private boolean encodingMessages = true;
 
@@ -59,6 +67,12 @@ public final class SimulatedNetwork {
   public Cancellable addFilter(Filter filter) {
     filters.add(filter);
     return () -> filters.remove(filter);
+  }
+
+  /** Adds {@code rule}, which each repetition of a message passes separately, until cancelled. */
+  public Cancellable addDelayRule(DelayRule rule) {
+    delayRules.add(rule);
+    return () -> delayRules.remove(rule);
   }
 
   /** Silently loses what {@code source} sends to {@code destination}. */
@@ -97,6 +111,9 @@ public final class SimulatedNetwork {
         copyCount--) {
       link.lastArrivalNanos = Math.max(link.lastArrivalNanos, simulation.getNanos() + drawDelay());
       long heldNanos = drawEvent(conditions.reorderProbability) ? 50 * drawDelay() : 0;
+      for (int i = 0; i < delayRules.size(); i++) {
+        heldNanos += delayRules.get(i).computeDelayNanos(sourceAddress, destination, message);
+      }
       link.unreadCount++;
       simulation.schedule(
           link.lastArrivalNanos + heldNanos - simulation.getNanos(),
@@ -104,13 +121,18 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Tells every peer that has exchanged messages with {@code process} that it is gone. */
+  /**
+   * Tells every peer that has exchanged messages with {@code process} that the connection failed.
+   */
   void resetConnections(SimulatedProcess process) {
     NodeAddress address = process.getIdentity().address();
     for (Lane.Kind lane : Lane.Kind.values()) {
       for (SimulatedEndpoint.Link link : process.getEndpoint(lane).links.values()) {
         if (link.peer != null) {
           sendReset(address, link.peer.getEndpoint(lane));
+          if (process.isAlive()) {
+            sendReset(link.peer.getIdentity().address(), process.getEndpoint(lane));
+          }
         }
       }
     }
@@ -135,7 +157,7 @@ public final class SimulatedNetwork {
     }
     link.peer = receiver;
     endpoint.getLink(sender.address()).peer = source.process;
-    receiver.runTask(
+    endpoint.loop.runTask(
         () -> {
           link.unreadCount--;
           endpoint.dispatch(sender, encodingMessages ? copyThroughCodec(message) : message);

@@ -4,17 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.BootRecord;
 import wulan.runtime.Callback;
-import wulan.runtime.Cancellable;
 import wulan.runtime.Disk;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
@@ -24,8 +20,8 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
-/** One run of a node. All its lanes share one scheduler; its events vanish when it stops. */
-final class SimulatedProcess implements NodeRuntime, Scheduler {
+/** One run of a node. Its events vanish when it stops. */
+final class SimulatedProcess implements NodeRuntime {
   private final Simulation simulation;
   private final SimulatedMachine machine;
   private final BootRecord boot;
@@ -35,7 +31,11 @@ final class SimulatedProcess implements NodeRuntime, Scheduler {
   private final long clockOriginNanos;
   private final Map<Lane.Kind, Lane> lanes = new EnumMap<>(Lane.Kind.class);
   private final Map<Lane.Kind, SimulatedEndpoint> endpoints = new EnumMap<>(Lane.Kind.class);
-  private final List<Runnable> pausedTasks = new ArrayList<>();
+  private final Map<Lane.Kind, SimulatedLoop> loops = new EnumMap<>(Lane.Kind.class);
+
+  /** Runs the tasks of all pools, so that a pause holds them as it holds the loops. */
+  private final SimulatedLoop poolThread;
+
   private boolean paused;
 
   SimulatedProcess(
@@ -47,10 +47,15 @@ final class SimulatedProcess implements NodeRuntime, Scheduler {
     this.random = simulation.getRandom().split();
     this.clockOriginNanos = random.nextLong(Nanos.ofSeconds(1_000), Nanos.ofSeconds(1_000_000));
     this.identity = new NodeIdentity(boot.nodeId(), Ids.generateId(random), machine.getAddress());
+    this.poolThread = new SimulatedLoop(simulation, this);
     for (Lane.Kind kind : Lane.Kind.values()) {
-      SimulatedEndpoint endpoint = new SimulatedEndpoint(simulation.getNetwork(), this, kind);
+      SimulatedLoop loop =
+          loops.computeIfAbsent(
+              kind == Lane.Kind.RECOVERY ? Lane.Kind.DATA : kind,
+              _ -> new SimulatedLoop(simulation, this));
+      SimulatedEndpoint endpoint = new SimulatedEndpoint(simulation.getNetwork(), this, loop, kind);
       endpoints.put(kind, endpoint);
-      lanes.put(kind, new Lane(this, endpoint, identity));
+      lanes.put(kind, new Lane(loop, endpoint, identity));
     }
   }
 
@@ -79,10 +84,9 @@ final class SimulatedProcess implements NodeRuntime, Scheduler {
     return new BlockingExecutor() {
       @Override
       public <T> void submit(Task<T> task, Callback<T> callback) {
-        Runnable work = () -> runTask(() -> runBlockingTask(pool, task, callback));
-        boolean usesDisk = pool == Pool.SYNC || pool == Pool.BACKGROUND;
-        simulation.schedule(
-            drawTaskDelay(pool), usesDisk ? () -> machine.runUnlessStalled(work) : work);
+        Runnable work =
+            () -> poolThread.runTask(() -> runBlockingTask(pool, task, callbackLoop, callback));
+        simulation.schedule(drawTaskDelay(pool), () -> machine.runUnlessStalled(pool, work));
       }
     };
   }
@@ -94,39 +98,20 @@ final class SimulatedProcess implements NodeRuntime, Scheduler {
     }
   }
 
-  @Override
-  public void execute(Runnable task) {
-    simulation.schedule(0, () -> runTask(task));
+  /** Converts a duration on this process's clock to true time, never ending early by rounding. */
+  long toTrueNanos(long localNanos) {
+    return (long) Math.ceil(localNanos / clockRate) + 2;
   }
 
-  @Override
-  public Cancellable schedule(long delayNanos, Runnable task) {
-    AtomicReference<Runnable> pendingTask = new AtomicReference<>(task);
-    // Two extra nanoseconds keep rounding from firing the timer early on this process's clock.
-    simulation.schedule(
-        (long) Math.ceil(delayNanos / clockRate) + 2,
-        () ->
-            runTask(
-                () -> {
-                  if (pendingTask.get() != null) {
-                    pendingTask.get().run();
-                  }
-                }));
-    return () -> pendingTask.set(null);
-  }
-
-  @Override
-  public long getNanos() {
+  long getNanos() {
     return clockOriginNanos + (long) (simulation.getNanos() * clockRate);
   }
 
-  @Override
-  public long getWallMillis() {
+  long getWallMillis() {
     return machine.getWallMillis();
   }
 
-  @Override
-  public RandomGenerator getRandom() {
+  RandomGenerator getRandom() {
     return random;
   }
 
@@ -140,21 +125,17 @@ final class SimulatedProcess implements NodeRuntime, Scheduler {
 
   void setPaused(boolean newPaused) {
     paused = newPaused;
-    if (!paused) {
-      pausedTasks.forEach(this::execute);
-      pausedTasks.clear();
-    }
+    loops.values().forEach(SimulatedLoop::resumeTasks);
+    poolThread.resumeTasks();
   }
 
-  /** Runs {@code task} now, holds it while the process is paused, or drops it if it has stopped. */
+  boolean isPaused() {
+    return paused;
+  }
+
+  /** Runs {@code task} now; the power can fail in the middle of it. */
   void runTask(Runnable task) {
-    if (!isAlive()) {
-      return;
-    }
-    if (paused) {
-      pausedTasks.add(task);
-      return;
-    }
+    simulation.setActiveMachine(machine);
     try {
       task.run();
     } catch (SimulatedDisk.PowerLoss _) {
@@ -162,7 +143,8 @@ final class SimulatedProcess implements NodeRuntime, Scheduler {
     }
   }
 
-  private <T> void runBlockingTask(Pool pool, BlockingExecutor.Task<T> task, Callback<T> callback) {
+  private <T> void runBlockingTask(
+      Pool pool, BlockingExecutor.Task<T> task, Scheduler callbackLoop, Callback<T> callback) {
     Runnable completion;
     try {
       T result = task.run();
@@ -170,7 +152,7 @@ final class SimulatedProcess implements NodeRuntime, Scheduler {
     } catch (IOException | UncheckedIOException | WulanException failure) {
       completion = () -> callback.onFailure(WulanException.from(failure));
     }
-    schedule(drawTaskDelay(pool), completion);
+    callbackLoop.schedule(drawTaskDelay(pool), completion);
   }
 
   /** Mostly a fraction of a millisecond, and one time in fifty 20 times that. */

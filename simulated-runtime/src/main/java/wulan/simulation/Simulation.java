@@ -45,6 +45,9 @@ public final class Simulation {
   private long nanos;
   private long nextSequence;
   private long traceHash;
+  private long eventCount;
+  private long maxLoopDelayNanos;
+  private @Nullable SimulatedMachine activeMachine;
 
   public Simulation(long seed) {
     this.seed = seed;
@@ -78,6 +81,23 @@ public final class Simulation {
   /** Returns a hash of the time and order of all events so far; equal runs have equal hashes. */
   public long getTraceHash() {
     return traceHash;
+  }
+
+  public long getEventCount() {
+    return eventCount;
+  }
+
+  /** Returns the machine whose task is running, or null outside the tasks of machines. */
+  public @Nullable SimulatedMachine getActiveMachine() {
+    return activeMachine;
+  }
+
+  /**
+   * Delays some tasks that are handed to an event loop by up to {@code nanos}, so that the loops of
+   * one process interleave in more orders. The default is 0.
+   */
+  public void setMaxLoopDelayNanos(long nanos) {
+    maxLoopDelayNanos = nanos;
   }
 
   /** Adds a check that runs after every event. */
@@ -137,7 +157,16 @@ public final class Simulation {
     return results.getFirst();
   }
 
+  long drawLoopDelay() {
+    return maxLoopDelayNanos > 0 && random.nextInt(8) == 0 ? random.nextLong(maxLoopDelayNanos) : 0;
+  }
+
+  void setActiveMachine(SimulatedMachine machine) {
+    activeMachine = machine;
+  }
+
   private void runEvent(Event event) {
+    eventCount++;
     nanos = event.nanos;
     traceHash = traceHash * 31 + (event.nanos ^ event.sequence);
     try {
@@ -146,6 +175,8 @@ public final class Simulation {
     } catch (RuntimeException | AssertionError failure) {
       throw new AssertionError(
           "seed " + seed + " failed at " + Nanos.toMillis(nanos) + " ms: " + failure, failure);
+    } finally {
+      activeMachine = null;
     }
   }
 }

@@ -32,7 +32,7 @@ import wulan.state.ShardRouting;
  */
 final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private static final int GENERATED_ID_BYTES = 15;
-  private static final long MAX_REFRESH_WAIT_NANOS = Nanos.ofSeconds(300);
+  private static final long MAX_REFRESH_WAIT_NANOS = Nanos.ofSeconds(30);
 
   private final WriteOptions options;
   private final Callback<List<WriteOutcome>> callback;

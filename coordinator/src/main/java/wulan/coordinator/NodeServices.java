@@ -1,0 +1,140 @@
+package wulan.coordinator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
+import wulan.coordinator.cluster.ClusterService;
+import wulan.coordinator.document.DocumentCoordinator;
+import wulan.coordinator.search.NodeSearcher;
+import wulan.coordinator.search.SearchCoordinator;
+import wulan.coordinator.search.ShardSearchService;
+import wulan.master.allocation.Allocator;
+import wulan.master.metadata.CredentialComponent;
+import wulan.master.metadata.MetadataComponent;
+import wulan.master.service.MasterService;
+import wulan.master.shard.ShardSupervisor;
+import wulan.replication.DocumentProcessor;
+import wulan.replication.ReplicationOptions;
+import wulan.replication.ReplicationService;
+import wulan.replication.ShardStoreProvider;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeRuntime;
+import wulan.state.ClusterView;
+import wulan.state.IndexValidator;
+import wulan.state.MasterClient;
+import wulan.state.NodeInfo;
+import wulan.state.NodeReport;
+import wulan.state.ShardSearchCounter;
+
+/**
+ * Constructs and connects the deterministic modules of one node. A real process and the simulator
+ * both use it, and differ only in the runtime and the engine that they pass.
+ */
+public final class NodeServices {
+  /** The engine of a data node. */
+  public record Storage(
+      ShardStoreProvider stores,
+      DocumentProcessor documents,
+      NodeSearcher searcher,
+      ReplicationOptions options) {}
+
+  /**
+   * What a node needs besides its runtime.
+   *
+   * @param masters the transport addresses of all master-eligible nodes
+   * @param filterParser converts the JSON of an alias filter
+   * @param maxInFlightBytes the size of the writes that the node coordinates at once
+   * @param storage null unless {@code localNode} is a data node
+   */
+  public record Dependencies(
+      NodeInfo localNode,
+      List<NodeAddress> masters,
+      IndexValidator validator,
+      Function<JsonNode, Query> filterParser,
+      long maxInFlightBytes,
+      @Nullable Storage storage) {}
+
+  private final NodeRuntime runtime;
+  private final @Nullable MasterService master;
+  private final ClusterService cluster;
+  private final @Nullable ReplicationService replication;
+  private final @Nullable ShardSearchService shardSearches;
+  private final DocumentCoordinator documents;
+  private final SearchCoordinator searches;
+
+  /** Reads the node's logs and starts to join the cluster. Blocks. */
+  public NodeServices(NodeRuntime runtime, Dependencies dependencies) throws IOException {
+    this.runtime = runtime;
+    master =
+        dependencies.localNode.masterEligible()
+            ? new MasterService(
+                runtime,
+                dependencies.masters,
+                context ->
+                    List.of(
+                        new MetadataComponent(context, dependencies.validator),
+                        new CredentialComponent(),
+                        new Allocator(context),
+                        new ShardSupervisor(context)))
+            : null;
+    cluster = new ClusterService(runtime, dependencies.localNode, dependencies.masters);
+    ClusterView view = cluster.getClusterView();
+    MasterClient masterClient = cluster.getMasterClient();
+    Storage storage = dependencies.storage;
+    if (storage == null) {
+      replication = null;
+      shardSearches = null;
+      NodeReport report = new NodeReport(0, 0, runtime.getDisk().getUsage());
+      cluster.start(() -> report);
+    } else {
+      replication =
+          new ReplicationService(
+              runtime, view, masterClient, storage.stores, storage.documents, storage.options);
+      shardSearches =
+          new ShardSearchService(
+              runtime,
+              view,
+              replication.getReadLeases(),
+              storage.searcher,
+              new ShardSearchCounter(),
+              replication::recordSearchLatency);
+      cluster.start(replication::createNodeReport);
+    }
+    documents = new DocumentCoordinator(runtime, view, masterClient, dependencies.maxInFlightBytes);
+    searches = new SearchCoordinator(runtime, view, dependencies.filterParser);
+  }
+
+  public NodeRuntime getRuntime() {
+    return runtime;
+  }
+
+  /** Returns null unless the node is master-eligible. */
+  public @Nullable MasterService getMasterService() {
+    return master;
+  }
+
+  public ClusterService getClusterService() {
+    return cluster;
+  }
+
+  /** Returns null unless the node is a data node. */
+  public @Nullable ReplicationService getReplicationService() {
+    return replication;
+  }
+
+  /** Returns null unless the node is a data node. */
+  public @Nullable ShardSearchService getShardSearchService() {
+    return shardSearches;
+  }
+
+  public DocumentCoordinator getDocumentCoordinator() {
+    return documents;
+  }
+
+  public SearchCoordinator getSearchCoordinator() {
+    return searches;
+  }
+}

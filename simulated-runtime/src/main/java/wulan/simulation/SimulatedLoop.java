@@ -1,0 +1,108 @@
+package wulan.simulation;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Scheduler;
+
+/** One event loop of a process. Its tasks wait, in order, while it or the process is stalled. */
+final class SimulatedLoop implements Scheduler {
+  private final class Timer implements Runnable, Cancellable {
+    private @Nullable Runnable task;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        runTask(this::runUnlessCancelled);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+
+    private void runUnlessCancelled() {
+      if (task != null) {
+        task.run();
+      }
+    }
+  }
+
+  private final Simulation simulation;
+  private final SimulatedProcess process;
+  private final Deque<Runnable> heldTasks = new ArrayDeque<>();
+  private long lastTaskNanos;
+  private boolean stalled;
+
+  SimulatedLoop(Simulation simulation, SimulatedProcess process) {
+    this.simulation = simulation;
+    this.process = process;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    lastTaskNanos = Math.max(lastTaskNanos, simulation.getNanos() + simulation.drawLoopDelay());
+    simulation.schedule(lastTaskNanos - simulation.getNanos(), () -> runTask(task));
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Timer timer = new Timer(task);
+    simulation.schedule(process.toTrueNanos(delayNanos), timer);
+    return timer;
+  }
+
+  @Override
+  public long getNanos() {
+    return process.getNanos();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return process.getWallMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return process.getRandom();
+  }
+
+  void setStalled(boolean newStalled) {
+    stalled = newStalled;
+    resumeTasks();
+  }
+
+  /** Runs {@code task} now, holds it behind earlier held tasks, or drops it after a stop. */
+  void runTask(Runnable task) {
+    if (isRunnable() && heldTasks.isEmpty()) {
+      process.runTask(task);
+    } else if (process.isAlive()) {
+      heldTasks.add(task);
+    }
+  }
+
+  /** Runs the held tasks, one in each event, for as long as nothing stalls this loop. */
+  void resumeTasks() {
+    if (isRunnable() && !heldTasks.isEmpty()) {
+      simulation.schedule(
+          simulation.drawLoopDelay() / heldTasks.size(),
+          () -> {
+            if (isRunnable() && !heldTasks.isEmpty()) {
+              process.runTask(heldTasks.remove());
+              resumeTasks();
+            }
+          });
+    }
+  }
+
+  private boolean isRunnable() {
+    return !stalled && !process.isPaused() && process.isAlive();
+  }
+}

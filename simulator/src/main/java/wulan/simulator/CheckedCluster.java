@@ -1,0 +1,248 @@
+package wulan.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static wulan.simulator.check.Checks.check;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.api.document.WriteOptions;
+import wulan.coordinator.search.Preference;
+import wulan.replication.ReplicationService;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.simulation.Simulation;
+import wulan.simulator.check.DamageTracker;
+import wulan.simulator.check.PromiseChecker;
+import wulan.simulator.client.AdminClient;
+import wulan.simulator.client.DocumentClient;
+import wulan.simulator.client.TemporaryIndexClient;
+import wulan.simulator.cluster.ClusterHealth;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.fault.NodeSupervisor;
+import wulan.simulator.history.ClientHistory;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+import wulan.state.DocumentRouting;
+import wulan.state.IndexMetadata;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.shard.AcceptDataLossRequest;
+
+/**
+ * A simulated cluster with its clients and checks. Random runs and scripted scenarios both use it.
+ */
+final class CheckedCluster {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckedCluster.class);
+  private static final long RECOVERY_TIMEOUT_NANOS = Nanos.ofSeconds(180);
+  private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(50);
+
+  /** Longer than the master waits for absent in-sync copies. */
+  private static final long OPERATOR_DELAY_NANOS = Nanos.ofSeconds(45);
+
+  final Simulation simulation;
+  final PromiseChecker checker;
+  final SimulatedCluster cluster;
+  final ClusterHealth health;
+  final NodeSupervisor supervisor;
+  final ClientHistory history = new ClientHistory();
+  final DocumentClient documents;
+  final AdminClient admin;
+  final TemporaryIndexClient temporaryIndex;
+
+  CheckedCluster(Simulation simulation, ClusterShape shape) {
+    this.simulation = simulation;
+    checker = new PromiseChecker(simulation);
+    cluster = new SimulatedCluster(simulation, shape, checker);
+    health = new ClusterHealth(cluster);
+    supervisor = new NodeSupervisor(cluster);
+    documents = new DocumentClient(history, simulation.getRandom());
+    admin = new AdminClient(history, simulation.getRandom());
+    temporaryIndex = new TemporaryIndexClient(history, admin, checker);
+  }
+
+  /** Returns one document ID for each shard of {@code index}. */
+  static Map<ShardId, String> findIdsByShard(IndexMetadata index) {
+    Map<ShardId, String> idsByShard = new TreeMap<>();
+    for (int i = 0; idsByShard.size() < index.shardCount(); i++) {
+      idsByShard.putIfAbsent(
+          new ShardId(index.uuid(), DocumentRouting.computeShardNumber(index, "id" + i)), "id" + i);
+    }
+    return idsByShard;
+  }
+
+  /** Runs until {@code findProblem} returns null, and fails with its last result on timeout. */
+  void waitUntilSolved(Supplier<@Nullable String> findProblem) {
+    long deadlineNanos = simulation.getNanos() + RECOVERY_TIMEOUT_NANOS;
+    while (findProblem.get() != null) {
+      check(simulation.getNanos() < deadlineNanos, () -> "liveness: " + findProblem.get());
+      simulation.runFor(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  void waitUntilAnswered() {
+    waitUntilSolved(history::findUnansweredRequest);
+  }
+
+  /**
+   * Waits until all nodes run, all requests are answered, and the {@code required} shards are
+   * green.
+   */
+  void waitUntilGreen(Predicate<ShardId> required) {
+    waitUntilSolved(
+        () ->
+            Stream.<Supplier<@Nullable String>>of(
+                    () ->
+                        cluster.listProcesses().size() < cluster.listNodes().size()
+                            ? "a node cannot start"
+                            : null,
+                    health::findMasterProblem,
+                    health::findNodeProblem,
+                    history::findUnansweredRequest,
+                    () -> ClusterHealth.findShardProblem(checker.getLatestState(), required),
+                    () -> findMisplacedStore(required))
+                .map(Supplier::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null));
+  }
+
+  /**
+   * After all faults have ended: checks that the cluster recovers and serves, and then checks the
+   * history.
+   */
+  void verifyPromises(Supplier<List<IndexMetadata>> indices) {
+    DamageTracker damage = checker.getDamage();
+    waitUntilGreen(
+        shardId ->
+            !damage.getLostShards().contains(shardId)
+                && !damage.getRolledBackShards().contains(shardId));
+    acceptDataLoss();
+    waitUntilGreen(shardId -> !damage.getRolledBackShards().contains(shardId));
+    LOG.warn("the cluster is green");
+    indices.get().forEach(this::probeIndex);
+    cluster.listProcesses().forEach(admin::readMetadata);
+    waitUntilAnswered();
+    checker.checkHistory(history);
+    waitUntilSolved(this::findLeakedResource);
+  }
+
+  /** Acts as the operator for the shards that have lost every in-sync copy. */
+  private void acceptDataLoss() {
+    simulation.tryRunUntil(
+        () -> checker.getDamage().getLostShards().isEmpty(), OPERATOR_DELAY_NANOS);
+    for (ShardId shardId : List.copyOf(checker.getDamage().getLostShards())) {
+      ShardRouting routing = checker.getLatestState().getShard(shardId);
+      if (routing != null && routing.findActivePrimary(checker.getLatestState()) == null) {
+        checker.abandonHistory(shardId);
+        NodeProcess target = cluster.drawElement(cluster.listDataNodes()).getProcess();
+        admin.submitRequest(
+            target, new AcceptDataLossRequest(shardId, target.getIdentity().id()), _ -> {});
+      }
+    }
+  }
+
+  /**
+   * Requires every node to serve every kind of request, and every copy to hold the same documents.
+   */
+  private void probeIndex(IndexMetadata index) {
+    Map<ShardId, String> idsByShard = findIdsByShard(index);
+    idsByShard.keySet().removeIf(shardId -> !checker.isChecked(shardId));
+    List<String> ids = List.copyOf(idsByShard.values());
+    int failureCount = documents.getFailureCount();
+    cluster
+        .listProcesses()
+        .forEach(process -> documents.indexDocuments(process, index, ids, WriteOptions.DEFAULT));
+    waitUntilAnswered();
+    documents.refreshShards(
+        cluster.drawElement(cluster.listProcesses()),
+        index,
+        ids,
+        () -> idsByShard.keySet().forEach(this::checkConvergence));
+    waitUntilAnswered();
+    for (NodeProcess process : cluster.listProcesses()) {
+      documents.getDocuments(process, index, ids);
+      if (ids.size() == index.shardCount()) {
+        documents.searchIndex(
+            process, index, Preference.parse("_local"), Nanos.ofSeconds(30), false);
+      }
+    }
+    waitUntilAnswered();
+    check(
+        documents.getFailureCount() == failureCount,
+        () -> "liveness: a green cluster failed a request to index " + index.name());
+  }
+
+  private void checkConvergence(ShardId shardId) {
+    for (NodeProcess process : cluster.listProcesses()) {
+      ShardRouting routing = process.getState().getShard(shardId);
+      ShardCopy copy = routing == null ? null : routing.findCopy(process.getIdentity().id());
+      if (copy != null
+          && copy.isInSync()
+          && process.node().isDataNode()
+          && isReadable(process, shardId)) {
+        checker.checkConvergence(process, shardId);
+      }
+    }
+  }
+
+  private static boolean isReadable(NodeProcess process, ShardId shardId) {
+    return requireNonNull(process.services().getReplicationService())
+        .getReadLeases()
+        .isReadable(shardId);
+  }
+
+  /** Finds files that were not deleted with their copy, or a copy that stays on a drained node. */
+  private @Nullable String findMisplacedStore(Predicate<ShardId> required) {
+    ClusterState state = checker.getLatestState();
+    List<String> drainedNames = ClusterSettings.EXCLUDED_NAMES.get(state);
+    for (NodeProcess process : cluster.listProcesses()) {
+      try {
+        for (ShardId shardId : process.engine().listShards()) {
+          ShardRouting routing = state.getShard(shardId);
+          if (required.test(shardId)
+              && (routing == null
+                  || routing.findCopy(process.getIdentity().id()) == null
+                  || drainedNames.contains(process.node().getName()))) {
+            return process.node() + " keeps the files of shard " + shardId;
+          }
+        }
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findLeakedResource() {
+    for (NodeProcess process : cluster.listProcesses()) {
+      ReplicationService replication = process.services().getReplicationService();
+      if (process.searcher().getOpenReaderCount() > 0) {
+        return process.node() + " has not released all readers";
+      } else if (replication != null
+          && (replication.getStats().inFlightWriteBytes() != 0
+              || replication.getStats().walSegmentCount()
+                  > cluster.getShape().replication().retainedSegmentCount() + 1)) {
+        return process.node()
+            + " has writes in flight or does not trim its WAL: "
+            + replication.getStats();
+      }
+      check(
+          !process.node().isMasterEligible()
+              || process.getMasterStats().componentFailureCount() == 0,
+          () -> "a master component on " + process.node() + " threw an exception");
+    }
+    return null;
+  }
+}

@@ -1,0 +1,109 @@
+package wulan.simulator.check;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
+import wulan.simulation.Simulation;
+import wulan.state.ClusterState;
+import wulan.state.IndexState;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+
+/**
+ * Knows which copies the faults have destroyed, and from that which shards are outside the
+ * promises. It decides from the faults and the committed in-sync sets, never from a result.
+ */
+public final class DamageTracker {
+  /** The master's 30 s wait for absent in-sync copies, on its fastest clock. */
+  private static final long ABSENT_COPY_TIMEOUT_NANOS = Nanos.ofSeconds(27);
+
+  private final Simulation simulation;
+
+  /** For each process whose disk was damaged later: whether the system must notice the damage. */
+  private final Map<Long, Boolean> detectabilityByBootId = new HashMap<>();
+
+  private final Map<ShardId, Long> primaryLossNanos = new HashMap<>();
+  private final Set<ShardId> lostShards = new TreeSet<>();
+  private final Set<ShardId> rolledBackShards = new TreeSet<>();
+
+  public DamageTracker(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  /** Records that what {@code processes} wrote may be gone. */
+  public void recordDamage(List<NodeIdentity> processes, boolean detectable, ClusterState state) {
+    processes.forEach(
+        process -> detectabilityByBootId.merge(process.bootId(), detectable, Boolean::logicalAnd));
+    examineState(state);
+  }
+
+  /**
+   * Returns the shards that have had no intact in-sync copy. They may stay unavailable, but never
+   * answer wrongly.
+   */
+  public Set<ShardId> getLostShards() {
+    return Collections.unmodifiableSet(lostShards);
+  }
+
+  /**
+   * Returns the shards that reached the documented limit: a disk that was rolled back without a
+   * trace may have been promoted, because no intact in-sync copy was left or returned in time.
+   */
+  public Set<ShardId> getRolledBackShards() {
+    return Collections.unmodifiableSet(rolledBackShards);
+  }
+
+  /** Returns whether every shard has an intact in-sync copy on another node than {@code nodeId}. */
+  public boolean isRedundant(ClusterState state, NodeId nodeId) {
+    return state.indices().values().stream()
+        .flatMap(index -> index.shards().stream())
+        .allMatch(
+            routing ->
+                routing.copies().stream()
+                    .anyMatch(copy -> isIntact(copy) && !copy.nodeId().equals(nodeId)));
+  }
+
+  /** Call it with each new state, before any node acts on it. */
+  public void examineState(ClusterState state) {
+    if (detectabilityByBootId.isEmpty()) {
+      return;
+    }
+    for (IndexState index : state.indices().values()) {
+      for (int number = 0; number < index.shards().size(); number++) {
+        examineShard(
+            state, new ShardId(index.metadata().uuid(), number), index.shards().get(number));
+      }
+    }
+  }
+
+  private void examineShard(ClusterState state, ShardId shardId, ShardRouting routing) {
+    boolean lost = routing.primaryTerm() > 0 && routing.copies().stream().noneMatch(this::isIntact);
+    boolean hidesDamage =
+        routing.copies().stream()
+            .anyMatch(copy -> !detectabilityByBootId.getOrDefault(copy.inSyncBootId(), true));
+    Long lossNanos = primaryLossNanos.get(shardId);
+    if (lost) {
+      lostShards.add(shardId);
+    }
+    if ((lost && hidesDamage)
+        || (lossNanos != null && simulation.getNanos() - lossNanos > ABSENT_COPY_TIMEOUT_NANOS)) {
+      rolledBackShards.add(shardId);
+    }
+    if (hidesDamage && routing.findActivePrimary(state) == null) {
+      primaryLossNanos.putIfAbsent(shardId, simulation.getNanos());
+    } else {
+      primaryLossNanos.remove(shardId);
+    }
+  }
+
+  private boolean isIntact(ShardCopy copy) {
+    return copy.isInSync() && !detectabilityByBootId.containsKey(copy.inSyncBootId());
+  }
+}

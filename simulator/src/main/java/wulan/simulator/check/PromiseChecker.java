@@ -1,0 +1,142 @@
+package wulan.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+import static wulan.simulator.check.Checks.check;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.Operation;
+import wulan.runtime.ShardId;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterObserver;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.history.ClientCall;
+import wulan.simulator.history.ClientHistory;
+import wulan.simulator.history.GetCall;
+import wulan.simulator.history.SearchCall;
+import wulan.simulator.history.WriteCall;
+import wulan.state.ClusterState;
+import wulan.state.StateChange;
+
+/**
+ * Observes a cluster while it runs, and at the end compares its clients' history with what was
+ * committed.
+ */
+public final class PromiseChecker implements ClusterObserver {
+  private final StateChecker states = new StateChecker();
+  private final DamageTracker damage;
+  private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
+  private final Map<String, Operation> operationsByToken = new HashMap<>();
+
+  public PromiseChecker(Simulation simulation) {
+    damage = new DamageTracker(simulation);
+  }
+
+  public ClusterState getLatestState() {
+    return states.getLatestState();
+  }
+
+  public DamageTracker getDamage() {
+    return damage;
+  }
+
+  @Override
+  public void onStateApplied(
+      ClusterState previous, ClusterState current, @Nullable List<StateChange> changes) {
+    if (states.checkState(previous, current, changes)) {
+      damage.examineState(current);
+    }
+  }
+
+  @Override
+  public void onOperationApplied(ShardId shardId, Operation operation) {
+    if (!damage.getRolledBackShards().contains(shardId)
+        && getHistory(shardId).addOperation(operation)) {
+      Operation earlier = operationsByToken.put(requireNonNull(operation.routing()), operation);
+      check(
+          earlier == null,
+          () ->
+              "a write was applied twice: as "
+                  + ShardHistory.describeOperation(requireNonNull(earlier))
+                  + " and "
+                  + ShardHistory.describeOperation(operation));
+    }
+  }
+
+  /** Ends the history of a lost shard, for which an operator is about to accept data loss. */
+  public void abandonHistory(ShardId shardId) {
+    states.allowNewHistories();
+    getHistory(shardId).abandon();
+  }
+
+  /** Returns whether what clients see of the shard from now on is still bound by its history. */
+  public boolean isChecked(ShardId shardId) {
+    return !damage.getRolledBackShards().contains(shardId) && !getHistory(shardId).isAbandoned();
+  }
+
+  /**
+   * Checks all writes, gets and searches. Every shard must have been refreshed after its last
+   * write.
+   */
+  public void checkHistory(ClientHistory clients) {
+    Map<ShardId, Map<String, List<ClientCall>>> callsByDocument = new TreeMap<>();
+    for (ClientCall call : clients.listCalls(ClientCall.class)) {
+      String id =
+          call instanceof WriteCall write
+              ? write.getItem().id()
+              : call instanceof GetCall get ? get.getId() : null;
+      if (id != null) {
+        callsByDocument
+            .computeIfAbsent(call.computeShardId(id), _ -> new TreeMap<>())
+            .computeIfAbsent(id, _ -> new ArrayList<>())
+            .add(call);
+      }
+    }
+    callsByDocument.keySet().removeAll(damage.getRolledBackShards());
+    callsByDocument.forEach(
+        (shardId, documents) ->
+            documents.forEach(
+                (id, calls) -> {
+                  calls.sort(Comparator.comparingLong(ClientCall::getStartTick));
+                  new LinearizabilityChecker(getHistory(shardId), id).checkCalls(calls);
+                }));
+    Map<ShardId, SearchChecker> searchCheckers = new HashMap<>();
+    for (SearchCall search : clients.listCalls(SearchCall.class)) {
+      for (int number = 0; number < search.getIndex().shardCount(); number++) {
+        ShardId shardId = new ShardId(search.getIndex().uuid(), number);
+        if (!damage.getRolledBackShards().contains(shardId)) {
+          searchCheckers
+              .computeIfAbsent(
+                  shardId, _ -> new SearchChecker(shardId, getHistory(shardId), clients))
+              .checkSearch(search);
+        }
+      }
+    }
+  }
+
+  /** Checks that each copy on {@code process} shows the whole history of its shard. */
+  public void checkConvergence(NodeProcess process, ShardId shardId) {
+    ShardHistory history = getHistory(shardId);
+    Map<String, Long> seqNosById = new TreeMap<>();
+    requireNonNull(process.engine().findVisibleDocuments(shardId))
+        .forEach(operation -> seqNosById.put(operation.id(), operation.seqNo()));
+    check(
+        history.hasSnapshot(seqNosById, history.getOperations().size() - 1),
+        () ->
+            "the copy of shard "
+                + shardId
+                + " on "
+                + process.node()
+                + " has not converged: "
+                + seqNosById);
+  }
+
+  private ShardHistory getHistory(ShardId shardId) {
+    return histories.computeIfAbsent(shardId, ShardHistory::new);
+  }
+}

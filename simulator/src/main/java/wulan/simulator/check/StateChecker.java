@@ -1,0 +1,101 @@
+package wulan.simulator.check;
+
+import static wulan.simulator.check.Checks.check;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateChange;
+
+/**
+ * Checks, as states are applied, that they form one hash chain (P3) and promote only in-sync copies
+ * (P2).
+ */
+public final class StateChecker {
+  private static final Logger LOG = LoggerFactory.getLogger(StateChecker.class);
+
+  private final Map<Long, Long> hashesByVersion = new HashMap<>();
+  private ClusterState latestState = ClusterState.EMPTY;
+  private boolean dataLossAccepted;
+
+  /** Returns the highest version that any node has applied. */
+  public ClusterState getLatestState() {
+    return latestState;
+  }
+
+  /** Permits new history IDs from now on, because an operator asks for them. */
+  public void allowNewHistories() {
+    dataLossAccepted = true;
+  }
+
+  /** Checks one applied state, and returns whether it is the latest so far. */
+  public boolean checkState(
+      ClusterState previous, ClusterState current, @Nullable List<StateChange> changes) {
+    check(
+        changes == null
+            ? current.version() > previous.version()
+            : current.version() == previous.version() + 1,
+        () -> "P3: version " + current.version() + " was applied after " + previous.version());
+    long hash = hashesByVersion.computeIfAbsent(current.version(), _ -> current.hash());
+    check(
+        hash == current.hash(), () -> "P3: two different states have version " + current.version());
+    if (current.version() <= latestState.version()) {
+      return false;
+    }
+    check(
+        current.term() >= latestState.term()
+            && (latestState.clusterUuid() == 0
+                || current.clusterUuid() == latestState.clusterUuid()),
+        () -> "P3: version " + current.version() + " has an earlier term or another cluster UUID");
+    latestState = current;
+    if (changes != null) {
+      LOG.info("state version {}: {}", current.version(), changes);
+      checkRoutingChanges(previous, changes);
+    }
+    return true;
+  }
+
+  private void checkRoutingChanges(ClusterState previous, List<StateChange> changes) {
+    Map<ShardId, ShardRouting> routings = new HashMap<>();
+    for (StateChange change : changes) {
+      if (change instanceof StateChange.PutShard(ShardId shardId, ShardRouting routing)) {
+        ShardRouting before = routings.getOrDefault(shardId, previous.getShard(shardId));
+        if (before != null) {
+          checkRoutingChange(shardId, before, routing);
+        }
+        routings.put(shardId, routing);
+      }
+    }
+  }
+
+  private void checkRoutingChange(ShardId shardId, ShardRouting before, ShardRouting after) {
+    Supplier<String> description =
+        () -> "shard " + shardId + " changed from " + before + " to " + after;
+    check(
+        after.primaryTerm() >= before.primaryTerm() && after.epoch() >= before.epoch(),
+        () -> "P2: a term or an epoch fell: " + description.get());
+    check(
+        after.copies().stream().map(ShardCopy::nodeId).distinct().count() == after.copies().size(),
+        () -> "two copies share a node: " + description.get());
+    if (after.primaryAllocationId() == 0
+        || after.primaryAllocationId() == before.primaryAllocationId()
+        || before.primaryTerm() == 0
+        || (dataLossAccepted && after.historyId() != before.historyId())) {
+      return;
+    }
+    ShardCopy promoted = before.findAllocation(after.primaryAllocationId());
+    check(
+        promoted != null && promoted.isInSync() && after.primaryTerm() > before.primaryTerm(),
+        () ->
+            "P2: a copy was promoted from outside the in-sync set or without a new term: "
+                + description.get());
+  }
+}

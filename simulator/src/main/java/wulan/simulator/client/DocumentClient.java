@@ -1,0 +1,255 @@
+package wulan.simulator.client;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.api.document.DocumentRead;
+import wulan.api.document.DocumentWrite;
+import wulan.api.document.SourceFilter;
+import wulan.api.document.WriteOptions;
+import wulan.api.document.WriteOutcome;
+import wulan.api.query.Query;
+import wulan.api.search.FetchOptions;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchBody;
+import wulan.api.search.SearchResponse;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.coordinator.document.ReadOutcome;
+import wulan.coordinator.search.Preference;
+import wulan.coordinator.search.SearchRequest;
+import wulan.coordinator.search.SearchScope;
+import wulan.replication.StoredDocument;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Unit;
+import wulan.simulator.check.Checks;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.history.ClientHistory;
+import wulan.simulator.history.GetCall;
+import wulan.simulator.history.RefreshCall;
+import wulan.simulator.history.SearchCall;
+import wulan.simulator.history.WriteCall;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+
+/**
+ * Sends writes, gets, refreshes and searches for indices that are never deleted, and records them.
+ */
+public final class DocumentClient {
+  private static final Logger LOG = LoggerFactory.getLogger(DocumentClient.class);
+
+  private final ClientHistory history;
+  private final RandomGenerator random;
+  private final WriteGenerator generator;
+  private int failureCount;
+
+  public DocumentClient(ClientHistory history, RandomGenerator random) {
+    this.history = history;
+    this.random = random;
+    this.generator = new WriteGenerator(random);
+  }
+
+  /** Returns how many requests or items have ended without an answer about the document. */
+  public int getFailureCount() {
+    return failureCount;
+  }
+
+  /** Writes a new source for each of {@code ids} in one request. */
+  public List<WriteCall> indexDocuments(
+      NodeProcess process, IndexMetadata index, List<String> ids, WriteOptions options) {
+    return sendWrites(
+        process,
+        index,
+        ids.stream().map(id -> generator.createIndexItem(index, id)).toList(),
+        options);
+  }
+
+  /** Sends one request with a random kind of write for each of {@code ids}. */
+  public List<WriteCall> writeDocuments(
+      NodeProcess process, IndexMetadata index, List<String> ids, WriteOptions options) {
+    return sendWrites(
+        process, index, ids.stream().map(id -> generator.drawItem(index, id)).toList(), options);
+  }
+
+  public void getDocuments(NodeProcess process, IndexMetadata index, List<String> ids) {
+    long startTick = history.advanceTick();
+    history.sendRequest(
+        process,
+        "get",
+        callback ->
+            process
+                .services()
+                .getDocumentCoordinator()
+                .readDocuments(toReads(index, ids), callback),
+        Callback.<List<ReadOutcome>>of(
+            outcomes -> {
+              for (int i = 0; i < ids.size(); i++) {
+                recordGet(index, startTick, ids.get(i), outcomes.get(i));
+              }
+            },
+            failure -> recordFailure(failure.getFailure())));
+  }
+
+  /** Refreshes the shards of {@code ids}. */
+  public void refreshShards(
+      NodeProcess process, IndexMetadata index, List<String> ids, Runnable onRefreshed) {
+    long startTick = history.advanceTick();
+    history.sendRequest(
+        process,
+        "refresh",
+        callback ->
+            process
+                .services()
+                .getDocumentCoordinator()
+                .refreshShards(toReads(index, ids), callback),
+        Callback.<Unit>of(
+            _ -> {
+              ids.forEach(
+                  id ->
+                      history.addCall(
+                          new RefreshCall(index, startTick, history.advanceTick(), id, -1)));
+              onRefreshed.run();
+            },
+            failure -> recordFailure(failure.getFailure())));
+  }
+
+  /**
+   * Searches for all documents. Half of the searches ask for explanations, which need a fetch
+   * round.
+   */
+  public void searchIndex(
+      NodeProcess process,
+      IndexMetadata index,
+      Preference preference,
+      long timeoutNanos,
+      boolean allowPartialResults) {
+    FetchOptions fetch =
+        new FetchOptions(
+            SourceFilter.ALL, true, true, true, random.nextBoolean(), List.of(), List.of(), null);
+    SearchRequest request =
+        new SearchRequest(
+            new SearchScope(List.of(index.name()), IndexOptions.DEFAULT, List.of(), preference),
+            SearchBody.of(Query.MATCH_ALL, new HitsRequest(0, 10_000, List.of(), false, fetch)),
+            timeoutNanos,
+            allowPartialResults,
+            random.nextInt(8) == 0);
+    long startTick = history.advanceTick();
+    history.sendRequest(
+        process,
+        "search",
+        callback -> process.services().getSearchCoordinator().search(request, callback),
+        Callback.<SearchResponse>of(
+            response -> {
+              response.failures().forEach(failure -> recordFailure(failure.reason()));
+              history.addCall(
+                  new SearchCall(
+                      index, startTick, history.advanceTick(), allowPartialResults, response));
+            },
+            failure -> recordFailure(failure.getFailure())));
+  }
+
+  private List<WriteCall> sendWrites(
+      NodeProcess process, IndexMetadata index, List<WriteItem> items, WriteOptions options) {
+    long startTick = history.advanceTick();
+    Map<String, WriteCall> predecessors = new HashMap<>();
+    List<WriteCall> calls = new ArrayList<>();
+    for (WriteItem item : items) {
+      calls.add(
+          predecessors.compute(
+              item.id(), (_, predecessor) -> new WriteCall(index, startTick, item, predecessor)));
+    }
+    calls.forEach(history::addCall);
+    LOG.info("sending {} with {}", calls, options);
+    List<DocumentWrite> writes =
+        items.stream()
+            .map(
+                item ->
+                    new DocumentWrite(
+                        index.name(),
+                        item.id(),
+                        item.routing(),
+                        item.action(),
+                        item.condition(),
+                        false))
+            .toList();
+    history.sendRequest(
+        process,
+        "write",
+        callback ->
+            process.services().getDocumentCoordinator().writeDocuments(writes, options, callback),
+        Callback.<List<WriteOutcome>>of(
+            outcomes -> {
+              for (int i = 0; i < calls.size(); i++) {
+                recordWrite(calls.get(i), outcomes.get(i).result(), options.refresh());
+              }
+            },
+            failure ->
+                calls.forEach(
+                    call ->
+                        recordWrite(
+                            call,
+                            new WriteResult.Failed(failure.getFailure()),
+                            options.refresh()))));
+    return calls;
+  }
+
+  private void recordWrite(WriteCall call, WriteResult result, RefreshPolicy refresh) {
+    call.complete(history.advanceTick(), result);
+    LOG.info("completed {}", call);
+    String id = call.getItem().id();
+    switch (result) {
+      case WriteResult.Success success -> {
+        history.countEvent("write item " + success.kind());
+        generator.observeDocument(
+            call.getIndex(), id, success.seqNo(), success.primaryTerm(), success.version());
+        if (refresh != RefreshPolicy.NONE) {
+          history.addCall(
+              new RefreshCall(
+                  call.getIndex(), call.getStartTick(), call.getEndTick(), id, success.seqNo()));
+        }
+      }
+      case WriteResult.Failed(Failure failure) -> {
+        history.countEvent("write item " + failure.type());
+        if (failure.status() > 409 || failure.type().equals(IndexResolver.INDEX_NOT_FOUND)) {
+          recordFailure(failure);
+        }
+      }
+    }
+  }
+
+  private void recordGet(IndexMetadata index, long startTick, String id, ReadOutcome outcome) {
+    if (outcome.failure() != null) {
+      recordFailure(outcome.failure());
+      return;
+    }
+    StoredDocument document = outcome.document();
+    history.addCall(new GetCall(index, startTick, history.advanceTick(), id, document));
+    if (document != null) {
+      generator.observeDocument(
+          index, id, document.seqNo(), document.primaryTerm(), document.version());
+    }
+  }
+
+  private void recordFailure(Failure failure) {
+    failureCount++;
+    LOG.info("the client receives {}", failure);
+    for (Failure cause = failure; cause != null; cause = cause.cause()) {
+      String type = cause.type();
+      Checks.check(
+          !type.equals(IndexResolver.INDEX_NOT_FOUND),
+          () -> "P3: an acknowledged index is missing: " + failure);
+      Checks.check(!type.equals("internal_error"), () -> "a request hit a defect: " + failure);
+    }
+  }
+
+  private static List<DocumentRead> toReads(IndexMetadata index, List<String> ids) {
+    return ids.stream().map(id -> new DocumentRead(index.name(), id, null, true)).toList();
+  }
+}

@@ -1,0 +1,30 @@
+package wulan.simulator.cluster;
+
+import wulan.replication.ReplicationOptions;
+
+/**
+ * The nodes of a simulated cluster and their limits.
+ *
+ * @param dataNodeCount the data nodes, including the masters if {@code mastersHoldData}
+ * @param commitThreshold the number of uncommitted operations at which a store asks for a commit
+ */
+public record ClusterShape(
+    int masterCount,
+    int dataNodeCount,
+    boolean mastersHoldData,
+    int zoneCount,
+    ReplicationOptions replication,
+    int commitThreshold) {
+  /**
+   * Returns three dedicated masters and {@code dataNodeCount} data nodes with small WAL segments.
+   */
+  public static ClusterShape of(int dataNodeCount, int zoneCount) {
+    return new ClusterShape(
+        3,
+        dataNodeCount,
+        false,
+        zoneCount,
+        new ReplicationOptions(16 << 10, 4, 1 << 20, 1 << 20),
+        100);
+  }
+}

@@ -1,0 +1,46 @@
+package wulan.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import wulan.coordinator.NodeServices;
+import wulan.master.service.MasterStats;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeIdentity;
+import wulan.simulator.engine.MemoryEngine;
+import wulan.simulator.engine.MemorySearcher;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+
+/** One run of a simulated node: the production services on an in-memory engine. */
+public record NodeProcess(
+    SimulatedNode node, NodeServices services, MemoryEngine engine, MemorySearcher searcher) {
+  public NodeIdentity getIdentity() {
+    return services.getRuntime().getIdentity();
+  }
+
+  public ClusterView getClusterView() {
+    return services.getClusterService().getClusterView();
+  }
+
+  public MasterClient getMasterClient() {
+    return services.getClusterService().getMasterClient();
+  }
+
+  public ClusterState getState() {
+    return getClusterView().getState();
+  }
+
+  public MasterStats getMasterStats() {
+    return requireNonNull(services.getMasterService()).getStats();
+  }
+
+  public boolean isRunning() {
+    return node.findProcess() == this;
+  }
+
+  /** Queues {@code task} on the data loop, where client requests arrive. */
+  public void execute(Runnable task) {
+    services.getRuntime().getLane(Lane.Kind.DATA).scheduler().execute(task);
+  }
+}

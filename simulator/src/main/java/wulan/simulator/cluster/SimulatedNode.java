@@ -1,0 +1,140 @@
+package wulan.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.api.query.Query;
+import wulan.coordinator.NodeServices;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulation.SimulatedMachine;
+import wulan.simulator.engine.FlatDocuments;
+import wulan.simulator.engine.MemoryEngine;
+import wulan.simulator.engine.MemorySearcher;
+import wulan.state.NodeInfo;
+
+/** A machine with a fixed name, zone and roles, and the process that currently runs on it. */
+public final class SimulatedNode {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedMachine machine;
+  private final String zone;
+  private final boolean masterEligible;
+  private final boolean dataNode;
+  private final List<NodeIdentity> identities = new ArrayList<>();
+  private @Nullable NodeProcess process;
+
+  SimulatedNode(
+      SimulatedCluster cluster,
+      SimulatedMachine machine,
+      String zone,
+      boolean masterEligible,
+      boolean dataNode) {
+    this.cluster = cluster;
+    this.machine = machine;
+    this.zone = zone;
+    this.masterEligible = masterEligible;
+    this.dataNode = dataNode;
+  }
+
+  public SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  public NodeAddress getAddress() {
+    return machine.getAddress();
+  }
+
+  public String getName() {
+    return machine.getAddress().host();
+  }
+
+  public String getZone() {
+    return zone;
+  }
+
+  public boolean isMasterEligible() {
+    return masterEligible;
+  }
+
+  public boolean isDataNode() {
+    return dataNode;
+  }
+
+  /** Returns every process that has been started on this machine, oldest first. */
+  public List<NodeIdentity> listIdentities() {
+    return List.copyOf(identities);
+  }
+
+  /** Returns the running process, or null. */
+  public @Nullable NodeProcess findProcess() {
+    return machine.isRunning() ? process : null;
+  }
+
+  public NodeProcess getProcess() {
+    return requireNonNull(findProcess(), () -> getName() + " is not running");
+  }
+
+  /** Starts a process, unless one runs. A disk fault can make the start fail. */
+  public void start() {
+    if (machine.isRunning()) {
+      return;
+    }
+    try {
+      process = createProcess(machine.start());
+      LOG.info("started {} as {}", getName(), identities.getLast());
+    } catch (SimulatedDisk.PowerLoss _) {
+      LOG.info("{} lost power while it started", getName());
+      machine.losePower();
+    } catch (IOException | UncheckedIOException failure) {
+      LOG.info("{} cannot start: {}", getName(), failure.toString());
+      machine.kill();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return getName();
+  }
+
+  private NodeProcess createProcess(NodeRuntime runtime) throws IOException {
+    identities.add(runtime.getIdentity());
+    ClusterShape shape = cluster.getShape();
+    ClusterObserver observer = cluster.getObserver();
+    MemoryEngine engine =
+        new MemoryEngine(runtime.getDisk(), shape.commitThreshold(), observer::onOperationApplied);
+    MemorySearcher searcher = new MemorySearcher(engine);
+    NodeServices services =
+        new NodeServices(
+            runtime,
+            new NodeServices.Dependencies(
+                new NodeInfo(
+                    runtime.getIdentity(),
+                    getName(),
+                    getAddress(),
+                    zone,
+                    masterEligible,
+                    dataNode,
+                    true,
+                    false),
+                cluster.listMasters().stream().map(SimulatedNode::getAddress).toList(),
+                _ -> {},
+                _ -> Query.MATCH_ALL,
+                4 * shape.replication().maxInFlightBytes(),
+                dataNode
+                    ? new NodeServices.Storage(
+                        engine, new FlatDocuments(), searcher, shape.replication())
+                    : null));
+    services.getClusterService().getClusterView().addListener(observer::onStateApplied);
+    return new NodeProcess(this, services, engine, searcher);
+  }
+}

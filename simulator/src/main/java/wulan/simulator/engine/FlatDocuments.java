@@ -1,0 +1,98 @@
+package wulan.simulator.engine;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.DocumentProcessor;
+import wulan.replication.Operation;
+import wulan.runtime.Invariants;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
+import wulan.state.mapping.FieldMapping;
+import wulan.state.mapping.FieldType;
+import wulan.state.mapping.Mapping;
+
+/**
+ * Processes flat JSON documents, whose numbers map to {@code long} and strings to {@code keyword}.
+ */
+public final class FlatDocuments implements DocumentProcessor {
+  /** Returns a mapping patch that adds the field {@code name}. */
+  public static ObjectNode createPatch(String name, String type) {
+    ObjectNode patch = Json.createObject();
+    patch.putObject("properties").putObject(name).put("type", type);
+    return patch;
+  }
+
+  /** Throws unless the mapping, at the operation's version, has each field with the right type. */
+  static void checkIndexable(IndexMetadata index, Operation operation) {
+    Mapping mapping = index.mapping();
+    Invariants.check(
+        mapping.version() >= operation.mappingVersion(),
+        "%s is applied with mapping version %s",
+        operation,
+        mapping.version());
+    Mapping operationMapping =
+        mapping.version() == operation.mappingVersion()
+            ? mapping
+            : mapping.getAtVersion(operation.mappingVersion());
+    byte[] source = operation.source();
+    if (source == null) {
+      return;
+    }
+    for (Map.Entry<String, JsonNode> property : Json.parse(source).properties()) {
+      FieldMapping field = operationMapping.getField(property.getKey());
+      Invariants.check(
+          field != null && field.type() == inferType(property.getValue()),
+          "%s has %s, which is mapped as %s",
+          operation,
+          property,
+          field);
+    }
+  }
+
+  @Override
+  public @Nullable JsonNode validateDocument(IndexMetadata index, String id, byte[] source) {
+    List<JsonNode> patches = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> property : Json.parse(source).properties()) {
+      FieldMapping field = index.mapping().getField(property.getKey());
+      FieldType type = inferType(property.getValue());
+      if (field == null) {
+        patches.add(createPatch(property.getKey(), type.getTypeName()));
+      } else if (field.type() != type) {
+        throw new WulanException(
+            400,
+            "mapper_parsing_exception",
+            "field ["
+                + field.path()
+                + "] has type "
+                + field.type()
+                + ", but the value has type "
+                + type);
+      }
+    }
+    return patches.isEmpty() ? null : combineMappingPatches(index, patches);
+  }
+
+  @Override
+  public JsonNode combineMappingPatches(IndexMetadata index, List<JsonNode> patches) {
+    ObjectNode combined = Json.createObject();
+    ObjectNode properties = combined.putObject("properties");
+    patches.forEach(patch -> patch.path("properties").forEachEntry(properties::putIfAbsent));
+    return combined;
+  }
+
+  @Override
+  public byte @Nullable [] mergeSource(byte[] source, byte[] partial) {
+    ObjectNode original = (ObjectNode) Json.parse(source);
+    ObjectNode merged = original.deepCopy().setAll((ObjectNode) Json.parse(partial));
+    return merged.equals(original) ? null : Json.toBytes(merged);
+  }
+
+  private static FieldType inferType(JsonNode value) {
+    return value.isNumber() ? FieldType.LONG : FieldType.KEYWORD;
+  }
+}

@@ -1,0 +1,114 @@
+package wulan.simulator.engine;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
+import wulan.api.search.Hits;
+import wulan.coordinator.search.NodeSearcher;
+import wulan.coordinator.search.PartialResult;
+import wulan.coordinator.search.ScoreStatistics;
+import wulan.coordinator.search.SearchJob;
+import wulan.replication.Operation;
+import wulan.runtime.Invariants;
+import wulan.runtime.ShardId;
+
+/** Answers every search with all live documents of a {@link MemoryEngine}, at equal scores. */
+public final class MemorySearcher implements NodeSearcher {
+  private final class Reader implements ShardReader {
+    private final List<Operation> documents;
+    private int referenceCount = 1;
+
+    Reader(List<Operation> documents) {
+      this.documents = documents;
+      openReaderCount++;
+    }
+
+    @Override
+    public void retain() {
+      checkOpen();
+      referenceCount++;
+    }
+
+    @Override
+    public void release() {
+      checkOpen();
+      openReaderCount -= --referenceCount == 0 ? 1 : 0;
+    }
+
+    List<Operation> getDocuments() {
+      checkOpen();
+      return documents;
+    }
+
+    private void checkOpen() {
+      Invariants.check(referenceCount > 0, "a reader is used after its last release");
+    }
+  }
+
+  private final MemoryEngine engine;
+  private int openReaderCount;
+
+  public MemorySearcher(MemoryEngine engine) {
+    this.engine = engine;
+  }
+
+  public int getOpenReaderCount() {
+    return openReaderCount;
+  }
+
+  @Override
+  public @Nullable ShardReader acquireReader(ShardId shardId) {
+    List<Operation> documents = engine.findVisibleDocuments(shardId);
+    return documents == null ? null : new Reader(documents);
+  }
+
+  @Override
+  public PartialResult search(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+      throws IOException {
+    List<Hit> hits = new ArrayList<>();
+    for (Shard shard : shards) {
+      checkDeadline.run();
+      engine.throwInjectedFailure();
+      List<Operation> documents = ((Reader) shard.reader()).getDocuments();
+      for (int doc = 0; doc < documents.size(); doc++) {
+        hits.add(
+            new Hit(shard.ordinal(), documents.get(doc).seqNo(), doc, 1, List.of(), null, null));
+      }
+    }
+    Hits sortedHits = job.body().mergeHits(List.of(new Hits(hits.size(), 1, hits), Hits.EMPTY));
+    return new PartialResult(sortedHits, List.of(), false);
+  }
+
+  @Override
+  public List<Hit> fetch(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
+    engine.throwInjectedFailure();
+    List<Hit> fetchedHits = new ArrayList<>();
+    for (Hit hit : hits) {
+      Shard shard =
+          shards.stream()
+              .filter(each -> each.ordinal() == hit.shardOrdinal())
+              .findFirst()
+              .orElseThrow();
+      Operation document = ((Reader) shard.reader()).getDocuments().get(hit.doc());
+      fetchedHits.add(
+          hit.withContent(
+              new HitContent(
+                  shard.index().name(),
+                  document.id(),
+                  document.routing(),
+                  document.version(),
+                  document.primaryTerm(),
+                  document.source(),
+                  null)));
+    }
+    return fetchedHits;
+  }
+
+  @Override
+  public ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) {
+    return ScoreStatistics.sum(List.of());
+  }
+}

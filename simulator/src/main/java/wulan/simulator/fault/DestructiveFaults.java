@@ -1,0 +1,193 @@
+package wulan.simulator.fault;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.replication.ReplicationService;
+import wulan.runtime.Disk;
+import wulan.runtime.DiskFile;
+import wulan.runtime.NodeIdentity;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulator.check.PromiseChecker;
+import wulan.simulator.cluster.ClusterHealth;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.engine.MemoryEngine;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.wal.Positions;
+
+/**
+ * Empty, old and corrupt disks. A master's disk is destroyed only while the whole cluster is
+ * healthy since the last destruction, and nothing else is until that master has recovered. Data
+ * disks are mostly, but not always, spared while they hold a shard's last intact copy.
+ */
+final class DestructiveFaults {
+  private static final Logger LOG = LoggerFactory.getLogger(DestructiveFaults.class);
+  private static final int BLOCK_BYTES = 4096;
+
+  /** A copy of a disk, and the processes that had run on the machine by then. */
+  private record Backup(SimulatedDisk disk, List<NodeIdentity> processes) {}
+
+  /** A disk to return with; {@code detectable} is whether the damage leaves evidence. */
+  private record Replacement(SimulatedDisk disk, boolean detectable) {}
+
+  @FunctionalInterface
+  private interface Destruction {
+    /** Returns null if {@code node} has nothing to destroy. */
+    @Nullable Replacement createReplacement(SimulatedNode node) throws IOException;
+  }
+
+  private final SimulatedCluster cluster;
+  private final NodeSupervisor supervisor;
+  private final PromiseChecker checker;
+  private final ClusterHealth health;
+  private final RandomGenerator random;
+  private final Consumer<String> eventCounter;
+  private final Map<SimulatedNode, Backup> backups = new HashMap<>();
+  private boolean masterRecovering = true;
+  private boolean dataNodeRecovering;
+
+  DestructiveFaults(
+      SimulatedCluster cluster,
+      NodeSupervisor supervisor,
+      PromiseChecker checker,
+      Consumer<String> eventCounter) {
+    this.cluster = cluster;
+    this.supervisor = supervisor;
+    this.checker = checker;
+    this.eventCounter = eventCounter;
+    this.health = new ClusterHealth(cluster);
+    this.random = cluster.getSimulation().getRandom();
+  }
+
+  void addFaults(Map<String, Fault> faults) {
+    addFault(faults, "empty disk", _ -> new Replacement(new SimulatedDisk(), true));
+    addFault(faults, "old disk", this::restoreBackup);
+    addFault(faults, "corrupt WAL", this::corruptWal);
+    addFault(faults, "corrupt store", node -> corruptFile(node, MemoryEngine.DIRECTORY_NAME));
+    addFault(faults, "corrupt Raft log", node -> corruptFile(node, "raft"));
+  }
+
+  /** Notices recoveries, and sometimes takes a backup. Call it often. */
+  void observeCluster() {
+    if ((masterRecovering || dataNodeRecovering) && health.findMasterProblem() == null) {
+      masterRecovering = false;
+      dataNodeRecovering &=
+          cluster.listProcesses().size() < cluster.listNodes().size()
+              || health.findNodeProblem() != null;
+    }
+    SimulatedNode node = cluster.drawElement(cluster.listNodes());
+    if (!node.listIdentities().isEmpty()
+        && (!backups.containsKey(node) || random.nextInt(4) == 0)) {
+      backups.put(node, new Backup(node.getMachine().getDisk().copy(), node.listIdentities()));
+    }
+  }
+
+  private void addFault(Map<String, Fault> faults, String name, Destruction destruction) {
+    faults.put(
+        name,
+        node -> {
+          try {
+            Replacement replacement = mayDestroy(node) ? destruction.createReplacement(node) : null;
+            return replacement == null ? () -> {} : replaceDisk(name, node, replacement);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        });
+  }
+
+  private boolean mayDestroy(SimulatedNode node) {
+    if (masterRecovering
+        || (node.isMasterEligible()
+            && (dataNodeRecovering || cluster.getShape().masterCount() < 3))) {
+      return false;
+    }
+    return !node.isDataNode()
+        || checker
+            .getDamage()
+            .isRedundant(checker.getLatestState(), node.listIdentities().getLast().id())
+        || random.nextInt(4) == 0;
+  }
+
+  private Runnable replaceDisk(String name, SimulatedNode node, Replacement replacement) {
+    LOG.warn("{} gets a {} (detectable: {})", node, name, replacement.detectable);
+    eventCounter.accept(name + (node.isMasterEligible() ? " on a master" : " on a data node"));
+    node.getMachine().kill();
+    node.getMachine().replaceDisk(replacement.disk);
+    masterRecovering = node.isMasterEligible();
+    dataNodeRecovering |= node.isDataNode();
+    checker
+        .getDamage()
+        .recordDamage(node.listIdentities(), replacement.detectable, checker.getLatestState());
+    return supervisor.holdNode(node);
+  }
+
+  /** A backup is certain to be detected only if a later process has been registered since. */
+  private @Nullable Replacement restoreBackup(SimulatedNode node) {
+    Backup backup = backups.remove(node);
+    if (backup == null) {
+      return null;
+    }
+    ClusterState state = checker.getLatestState();
+    NodeInfo registered = state.getNode(node.listIdentities().getLast().id());
+    boolean detectable =
+        registered != null
+            && registered.id().equals(backup.processes.getLast().id())
+            && !backup.processes.contains(registered.identity());
+    return new Replacement(backup.disk, detectable);
+  }
+
+  /** Damage in the last written segment can look like a torn tail. */
+  private @Nullable Replacement corruptWal(SimulatedNode node) throws IOException {
+    NodeProcess process = node.findProcess();
+    ReplicationService replication =
+        process == null ? null : process.services().getReplicationService();
+    SimulatedDisk disk = node.getMachine().getDisk().copy();
+    Disk directory = disk.getRoot().openDirectory("wal");
+    List<String> names =
+        directory.listFiles().stream().filter(name -> name.startsWith("segment-")).toList();
+    if (replication == null || names.isEmpty()) {
+      return null;
+    }
+    String name = cluster.drawElement(names);
+    DiskFile file = directory.openFile(name);
+    long blockCount = file.getSize() / BLOCK_BYTES;
+    if (blockCount == 0) {
+      return null;
+    }
+    flipByte(file, random.nextLong(blockCount) * BLOCK_BYTES + random.nextInt(64));
+    long durableSegment = Positions.getSegment(replication.createNodeReport().walPosition());
+    return new Replacement(
+        disk, Long.parseLong(name.substring("segment-".length())) < durableSegment);
+  }
+
+  private @Nullable Replacement corruptFile(SimulatedNode node, String directoryName)
+      throws IOException {
+    SimulatedDisk disk = node.getMachine().getDisk().copy();
+    Disk directory = disk.getRoot().openDirectory(directoryName);
+    DiskFile file =
+        directory.listFiles().isEmpty()
+            ? null
+            : directory.openFile(cluster.drawElement(directory.listFiles()));
+    if (file == null || file.getSize() == 0) {
+      return null;
+    }
+    flipByte(file, random.nextLong(file.getSize()));
+    return new Replacement(disk, true);
+  }
+
+  private static void flipByte(DiskFile file, long position) throws IOException {
+    file.write(position, ByteBuffer.wrap(new byte[] {(byte) ~file.read(position, 1)[0]}));
+    file.sync();
+  }
+}

@@ -1,0 +1,42 @@
+package wulan.simulator.fault;
+
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import wulan.simulator.cluster.NodeProcess;
+
+/** Disk faults that destroy nothing which was durable. */
+final class DiskFaults {
+  private final NodeSupervisor supervisor;
+  private final RandomGenerator random;
+
+  DiskFaults(NodeSupervisor supervisor, RandomGenerator random) {
+    this.supervisor = supervisor;
+    this.random = random;
+  }
+
+  void addFaults(Map<String, Fault> faults) {
+    faults.put("stalled disk", node -> ProcessFaults.toggle(node.getMachine()::setDiskStalled));
+    faults.put(
+        "full disk",
+        node -> {
+          supervisor.expectDiskErrors(node);
+          return ProcessFaults.toggle(node.getMachine().getDisk()::setFull);
+        });
+    faults.put(
+        "failed fsync",
+        node -> {
+          supervisor.expectDiskErrors(node);
+          return ProcessFaults.toggle(node.getMachine().getDisk()::setNextSyncFails);
+        });
+    faults.put(
+        "store failure",
+        node -> {
+          NodeProcess process = node.findProcess();
+          if (process == null) {
+            return () -> {};
+          }
+          process.engine().failOperationAfter(random.nextInt(10));
+          return () -> process.engine().failOperationAfter(-1);
+        });
+  }
+}

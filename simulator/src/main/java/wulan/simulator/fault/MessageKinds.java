@@ -1,0 +1,38 @@
+package wulan.simulator.fault;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import wulan.master.protocol.MasterCalls;
+import wulan.runtime.Message;
+import wulan.runtime.Rpc;
+
+/** Names messages by what they carry, and lists the kinds that a run has sent so far. */
+public final class MessageKinds {
+  private final Set<String> knownKinds = new HashSet<>();
+  private final List<String> kinds = new ArrayList<>();
+
+  /** Returns the class name of {@code message}, or of the request or the result inside it. */
+  public static String computeKind(Message message) {
+    return switch (message) {
+      case Rpc.Call call -> computeKind(call.request());
+      case Rpc.Reply reply when reply.result() != null -> computeKind(reply.result());
+      case MasterCalls.Submit submit -> submit.request().className();
+      default -> message.getClass().getName();
+    };
+  }
+
+  void recordMessage(Message message) {
+    String kind = computeKind(message);
+    if (knownKinds.add(kind)) {
+      kinds.add(kind);
+    }
+  }
+
+  /** Returns the kinds in the order of their first use. A random choice favors rare messages. */
+  List<String> listKinds() {
+    return Collections.unmodifiableList(kinds);
+  }
+}

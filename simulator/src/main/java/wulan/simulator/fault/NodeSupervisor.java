@@ -1,0 +1,57 @@
+package wulan.simulator.fault;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import wulan.runtime.Nanos;
+import wulan.simulation.Simulation;
+import wulan.simulator.check.Checks;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
+
+/**
+ * Restarts stopped nodes as a service manager does, and fails the run if one halts without a disk
+ * fault.
+ */
+public final class NodeSupervisor {
+  private final SimulatedCluster cluster;
+  private final List<SimulatedNode> heldNodes = new ArrayList<>();
+  private final Set<SimulatedNode> nodesWithDiskErrors = new LinkedHashSet<>();
+
+  public NodeSupervisor(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Starts all nodes now, and keeps them running. */
+  public void superviseNodes() {
+    cluster.listNodes().forEach(this::startNode);
+    Simulation simulation = cluster.getSimulation();
+    simulation.schedule(simulation.getRandom().nextLong(Nanos.ofSeconds(3)), this::superviseNodes);
+  }
+
+  /** Keeps {@code node} from being restarted until the result is run. */
+  public Runnable holdNode(SimulatedNode node) {
+    heldNodes.add(node);
+    return () -> {
+      heldNodes.remove(node);
+      startNode(node);
+    };
+  }
+
+  /** Permits {@code node} to halt because it cannot write or sync a file. */
+  void expectDiskErrors(SimulatedNode node) {
+    nodesWithDiskErrors.add(node);
+  }
+
+  private void startNode(SimulatedNode node) {
+    String haltReason = node.getMachine().getHaltReason();
+    Checks.check(
+        haltReason == null
+            || (nodesWithDiskErrors.contains(node) && haltReason.contains("IOException")),
+        () -> node + " halted: " + haltReason);
+    if (!heldNodes.contains(node)) {
+      node.start();
+    }
+  }
+}

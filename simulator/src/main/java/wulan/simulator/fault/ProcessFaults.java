@@ -1,0 +1,113 @@
+package wulan.simulator.fault;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import wulan.master.service.MasterService;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulation.SimulatedMachine;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.state.MarkShuttingDownRequest;
+import wulan.state.MasterClient;
+
+/** Faults that stop, pause or slow down processes, or change their clocks. */
+final class ProcessFaults {
+  private final SimulatedCluster cluster;
+  private final NodeSupervisor supervisor;
+  private final RandomGenerator random;
+
+  ProcessFaults(SimulatedCluster cluster, NodeSupervisor supervisor) {
+    this.cluster = cluster;
+    this.supervisor = supervisor;
+    this.random = cluster.getSimulation().getRandom();
+  }
+
+  void addFaults(Map<String, Fault> faults) {
+    faults.put("kill", node -> stopNode(node, SimulatedMachine::kill));
+    faults.put("power loss", node -> stopNode(node, SimulatedMachine::losePower));
+    faults.put("power loss in a task", this::armPowerLoss);
+    faults.put(
+        "power loss of all nodes",
+        _ -> stopNodes(cluster.listNodes(), SimulatedMachine::losePower));
+    faults.put(
+        "power loss of the data nodes",
+        _ -> stopNodes(cluster.listDataNodes(), SimulatedMachine::losePower));
+    faults.put(
+        "kill of the masters", _ -> stopNodes(cluster.listMasters(), SimulatedMachine::kill));
+    faults.put("graceful stop", this::stopGracefully);
+    faults.put("pause", node -> toggle(node.getMachine()::setPaused));
+    faults.put(
+        "stalled loop",
+        node -> {
+          Lane.Kind lane = cluster.drawElement(List.of(Lane.Kind.values()));
+          return toggle(stalled -> node.getMachine().setLoopStalled(lane, stalled));
+        });
+    faults.put(
+        "stalled pool",
+        node -> {
+          NodeRuntime.Pool pool = cluster.drawElement(List.of(NodeRuntime.Pool.values()));
+          return toggle(stalled -> node.getMachine().setPoolStalled(pool, stalled));
+        });
+    faults.put(
+        "wall clock jump",
+        node -> {
+          node.getMachine().shiftWallClock(random.nextLong(-86_400_000, 86_400_000));
+          return () -> {};
+        });
+  }
+
+  /** Turns a condition on, and returns the action that turns it off. */
+  static Runnable toggle(Consumer<Boolean> setter) {
+    setter.accept(true);
+    return () -> setter.accept(false);
+  }
+
+  private Runnable stopNode(SimulatedNode node, Consumer<SimulatedMachine> stop) {
+    stop.accept(node.getMachine());
+    return supervisor.holdNode(node);
+  }
+
+  /** The nodes return one by one. */
+  private Runnable stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedMachine> stop) {
+    List<Runnable> restarts = nodes.stream().map(node -> stopNode(node, stop)).toList();
+    long spanNanos = Nanos.ofMillis(cluster.drawElement(List.of(10, 1_000, 10_000)));
+    return () ->
+        restarts.forEach(
+            restart -> cluster.getSimulation().schedule(random.nextLong(spanNanos), restart));
+  }
+
+  private Runnable armPowerLoss(SimulatedNode node) {
+    SimulatedDisk disk = node.getMachine().getDisk();
+    disk.losePowerAfter(random.nextInt(12));
+    return () -> disk.losePowerAfter(-1);
+  }
+
+  /** Announces the stop as SIGTERM does; the process exits when the fault ends, and restarts. */
+  private Runnable stopGracefully(SimulatedNode node) {
+    NodeProcess process = node.findProcess();
+    if (process == null) {
+      return () -> {};
+    }
+    process.execute(
+        () ->
+            process
+                .getMasterClient()
+                .submit(
+                    new MarkShuttingDownRequest(),
+                    MasterClient.Completion.APPLIED_LOCALLY,
+                    Nanos.ofSeconds(5),
+                    Callback.of(_ -> {}, _ -> {})));
+    MasterService master = process.services().getMasterService();
+    if (master != null) {
+      master.handOverLeadership(() -> {});
+    }
+    return () -> stopNode(node, SimulatedMachine::kill).run();
+  }
+}
