@@ -3,6 +3,8 @@ package wulan.replication;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Scheduler;
@@ -10,6 +12,7 @@ import wulan.runtime.WulanException;
 
 /** Runs the tasks of one loop iteration as one pool task, which saves thread hand-offs. */
 final class BatchingExecutor implements BlockingExecutor {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchingExecutor.class);
   private static final int MAX_BATCH_SIZE = 32;
 
   private record Job<T>(Task<T> task, Callback<T> callback) {
@@ -18,7 +21,10 @@ final class BatchingExecutor implements BlockingExecutor {
       try {
         T result = task.run();
         return () -> callback.onSuccess(result);
-      } catch (IOException | RuntimeException exception) {
+      } catch (IOException | RuntimeException | StackOverflowError exception) {
+        if (!(exception instanceof WulanException || exception instanceof IOException)) {
+          LOG.error("a task failed unexpectedly", exception);
+        }
         return () -> callback.onFailure(WulanException.from(exception));
       }
     }

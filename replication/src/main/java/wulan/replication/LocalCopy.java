@@ -12,8 +12,8 @@ import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
+import wulan.runtime.CorruptDataException;
 import wulan.runtime.Failure;
-import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
@@ -35,6 +35,7 @@ import wulan.state.shard.ReportCopiesRequest.Status;
  */
 final class LocalCopy implements StoreDriver.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
+  private static final String CORRUPT_STORE = "corrupt_index_exception";
   private static final long MIN_RETRY_NANOS = Nanos.ofMillis(500);
   private static final long MAX_RETRY_NANOS = Nanos.ofSeconds(10);
 
@@ -66,13 +67,14 @@ final class LocalCopy implements StoreDriver.Listener {
   /** Whether the store is being opened, closed, replaced or deleted. */
   private boolean busy;
 
-  /** A term is never resumed, because the additions that it has requested are forgotten. */
-  private long lastPrimaryTerm;
-
   /** The allocation under which the store last failed, or 0. */
   private long failedAllocationId;
 
   private boolean failing;
+
+  /** Whether the last attempt to open the store found its files corrupt. */
+  private boolean corrupt;
+
   private long retryDelayNanos = MIN_RETRY_NANOS;
   private long retryNanos;
 
@@ -118,7 +120,7 @@ final class LocalCopy implements StoreDriver.Listener {
     } else if (isReplaceable(state, copy)) {
       failedAllocationId = 0;
       deleteStore(this::reconcile);
-    } else {
+    } else if (!awaitsVerdict(state, copy)) {
       openStore(index.metadata());
     }
     waiters.completeSatisfied();
@@ -249,7 +251,7 @@ final class LocalCopy implements StoreDriver.Listener {
     }
     boolean unverified = copy.isInSync() && !isVerified(copy);
     Status status;
-    if (failing || (store != null && primary == null && isAssignedPrimary())) {
+    if (failing && failedAllocationId == copy.allocationId()) {
       status = Status.FAILED;
     } else if (unverified && store != null && log.isDamaged()) {
       status = Status.DAMAGED;
@@ -343,15 +345,14 @@ final class LocalCopy implements StoreDriver.Listener {
       }
       log.repair();
     }
-    if (primary == null && isAssignedPrimary() && routing.primaryTerm() > lastPrimaryTerm) {
-      lastPrimaryTerm = routing.primaryTerm();
+    if (primary == null && isAssignedPrimary()) {
       primary =
           new Primary(
               context,
               new ReplicationGroup(
                   context,
                   shardId,
-                  lastPrimaryTerm,
+                  routing.primaryTerm(),
                   log,
                   driver,
                   lease,
@@ -397,51 +398,63 @@ final class LocalCopy implements StoreDriver.Listener {
         && isVerified(assignment);
   }
 
-  /** A failed store is discarded once the master has dropped its copy, and a primary serves. */
+  /**
+   * A failed store can reopen with less than it acknowledged, and a primary cannot resume its term.
+   * So it stays closed until the master has dropped the copy or made it inactive.
+   */
+  private boolean awaitsVerdict(ClusterState state, ShardCopy copy) {
+    return failing
+        && failedAllocationId == copy.allocationId()
+        && (isVerified(copy) || !copy.isInSync() || routing.findActivePrimary(state) != null);
+  }
+
+  /**
+   * A failed store is discarded once the master has dropped its copy and another primary serves, or
+   * if it is corrupt and an operator has accepted the loss.
+   */
   private boolean isReplaceable(ClusterState state, ShardCopy copy) {
     return failedAllocationId != 0
         && failedAllocationId != copy.allocationId()
-        && !copy.isInSync()
-        && routing.findActivePrimary(state) != null;
+        && (copy.isInSync()
+            ? corrupt && routing.historyId() == routing.primaryTerm()
+            : routing.findActivePrimary(state) != null);
   }
 
   private void openStore(IndexMetadata index) {
     busy = true;
     context.backgroundExecutor.submit(
         () -> {
-          ShardStore opened = context.stores.openStore(shardId, index);
           try {
-            ShardStore.Commit commit = opened.getLastCommit();
-            return new OpenedStore(
-                opened, commit.seqNo(), TermHistory.fromMetadata(commit.metadata()));
-          } catch (IOException | RuntimeException exception) {
-            opened.close();
-            throw exception;
+            return readCommit(context.stores.openStore(shardId, index));
+          } catch (CorruptDataException exception) {
+            throw new WulanException(500, CORRUPT_STORE, exception.toString());
           }
         },
         Callback.of(
             opened -> {
               busy = false;
               failing = false;
-              long previousSeqNo = log.getLastSeqNo();
+              corrupt = false;
               log.attachCommit(opened.seqNo, opened.terms);
-              Invariants.check(
-                  !log.isDamaged()
-                      || previousSeqNo < 0
-                      || failedAllocationId == 0
-                      || assignment == null
-                      || !isVerified(assignment),
-                  "shard %s: the store of an in-sync copy reopened at seqNo %s, which the WAL does not reach",
-                  shardId,
-                  opened.seqNo);
               store = new StoreDriver(context, log, opened.store, index, this);
               store.advance();
               reconcile();
             },
             failure -> {
               busy = false;
+              corrupt = failure.hasType(CORRUPT_STORE);
               recordFailure(failure);
             }));
+  }
+
+  private static OpenedStore readCommit(ShardStore opened) throws IOException {
+    try {
+      ShardStore.Commit commit = opened.getLastCommit();
+      return new OpenedStore(opened, commit.seqNo(), TermHistory.fromMetadata(commit.metadata()));
+    } catch (IOException | RuntimeException exception) {
+      opened.close();
+      throw exception;
+    }
   }
 
   private void closeStore(Runnable onClosed) {

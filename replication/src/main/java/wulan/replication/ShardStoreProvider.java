@@ -25,7 +25,10 @@ public interface ShardStoreProvider {
   /** Returns the shards that have files on disk, in ascending order. */
   List<ShardId> listShards() throws IOException;
 
-  /** Opens the last commit, visible to searches, or creates an empty store if there is none. */
+  /**
+   * Opens the last commit, visible to searches, or creates an empty store if there is none. Throws
+   * {@link wulan.runtime.CorruptDataException} if its files are damaged.
+   */
   ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException;
 
   FileReceiver openFileReceiver(ShardId shardId) throws IOException;

@@ -316,6 +316,27 @@ final class RecoveryTest {
   }
 
   @Test
+  void corruptLastCopyIsUnavailableUntilOverrideDiscardsIt() throws IOException {
+    second.crash();
+    fixture.put("a", "2");
+    fixture.flush(first);
+    try (DiskFile file =
+        first.machine.getDisk().getRoot().openDirectory("stores").openFile(SHARD.toString())) {
+      file.truncate(12);
+    }
+    first.getStore().startFailing();
+    fixture.put("a", "3");
+    fixture.runForMillis(60_000);
+    assertThat(fixture.findPrimary()).isNull();
+    assertThat(ShardSupervisor.explainMissingPrimary(fixture.master.getState(), SHARD))
+        .contains("failed copy");
+
+    acceptDataLoss(first);
+
+    assertThat(fixture.put("b", "1").seqNo()).isZero();
+  }
+
+  @Test
   void overrideRebuildsCopiesOfTheAbandonedHistory() {
     second.crash();
     fixture.put("a", "2");

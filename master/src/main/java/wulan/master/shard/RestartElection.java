@@ -42,12 +42,14 @@ final class RestartElection {
 
   /**
    * Promotes the copy with the highest {@code (last term, seqNo)}, once every other in-sync copy
-   * has reported, has lost its disk, or has been absent for the timeout. Until then, returns {@code
-   * routing} itself.
+   * has reported, has lost its disk, or has been absent for the timeout. A copy whose store failed
+   * without a restart waits for none. Until then, returns {@code routing} itself.
    */
   ShardRouting electPrimary(
       ClusterState state, ShardRouting routing, Predicate<NodeInfo> isDiskGone, long nowNanos) {
     List<Candidate> present = new ArrayList<>();
+    boolean awaitsCopy = false;
+    boolean hasUnrestartedCopy = false;
     for (ShardCopy copy : routing.copies()) {
       NodeInfo node = state.getNode(copy.nodeId());
       if (!copy.isInSync() || node == null) {
@@ -58,11 +60,12 @@ final class RestartElection {
         // Among equal logs the first wins, so that primaries stay where they were.
         present.add(
             copy.allocationId() == routing.primaryAllocationId() ? 0 : present.size(), candidate);
+        hasUnrestartedCopy |= copy.isInSyncSince(candidate.bootId);
       } else if (nowNanos - startNanos < ABSENT_COPY_TIMEOUT_NANOS && !isDiskGone.test(node)) {
-        return routing;
+        awaitsCopy = true;
       }
     }
-    if (present.isEmpty()) {
+    if (present.isEmpty() || (awaitsCopy && !hasUnrestartedCopy)) {
       return routing;
     }
     Report best =

@@ -84,13 +84,7 @@ public final class ShardSupervisor implements MasterComponent {
     for (ShardCopy copy : routing.copies()) {
       NodeInfo node = state.getNode(copy.nodeId());
       if (copy.isInSync() && node != null) {
-        waits.add(
-            "node ["
-                + node.name()
-                + "] ("
-                + node.id()
-                + ")"
-                + (node.online() ? " to open and report its copy" : " to return"));
+        waits.add("node [" + node.name() + "] (" + node.id() + ")" + describeWait(copy, node));
       }
     }
     String override = "Promoting any other copy needs _cluster/reroute with accept_data_loss.";
@@ -104,6 +98,15 @@ public final class ShardSupervisor implements MasterComponent {
         + Nanos.toMillis(RestartElection.ABSENT_COPY_TIMEOUT_NANOS) / 1000
         + " s for the other in-sync copies. "
         + override;
+  }
+
+  private static String describeWait(ShardCopy copy, NodeInfo node) {
+    if (!node.online()) {
+      return " to return";
+    }
+    return copy.isInSyncSince(node.identity().bootId())
+        ? " to reopen its failed copy (see that node's log)"
+        : " to open and report its copy";
   }
 
   @Override
@@ -192,7 +195,7 @@ public final class ShardSupervisor implements MasterComponent {
   }
 
   private static boolean isOnOldDisk(ShardCopy copy, NodeInfo node) {
-    return node.oldDisk() && copy.isInSync() && copy.inSyncBootId() != node.identity().bootId();
+    return node.oldDisk() && copy.isInSync() && !copy.isInSyncSince(node.identity().bootId());
   }
 
   private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRouting routing) {
@@ -361,13 +364,13 @@ public final class ShardSupervisor implements MasterComponent {
     dirtyShards.add(report.shardId());
   }
 
-  /** The last active copy is never dropped. As the primary, it starts again in a new term. */
+  /** The last active copy is never dropped. It is inactive until it reports an open store. */
   private static ShardRouting failCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
     if (findSuccessor(state, routing, copy.allocationId()) != null) {
       return RoutingChanges.dropCopy(routing, copy.allocationId());
     }
     return copy.isActive(state)
-        ? RoutingChanges.promoteCopy(routing, copy.allocationId())
+        ? RoutingChanges.setInSyncBootId(routing, copy.allocationId(), -copy.inSyncBootId())
         : routing;
   }
 
