@@ -1,6 +1,7 @@
 package wulan.rest;
 
 import java.util.List;
+import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.NodeStats;
 import wulan.rest.cat.CatRoutes;
@@ -34,6 +35,7 @@ public final class AdminRoutes {
   public static void register(
       RestRouter router,
       AdminContext context,
+      SearchCoordinator searches,
       String nodeName,
       String luceneVersion,
       long maxBodyBytes) {
@@ -49,7 +51,7 @@ public final class AdminRoutes {
     registerIndexRoutes(router, context);
     registerAliasRoutes(router, context);
     registerClusterRoutes(router, context);
-    CatRoutes.register(router, context);
+    CatRoutes.register(router, context, searches);
   }
 
   private static void registerIndexRoutes(RestRouter router, AdminContext context) {

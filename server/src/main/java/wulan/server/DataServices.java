@@ -2,6 +2,7 @@ package wulan.server;
 
 import java.io.Closeable;
 import java.io.IOException;
+import wulan.coordinator.placement.SearchLoadReporter;
 import wulan.coordinator.search.ShardSearchService;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SourceProcessor;
@@ -9,6 +10,7 @@ import wulan.engine.search.LuceneNodeSearcher;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.replication.ReplicationOptions;
 import wulan.replication.ReplicationService;
+import wulan.runtime.Lane;
 import wulan.server.runtime.FileDisk;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.state.ClusterView;
@@ -35,13 +37,15 @@ final class DataServices implements Closeable {
             stores,
             new SourceProcessor(schemas),
             ReplicationOptions.forHeap(Runtime.getRuntime().maxMemory()));
+    ShardSearchCounter searchCounter = new ShardSearchCounter();
+    SearchLoadReporter.start(runtime.getScheduler(Lane.Kind.DATA), searchCounter, masterClient);
     search =
         new ShardSearchService(
             runtime,
             view,
             replication.getReadLeases(),
             new LuceneNodeSearcher(stores, schemas),
-            new ShardSearchCounter(),
+            searchCounter,
             replication::recordSearchLatency);
   }
 

@@ -103,8 +103,6 @@ final class NodeAssembly implements Closeable {
     AdminContext adminContext =
         new AdminContext(
             runtime, view, masterClient, () -> clusterService.getStats().masterAddress() != null);
-    AdminRoutes.register(
-        router, adminContext, options.name, Version.LATEST.toString(), options.getMaxBodyBytes());
     SearchCoordinator searches = new SearchCoordinator(runtime, view, QueryParser::parseQuery);
     DocumentRoutes.register(
         router,
@@ -112,6 +110,13 @@ final class NodeAssembly implements Closeable {
         view,
         new DocumentCoordinator(runtime, view, masterClient, Runtime.getRuntime().maxMemory() / 8),
         searches);
+    AdminRoutes.register(
+        router,
+        adminContext,
+        searches,
+        options.name,
+        Version.LATEST.toString(),
+        options.getMaxBodyBytes());
     SearchRoutes.register(router, searches);
     AnalyzeHandler.register(router, runtime, view, new SchemaTextAnalyzer(schemas));
     if (options.securityDirectory != null) {

@@ -26,7 +26,7 @@ public final class ClusterSettings {
   // Placement.
   public static final Setting<String> LAYOUT =
       REGISTRY.register(
-          ofChoice("cluster.routing.allocation.layout", "spread", "grid", "mirrored", "spread"));
+          ofChoice("cluster.routing.allocation.layout", "grid", "grid", "mirrored", "spread"));
   public static final Setting<String> ALLOCATION_ENABLE =
       REGISTRY.register(
           ofChoice(

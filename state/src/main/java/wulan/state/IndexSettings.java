@@ -37,14 +37,14 @@ public final class IndexSettings {
       REGISTRY.register(ofInt("index.number_of_routing_shards", 1, 1).asStatic());
 
   // Writes and storage.
+  public static final Setting<Boolean> WRITE_BLOCK =
+      REGISTRY.register(IndexBlock.WRITE.defineSetting());
+  public static final Setting<Boolean> READ_ONLY_BLOCK =
+      REGISTRY.register(IndexBlock.READ_ONLY.defineSetting());
   public static final Setting<Long> REFRESH_INTERVAL =
       REGISTRY.register(ofNanos("index.refresh_interval", "1s"));
   public static final Setting<Long> TOMBSTONE_RETENTION =
       REGISTRY.register(ofNanos("index.gc_deletes", "7d"));
-
-  /** Every write is fsynced before it is acknowledged, so {@code async} is refused. */
-  public static final Setting<String> DURABILITY =
-      REGISTRY.register(ofChoice("index.translog.durability", "request", "request"));
 
   public static final Setting<List<String>> SORT_FIELDS =
       REGISTRY.register(ofList("index.sort.field", "").asStatic());
@@ -84,6 +84,15 @@ public final class IndexSettings {
       REGISTRY.register(ofInt("index.max_result_window", 10_000, 1));
   public static final Setting<Integer> MAX_TERMS_COUNT =
       REGISTRY.register(ofInt("index.max_terms_count", 65_536, 1));
+
+  // Index definitions often spell these out. Only the value that describes this server is accepted.
+  static {
+    REGISTRY.register(ofChoice("index.translog.durability", "request", "request"));
+    REGISTRY.register(ofChoice("index.replication.type", "DOCUMENT", "DOCUMENT"));
+    REGISTRY.register(ofChoice("index.codec", "default", "default"));
+    REGISTRY.register(ofChoice("index.auto_expand_replicas", "false", "false"));
+    REGISTRY.register(ofChoice("index.write.wait_for_active_shards", "1", "1"));
+  }
 
   private IndexSettings() {}
 }

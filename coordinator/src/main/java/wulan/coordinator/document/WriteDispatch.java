@@ -22,6 +22,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.IndexBlock;
 import wulan.state.IndexResolver;
 import wulan.state.ShardRouting;
 
@@ -90,6 +91,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     }
     IndexResolver.DocumentTarget target =
         IndexResolver.findWriteTarget(state, name, write.routing());
+    if (target != null) {
+      IndexBlock.checkWritable(target.index().metadata());
+    }
     if (target == null) {
       Failure creationFailure = creationFailures.get(name);
       throw creationFailure != null

@@ -7,13 +7,16 @@ import wulan.master.shard.ShardSupervisor;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.ShardCopy;
 import wulan.state.StateBuilder;
 import wulan.state.admin.AllocationExplanation;
 import wulan.state.admin.ExplainAllocationRequest;
 import wulan.state.admin.MoveCopyRequest;
+import wulan.state.admin.SearchLoadReport;
 
 /**
  * Decides which nodes hold the copies of each shard. It adds empty copies and asks for needless
@@ -22,11 +25,18 @@ import wulan.state.admin.MoveCopyRequest;
 public final class Allocator implements MasterComponent {
   private static final long PERIODIC_CHECK_NANOS = Nanos.ofSeconds(1);
 
+  /** Loads, disk usage and backoffs change without a new state version. */
+  private static final long MAX_PLAN_INTERVAL_NANOS = Nanos.ofSeconds(10);
+
   private final Scheduler scheduler;
   private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final CopyScheduler copyScheduler;
+  private final SearchLoads searchLoads = new SearchLoads();
+  private final Rebalancer rebalancer;
   private long nextPeriodicCheckNanos;
+  private long plannedVersion = -1;
+  private long nextUnconditionalPlanNanos;
   private boolean nodesChanged;
 
   public Allocator(MasterContext context) {
@@ -34,7 +44,15 @@ public final class Allocator implements MasterComponent {
     tracker = new PlacementTracker(scheduler);
     rules = new PlacementRules(context, tracker);
     DemandAssessor assessor = new DemandAssessor(tracker, rules, scheduler);
-    copyScheduler = new CopyScheduler(tracker, rules, assessor, scheduler);
+    TargetSelector selector = new TargetSelector(rules, scheduler.getRandom());
+    copyScheduler = new CopyScheduler(tracker, rules, assessor, selector, scheduler);
+    rebalancer = new Rebalancer(tracker, rules, searchLoads, selector);
+    context.registerQueryHandler(
+        SearchLoadReport.class,
+        (_, report, reply) -> {
+          searchLoads.addReport(report);
+          reply.onSuccess(Unit.INSTANCE);
+        });
     AllocationExplainer explainer = new AllocationExplainer(context, tracker, rules, assessor);
     context.registerQueryHandler(
         ExplainAllocationRequest.class,
@@ -60,6 +78,25 @@ public final class Allocator implements MasterComponent {
     synchronize(builder, periodic);
     copyScheduler.scheduleCopies(nodesChanged);
     nodesChanged = false;
+    if (periodic) {
+      runPeriodicChecks();
+    }
+    if (!copyScheduler.hasQueuedRecoveries()) {
+      rebalancer.startMoves();
+    }
+  }
+
+  private void runPeriodicChecks() {
+    ClusterState state = tracker.getState();
+    long nowNanos = scheduler.getNanos();
+    rebalancer.relieveFullDisks();
+    searchLoads.advanceWindow(state, rules.getAvailableNodes().size(), nowNanos);
+    if (!copyScheduler.hasQueuedRecoveries()
+        && (state.version() != plannedVersion || nowNanos >= nextUnconditionalPlanNanos)) {
+      plannedVersion = state.version();
+      nextUnconditionalPlanNanos = nowNanos + MAX_PLAN_INTERVAL_NANOS;
+      rebalancer.planMoves();
+    }
   }
 
   private void synchronize(StateBuilder builder, boolean checkDisks) {

@@ -40,11 +40,12 @@ final class CopyScheduler {
       PlacementTracker tracker,
       PlacementRules rules,
       DemandAssessor assessor,
+      TargetSelector selector,
       Scheduler scheduler) {
     this.tracker = tracker;
     this.assessor = assessor;
     this.scheduler = scheduler;
-    selector = new TargetSelector(rules, scheduler.getRandom());
+    this.selector = selector;
     groupPlanner = new GroupPlanner(tracker, rules, scheduler.getRandom());
   }
 
@@ -76,7 +77,8 @@ final class CopyScheduler {
       case ShardDemand.Deferred deferred ->
           timers.add(new QueueEntry(deferred.dueNanos(), shard.id));
       case ShardDemand.Satisfied _
-          when shard.copies.stream().allMatch(TrackedShard.Copy::active) && !shard.isNew() -> {
+          when shard.copies.stream().allMatch(TrackedShard.Copy::active)
+              && shard.retryNanos <= scheduler.getNanos() -> {
         shard.failureCount = 0;
         shard.lastFailedNode = null;
       }

@@ -94,6 +94,17 @@ final class PlacementRules {
     };
   }
 
+  /** Returns the copy on {@code source} if a voluntary move of it to {@code target} can start. */
+  TrackedShard.@Nullable Copy findMovableCopy(
+      TrackedShard shard, TrackedNode source, TrackedNode target) {
+    if (shard.findCopy(copy -> !copy.active() || copy.leaving()) != null
+        || shard.retryNanos > context.getScheduler().getNanos()) {
+      return null;
+    }
+    TrackedShard.Copy copy = shard.findCopy(candidate -> candidate.node() == source);
+    return copy != null && createTargetTest(shard, copy).apply(target) == null ? copy : null;
+  }
+
   /** Returns why {@code copy} has to leave its node, or null. */
   @Nullable Rejection findEvictionReason(TrackedShard shard, TrackedShard.Copy copy) {
     if (copy.node().excluded || !copy.node().info.dataNode()) {

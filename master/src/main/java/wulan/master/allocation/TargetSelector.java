@@ -42,9 +42,7 @@ final class TargetSelector {
       double meanCount = candidates.stream().mapToInt(node -> node.copyCount).average().orElse(0);
       candidates =
           narrowNodes(
-              candidates,
-              node -> node.copyCount < meanCount - 1,
-              Math.ceilDiv(candidates.size(), 4));
+              candidates, node -> node.copyCount < meanCount, Math.ceilDiv(candidates.size(), 4));
     }
     TrackedNode bestNode = null;
     long bestCost = Long.MAX_VALUE;

@@ -17,6 +17,7 @@ import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.Alias;
 import wulan.state.ClusterState;
+import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexNames;
 import wulan.state.IndexOptions;
@@ -78,6 +79,7 @@ final class AliasUpdate {
   private void applyAction(AliasAction action) {
     List<IndexState> indices =
         IndexResolver.resolveConcreteIndices(state, action.indexExpression(), INDEX_OPTIONS);
+    indices.forEach(index -> IndexBlock.READ_ONLY.checkNotSet(index.metadata()));
     switch (action) {
       case AliasAction.Add(_, Alias alias) -> {
         indices.forEach(index -> getAliases(index).put(alias.name(), alias));

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import wulan.runtime.WulanException;
+import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
@@ -31,6 +32,9 @@ final class IndexSettingsUpdate {
     for (String key : keys) {
       if (Objects.equals(previous.values().get(key), updated.values().get(key))) {
         continue;
+      }
+      if (!key.startsWith(IndexBlock.KEY_PREFIX)) {
+        IndexBlock.READ_ONLY.checkNotSet(metadata);
       }
       if (!IndexSettings.REGISTRY.getSetting(key).dynamic()) {
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
@@ -15,6 +16,7 @@ import wulan.state.Alias;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 import wulan.state.CreateIndexRequest;
+import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexNames;
 import wulan.state.IndexResolver;
@@ -49,10 +51,7 @@ public final class MetadataComponent implements MasterComponent {
           applyOnce(builder, create.uuid().value(), () -> createIndex(state, create));
       case PutMappingRequest put -> putMapping(state, put).forEach(builder::apply);
       case MetadataRequest.DeleteIndices delete ->
-          delete.indices().stream()
-              .distinct()
-              .filter(uuid -> state.getIndex(uuid) != null)
-              .forEach(uuid -> builder.apply(new StateChange.RemoveIndex(uuid)));
+          deleteIndices(state, delete).forEach(builder::apply);
       case MetadataRequest.UpdateIndexSettings update ->
           applyOnce(builder, update.requestId(), () -> updateIndexSettings(state, update));
       case MetadataRequest.UpdateClusterSettings update ->
@@ -130,12 +129,26 @@ public final class MetadataComponent implements MasterComponent {
     return List.of(change);
   }
 
+  private static List<StateChange> deleteIndices(
+      ClusterState state, MetadataRequest.DeleteIndices request) {
+    List<StateChange> changes = new ArrayList<>();
+    for (IndexUuid uuid : new TreeSet<>(request.indices())) {
+      IndexState index = state.getIndex(uuid);
+      if (index != null) {
+        IndexBlock.READ_ONLY.checkNotSet(index.metadata());
+        changes.add(new StateChange.RemoveIndex(uuid));
+      }
+    }
+    return changes;
+  }
+
   private List<StateChange> putMapping(ClusterState state, PutMappingRequest request) {
     List<StateChange> changes = new ArrayList<>();
     for (IndexUuid uuid : request.indices()) {
       IndexMetadata metadata = requireMetadata(state, uuid);
       Mapping merged = metadata.mapping().merge(request.patch());
       if (!merged.equals(metadata.mapping())) {
+        IndexBlock.READ_ONLY.checkNotSet(metadata);
         validator.validateIndex(metadata.withMapping(merged));
         changes.add(new StateChange.MergeMapping(uuid, request.patch()));
       }

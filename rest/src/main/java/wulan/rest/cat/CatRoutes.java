@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestResponse;
@@ -13,12 +14,12 @@ import wulan.rest.http.RestRouter;
 public final class CatRoutes {
   private CatRoutes() {}
 
-  public static void register(RestRouter router, AdminContext context) {
+  public static void register(RestRouter router, AdminContext context, SearchCoordinator searches) {
     Map<List<String>, CatTable<?>> tables = new LinkedHashMap<>();
     tables.put(List.of("/_cat/aliases", "/_cat/aliases/{name}"), new AliasesTable());
     tables.put(List.of("/_cat/allocation"), new AllocationTable(context));
     tables.put(List.of("/_cat/cluster_manager", "/_cat/master"), new MasterTable(context));
-    tables.put(List.of("/_cat/count", "/_cat/count/{index}"), new CountTable(context));
+    tables.put(List.of("/_cat/count", "/_cat/count/{index}"), new CountTable(context, searches));
     tables.put(List.of("/_cat/health"), new HealthTable(context));
     tables.put(List.of("/_cat/indices", "/_cat/indices/{index}"), new IndicesTable(context));
     tables.put(List.of("/_cat/nodes"), new NodesTable(context));

@@ -1,18 +1,15 @@
 package wulan.rest.cat;
 
 import java.util.List;
-import wulan.replication.ShardStore;
-import wulan.replication.protocol.ShardFailures;
+import wulan.coordinator.search.SearchCoordinator;
+import wulan.coordinator.search.SearchRequest;
 import wulan.rest.admin.AdminContext;
-import wulan.rest.admin.CopyStatsTable;
-import wulan.rest.admin.CopyView;
 import wulan.rest.http.RestRequest;
-import wulan.rest.indices.IndexParameters;
-import wulan.runtime.WulanException;
-import wulan.state.IndexOptions;
+import wulan.rest.search.SearchBodyParser;
+import wulan.runtime.Json;
 
-/** {@code _cat/count}. */
-record CountTable(AdminContext context) implements CatTable<Long> {
+/** {@code _cat/count}. Fails rather than count only some of the shards. */
+record CountTable(AdminContext context, SearchCoordinator searches) implements CatTable<Long> {
   @Override
   public List<CatColumn<Long>> listColumns(RestRequest request) {
     return CatValues.prependTimeColumns(
@@ -24,28 +21,14 @@ record CountTable(AdminContext context) implements CatTable<Long> {
 
   @Override
   public RowLoader<Long> prepareRows(RestRequest request) {
-    var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.DEFAULT);
-    return (state, _, callback) -> {
-      List<CopyView> primaries =
-          CopyView.listCopies(state, resolveIndices.apply(state)).stream()
-              .filter(CopyView::primary)
-              .toList();
-      CopyStatsTable.fetchStats(
-          context,
-          primaries,
-          callback.onResult(
-              stats -> {
-                Long documentCount = stats.sumMetric(primaries, ShardStore.Stats::documentCount);
-                if (documentCount == null) {
-                  callback.onFailure(
-                      new WulanException(
-                          503,
-                          ShardFailures.NOT_PRIMARY,
-                          "a primary shard did not report its document count"));
-                } else {
-                  callback.onSuccess(List.of(documentCount));
-                }
-              }));
-    };
+    SearchRequest search =
+        SearchRequest.of(
+            request.getList("index"),
+            SearchBodyParser.parseBody(Json.createObject().put("size", 0), null, true).body());
+    return (_, _, callback) ->
+        searches.search(
+            search,
+            callback.onResult(
+                response -> callback.onSuccess(List.of(response.hits().totalCount()))));
   }
 }

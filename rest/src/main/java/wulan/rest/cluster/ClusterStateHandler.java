@@ -21,6 +21,8 @@ import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.DocumentRouting;
+import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexOptions;
 import wulan.state.IndexState;
@@ -101,7 +103,7 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
                 .put("state_uuid", IndexJson.formatUuid(state.hash()));
         case "master_node", "cluster_manager_node" ->
             json.put(metric, Objects.toString(state.masterId(), null));
-        case "blocks" -> json.putObject(metric);
+        case "blocks" -> renderBlocks(json.putObject(metric), indices);
         case "nodes" -> {
           renderNodes(json.putObject("nodes"), state, true);
           renderNodes(json.putObject("offline_nodes"), state, false);
@@ -114,6 +116,26 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
       }
     }
     return json;
+  }
+
+  private static void renderBlocks(ObjectNode json, List<IndexState> indices) {
+    for (IndexState index : indices) {
+      for (IndexBlock block : IndexBlock.values()) {
+        if (block.isSet(index.metadata())) {
+          ArrayNode levels =
+              json.withObjectProperty("indices")
+                  .withObjectProperty(index.metadata().name())
+                  .putObject(Integer.toString(block.getId()))
+                  .put("description", block.getDescription())
+                  .put("retryable", false)
+                  .putArray("levels")
+                  .add("write");
+          if (block == IndexBlock.READ_ONLY) {
+            levels.add("metadata_write");
+          }
+        }
+      }
+    }
   }
 
   private static void renderNodes(ObjectNode json, ClusterState state, boolean online) {
@@ -138,6 +160,7 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
           indicesJson
               .putObject(metadata.name())
               .put("state", "open")
+              .put("routing_num_shards", DocumentRouting.getRoutingShardCount(metadata))
               .put("mapping_version", metadata.mapping().version());
       indexJson.set(
           "settings", SettingsJson.renderSettings(IndexJson.listSettings(metadata), flat));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.rest.admin.JsonFields;
+import wulan.rest.query.QueryParser;
 import wulan.runtime.WulanException;
 import wulan.state.Alias;
 import wulan.state.IndexNames;
@@ -29,6 +30,9 @@ final class AliasParser {
         "alias [" + name + "]",
         Stream.concat(DEFINITION_KEYS.stream(), otherKeys.stream()).toList());
     ObjectNode filter = JsonFields.requireObject(fields.path("filter"), "filter");
+    if (!filter.isEmpty()) {
+      QueryParser.parseQuery(filter);
+    }
     return new Alias(
         name,
         filter.isEmpty() ? null : filter,

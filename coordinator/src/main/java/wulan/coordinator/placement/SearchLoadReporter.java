@@ -1,0 +1,31 @@
+package wulan.coordinator.placement;
+
+import java.util.Map;
+import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
+import wulan.runtime.Scheduler;
+import wulan.state.MasterClient;
+import wulan.state.ShardSearchCounter;
+import wulan.state.admin.SearchLoadReport;
+
+/** Tells the master how many shard searches this data node ran, for load-sized placement. */
+public final class SearchLoadReporter {
+  private static final long REPORT_INTERVAL_NANOS = Nanos.ofSeconds(5);
+
+  private SearchLoadReporter() {}
+
+  /** Starts reporting on {@code dataLoop}. A report that is lost only makes the sample smaller. */
+  public static void start(
+      Scheduler dataLoop, ShardSearchCounter counter, MasterClient masterClient) {
+    Runnable sendReport =
+        () -> {
+          Map<IndexUuid, Long> counts = counter.drainCounts();
+          if (!counts.isEmpty()) {
+            masterClient.query(
+                new SearchLoadReport(counts), REPORT_INTERVAL_NANOS, Callback.of(_ -> {}, _ -> {}));
+          }
+        };
+    dataLoop.execute(() -> dataLoop.scheduleRepeating(REPORT_INTERVAL_NANOS, sendReport));
+  }
+}

@@ -1,0 +1,138 @@
+package wulan.master.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
+
+/**
+ * One round of voluntary moves, over the routing as it was when the round began. Each node takes
+ * part in one operation a round, so the counts and loads of the remaining nodes stay exact.
+ */
+final class MovePlan {
+  /** Relocates one copy. */
+  record Move(ShardId shardId, TrackedNode source, TrackedNode target) {}
+
+  /** No move takes a node above this multiple of the mean copy count. */
+  private static final double MAX_RELATIVE_COPY_COUNT = 1.25;
+
+  /** A move that is not made for the sake of load keeps its target below this relative load. */
+  private static final double MAX_RELATIVE_TARGET_LOAD = 1.1;
+
+  private final PlacementTracker tracker;
+  private final PlacementRules rules;
+  private final Map<IndexUuid, GroupSizing> sizings = new TreeMap<>();
+  private final Map<NodeId, Double> loads = new HashMap<>();
+  private final Set<TrackedNode> idleNodes = new LinkedHashSet<>();
+  private final List<Move> moves = new ArrayList<>();
+  private final double meanCopyCount;
+  private final double meanLoad;
+
+  MovePlan(
+      PlacementTracker tracker,
+      PlacementRules rules,
+      SearchLoads searchLoads,
+      Set<TrackedNode> busyNodes) {
+    this.tracker = tracker;
+    this.rules = rules;
+    List<TrackedNode> nodes = rules.getAvailableNodes();
+    Layout layout = Layout.of(tracker.getState());
+    tracker
+        .getState()
+        .indices()
+        .forEach(
+            (uuid, index) ->
+                sizings.put(
+                    uuid,
+                    GroupSizing.compute(
+                        index.metadata(), layout, nodes.size(), searchLoads.findShare(uuid))));
+    for (TrackedNode node : nodes) {
+      loads.put(
+          node.getId(),
+          node.groups.keySet().stream().mapToDouble(index -> getGroupLoad(node, index)).sum());
+      if (!busyNodes.contains(node) && node.incomingRecoveryCount == 0) {
+        idleNodes.add(node);
+      }
+    }
+    meanCopyCount = nodes.stream().mapToInt(node -> node.copyCount).average().orElse(0);
+    meanLoad = nodes.stream().mapToDouble(this::getLoad).average().orElse(0);
+  }
+
+  List<Move> getMoves() {
+    return moves;
+  }
+
+  Map<IndexUuid, GroupSizing> getSizings() {
+    return sizings;
+  }
+
+  GroupSizing getSizing(IndexUuid index) {
+    return requireNonNull(sizings.get(index));
+  }
+
+  double getMeanCopyCount() {
+    return meanCopyCount;
+  }
+
+  double getMeanLoad() {
+    return meanLoad;
+  }
+
+  double getLoad(TrackedNode node) {
+    return loads.getOrDefault(node.getId(), 0.0);
+  }
+
+  double getGroupLoad(TrackedNode node, IndexUuid index) {
+    return getSizing(index).computeLoad(node.getGroupSize(index));
+  }
+
+  boolean isIdle(TrackedNode node) {
+    return idleNodes.contains(node);
+  }
+
+  List<TrackedNode> listIdleNodes(Comparator<TrackedNode> order) {
+    return idleNodes.stream().sorted(order).toList();
+  }
+
+  boolean hasRoomForCopies(TrackedNode target, int copyCount) {
+    return target.copyCount + copyCount
+        <= Math.max(meanCopyCount + 1, MAX_RELATIVE_COPY_COUNT * meanCopyCount);
+  }
+
+  boolean hasRoomForLoad(TrackedNode target, double load) {
+    return load == 0 || getLoad(target) + load <= MAX_RELATIVE_TARGET_LOAD * meanLoad;
+  }
+
+  /** Returns the shards of {@code index} that can move from {@code source} to {@code target}. */
+  List<TrackedShard> listMovableShards(IndexUuid index, TrackedNode source, TrackedNode target) {
+    return requireNonNull(source.groups.get(index)).stream()
+        .mapToObj(tracker.getShards(index)::get)
+        .filter(shard -> rules.findMovableCopy(shard, source, target) != null)
+        .toList();
+  }
+
+  /** Plans to move all of a group, if every copy of it can move, and returns whether it did. */
+  boolean moveGroup(IndexUuid index, TrackedNode source, TrackedNode target) {
+    List<TrackedShard> shards = listMovableShards(index, source, target);
+    boolean movable = shards.size() == source.getGroupSize(index);
+    if (movable) {
+      moveShards(shards, source, target);
+    }
+    return movable;
+  }
+
+  void moveShards(List<TrackedShard> shards, TrackedNode source, TrackedNode target) {
+    shards.forEach(shard -> moves.add(new Move(shard.id, source, target)));
+    idleNodes.remove(source);
+    idleNodes.remove(target);
+  }
+}

@@ -1,0 +1,304 @@
+package wulan.master.allocation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import wulan.master.MasterComponent;
+import wulan.master.MasterContext;
+import wulan.master.metadata.MetadataComponent;
+import wulan.master.shard.ShardSupervisor;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Disk;
+import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.Request;
+import wulan.runtime.Rpc;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.CreateIndexRequest;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.NodeReport;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.StateDelta;
+import wulan.state.admin.MetadataRequest;
+
+/**
+ * The real master components on a manual clock, with data nodes that recover a copy in a second.
+ */
+public final class ModelMaster implements MasterContext, Scheduler {
+  private static final NodeIdentity CLIENT =
+      new NodeIdentity(new NodeId(1), 1, new NodeAddress("client", 1));
+
+  private final RandomGenerator random;
+  private final Map<NodeId, NodeReport> reports = new HashMap<>();
+  private final Map<Class<?>, Rpc.Handler<?, ?>> queryHandlers = new HashMap<>();
+  private final Set<ShardId> recoveringShards = new TreeSet<>();
+  private List<MasterComponent> components = List.of();
+  private ClusterState state = ClusterState.EMPTY;
+  private long nowNanos = 1;
+  private int nodeSequence;
+
+  /** How many copies were added to shards that already had a primary. */
+  int recoveryCount;
+
+  public ModelMaster(long seed) {
+    random = new SplittableRandom(seed);
+    electMaster();
+  }
+
+  public ClusterState getState() {
+    return state;
+  }
+
+  /** Starts a term, in which the components remember nothing. */
+  public void electMaster() {
+    components =
+        List.of(
+            new MetadataComponent(this, _ -> {}), new Allocator(this), new ShardSupervisor(this));
+    commit(_ -> {});
+  }
+
+  public List<NodeInfo> addNodes(int nodeCount, int zoneCount) {
+    List<NodeInfo> nodes = new ArrayList<>();
+    for (int i = 0; i < nodeCount; i++) {
+      String name = "data-" + nodeSequence;
+      NodeAddress address = new NodeAddress("10.0.0." + nodeSequence, 9700);
+      NodeIdentity identity =
+          new NodeIdentity(new NodeId(Ids.generateId(random)), Ids.generateId(random), address);
+      nodes.add(
+          new NodeInfo(
+              identity,
+              name,
+              address,
+              "zone-" + nodeSequence++ % zoneCount,
+              false,
+              true,
+              true,
+              false));
+    }
+    commit(builder -> nodes.forEach(node -> builder.apply(new StateChange.PutNode(node))));
+    return nodes;
+  }
+
+  public void setOnline(List<NodeInfo> nodes, boolean online) {
+    commit(
+        builder ->
+            nodes.forEach(
+                node ->
+                    builder.apply(
+                        new StateChange.PutNode(node.withStatus(online, state.version() + 1)))));
+  }
+
+  public void setDiskUsage(NodeInfo node, int usedPercent) {
+    reports.put(node.id(), new NodeReport(0, 0, new Disk.Usage(100, 100 - usedPercent)));
+  }
+
+  public IndexUuid createIndex(String name, int shardCount, int replicaCount) {
+    return createIndex(
+        name,
+        Settings.EMPTY
+            .with("index.number_of_shards", shardCount)
+            .with("index.number_of_replicas", replicaCount),
+        "{}");
+  }
+
+  public IndexUuid createIndex(String name, Settings settings, String mapping) {
+    IndexUuid uuid = new IndexUuid(Ids.generateId(random));
+    execute(new CreateIndexRequest(uuid, name, settings, Json.parse(mapping), List.of()));
+    return uuid;
+  }
+
+  public void putClusterSetting(String key, Object value) {
+    execute(
+        new MetadataRequest.UpdateClusterSettings(
+            Ids.generateId(random), Settings.EMPTY.with(key, value), Settings.EMPTY));
+  }
+
+  public void putIndexSetting(IndexUuid index, String key, Object value) {
+    execute(
+        new MetadataRequest.UpdateIndexSettings(
+            Ids.generateId(random), List.of(index), Settings.EMPTY.with(key, value), false));
+  }
+
+  public void execute(MasterRequest request) {
+    commit(
+        builder ->
+            assertThat(
+                    components.stream()
+                        .anyMatch(component -> component.executeRequest(builder, CLIENT, request)))
+                .isTrue());
+  }
+
+  @SuppressWarnings("unchecked")
+  public <R extends Message> R query(Request<R> request) {
+    List<R> results = new ArrayList<>();
+    ((Rpc.Handler<Request<R>, R>) requireNonNull(queryHandlers.get(request.getClass())))
+        .handleRequest(
+            CLIENT,
+            request,
+            Callback.of(
+                results::add,
+                failure -> {
+                  throw failure;
+                }));
+    return results.getFirst();
+  }
+
+  /** Lets time pass while no recovery finishes. */
+  public void advanceClock(long nanos) {
+    nowNanos += nanos;
+    commit(_ -> {});
+  }
+
+  /** Lets time pass, and finishes the running recoveries once a second. */
+  public void runSeconds(int secondCount) {
+    for (int i = 0; i < secondCount; i++) {
+      nowNanos += Nanos.ofSeconds(1);
+      List<ShardId> shardIds = List.copyOf(recoveringShards);
+      recoveringShards.clear();
+      commit(builder -> shardIds.forEach(shardId -> finishRecoveries(builder, shardId)));
+    }
+  }
+
+  /** Commits one batch as the leader loop does. A refusal is thrown after the commit. */
+  public void commit(Consumer<StateBuilder> batch) {
+    StateBuilder builder = new StateBuilder(state);
+    try {
+      batch.accept(builder);
+    } finally {
+      components.forEach(component -> component.reconcile(builder));
+      ClusterState previous = state;
+      if (!builder.getChanges().isEmpty()) {
+        state =
+            state.apply(new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges()));
+      }
+      Set<ShardId> changedShards = new TreeSet<>();
+      for (StateChange change : builder.getChanges()) {
+        if (change instanceof StateChange.PutShard put) {
+          changedShards.add(put.shardId());
+        }
+      }
+      changedShards.forEach(
+          shardId -> recordChange(shardId, previous.getShard(shardId), state.getShard(shardId)));
+    }
+  }
+
+  private void recordChange(
+      ShardId shardId, @Nullable ShardRouting before, @Nullable ShardRouting after) {
+    if (after == null) {
+      return;
+    }
+    assertThat(after.copies().stream().map(ShardCopy::nodeId).distinct().count())
+        .isEqualTo(after.copies().size());
+    for (ShardCopy copy : after.copies()) {
+      if (!copy.isInSync()) {
+        recoveringShards.add(shardId);
+        recoveryCount +=
+            before == null || before.findAllocation(copy.allocationId()) == null ? 1 : 0;
+      }
+    }
+  }
+
+  private void finishRecoveries(StateBuilder builder, ShardId shardId) {
+    ShardRouting routing = state.getShard(shardId);
+    if (routing == null) {
+      return;
+    }
+    List<ShardCopy> copies = new ArrayList<>();
+    long primaryId = routing.primaryAllocationId();
+    for (ShardCopy copy : routing.copies()) {
+      NodeInfo node = requireNonNull(state.getNode(copy.nodeId()));
+      boolean recovered =
+          !copy.isInSync() && node.online() && routing.findActivePrimary(state) != null;
+      copies.add(
+          recovered
+              ? new ShardCopy(
+                  copy.allocationId(),
+                  node.id(),
+                  node.identity().bootId(),
+                  copy.replacedAllocationId())
+              : copy);
+      if (recovered && copy.replacedAllocationId() == primaryId) {
+        primaryId = copy.allocationId();
+      }
+    }
+    if (copies.equals(routing.copies())) {
+      recoveringShards.add(shardId);
+      return;
+    }
+    long term = routing.primaryTerm() + (primaryId == routing.primaryAllocationId() ? 0 : 1);
+    builder.apply(
+        new StateChange.PutShard(
+            shardId,
+            new ShardRouting(term, routing.epoch() + 1, primaryId, routing.historyId(), copies)));
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return this;
+  }
+
+  @Override
+  public @Nullable NodeReport getNodeReport(NodeId nodeId) {
+    return reports.get(nodeId);
+  }
+
+  @Override
+  public void reportUnreachablePeer(NodeId reporter, NodeId peer) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <R extends Message, Q extends Request<R>> void registerQueryHandler(
+      Class<Q> type, Rpc.Handler<Q, R> handler) {
+    queryHandlers.put(type, handler);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long getNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return Nanos.toMillis(nowNanos);
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+}

@@ -1,0 +1,74 @@
+package wulan.master.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.state.admin.SearchLoadReport;
+
+/** Searches over whole indices, of which the one at position n gets a share proportional to 1/n. */
+record ZipfTraffic(List<IndexUuid> indices) {
+  private static final double SEARCHES_PER_SECOND = 25_000;
+
+  /**
+   * The outcome of the traffic. Loads are shard searches plus node requests, in thousands a second.
+   */
+  record Outcome(double meanFanOut, double meanLoad, double maxLoad, List<NodeId> nodesByLoad) {}
+
+  double getRate(int position) {
+    return SEARCHES_PER_SECOND
+        / (position + 1)
+        / IntStream.rangeClosed(1, indices.size()).mapToDouble(rank -> 1.0 / rank).sum();
+  }
+
+  void runSeconds(ModelMaster master, int secondCount) {
+    Map<IndexUuid, Long> counts = new TreeMap<>();
+    for (int position = 0; position < indices.size(); position++) {
+      int shardCount =
+          requireNonNull(master.getState().getIndex(indices.get(position))).shards().size();
+      counts.put(indices.get(position), Math.round(getRate(position) * shardCount));
+    }
+    for (int second = 0; second < secondCount; second++) {
+      master.query(new SearchLoadReport(counts));
+      master.runSeconds(1);
+    }
+  }
+
+  Outcome measure(ClusterState state) {
+    RandomGenerator random = new SplittableRandom(1);
+    Map<NodeId, Double> loads = new TreeMap<>();
+    double requestRate = 0;
+    for (int position = 0; position < indices.size(); position++) {
+      int sampleCount = 20 + 400 / (position + 1);
+      double sampleRate = getRate(position) / sampleCount;
+      for (int sample = 0; sample < sampleCount; sample++) {
+        Map<NodeId, Integer> cover = Placements.coverIndex(state, indices.get(position), random);
+        cover.forEach(
+            (node, shardCount) ->
+                loads.merge(node, sampleRate * (shardCount + 1) / 1000, Double::sum));
+        requestRate += sampleRate * cover.size();
+      }
+    }
+    List<NodeId> nodesByLoad =
+        loads.keySet().stream()
+            .sorted(Comparator.<NodeId, Double>comparing(loads::get).reversed())
+            .toList();
+    double totalLoad = loads.values().stream().mapToDouble(Double::doubleValue).sum();
+    long nodeCount = state.nodes().values().stream().filter(NodeInfo::online).count();
+    return new Outcome(
+        requestRate / SEARCHES_PER_SECOND,
+        totalLoad / nodeCount,
+        Collections.max(loads.values()),
+        nodesByLoad);
+  }
+}

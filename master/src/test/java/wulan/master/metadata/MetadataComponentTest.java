@@ -1,0 +1,122 @@
+package wulan.master.metadata;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.master.allocation.ModelMaster;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.state.Alias;
+import wulan.state.CreateIndexRequest;
+import wulan.state.IndexMetadata;
+import wulan.state.MasterRequest;
+import wulan.state.PutMappingRequest;
+import wulan.state.Settings;
+import wulan.state.admin.AliasAction;
+import wulan.state.admin.MetadataRequest;
+
+class MetadataComponentTest {
+  private final ModelMaster master = new ModelMaster(1);
+
+  @BeforeEach
+  void addNodes() {
+    master.addNodes(2, 1);
+  }
+
+  @Test
+  void retriedCreationDoesNotUndoADeletion() {
+    CreateIndexRequest create =
+        new CreateIndexRequest(
+            new IndexUuid(5), "cars", Settings.EMPTY, Json.createObject(), List.of());
+    master.execute(create);
+    master.execute(create);
+    master.execute(new MetadataRequest.DeleteIndices(List.of(create.uuid())));
+    master.electMaster();
+    master.execute(create);
+    assertThat(master.getState().indices()).isEmpty();
+  }
+
+  @Test
+  void retriedSettingsUpdateDoesNotUndoALaterOne() {
+    IndexUuid index = master.createIndex("cars", 1, 0);
+    MasterRequest first =
+        new MetadataRequest.UpdateIndexSettings(
+            1, List.of(index), Settings.EMPTY.with("index.refresh_interval", "5s"), false);
+    master.execute(first);
+    master.putIndexSetting(index, "index.refresh_interval", "7s");
+    master.execute(first);
+    assertThat(getMetadata(index).settings().getString("index.refresh_interval")).isEqualTo("7s");
+  }
+
+  @Test
+  void mappingConflictOnOneIndexChangesNone() {
+    IndexUuid cars = master.createIndex("cars", 1, 0);
+    IndexUuid boats =
+        master.createIndex(
+            "boats", Settings.EMPTY, "{\"properties\":{\"price\":{\"type\":\"keyword\"}}}");
+    long version = master.getState().version();
+    assertThatThrownBy(
+            () ->
+                master.execute(
+                    new PutMappingRequest(
+                        List.of(cars, boats),
+                        Json.parse("{\"properties\":{\"price\":{\"type\":\"long\"}}}"))))
+        .isInstanceOf(WulanException.class);
+    assertThat(master.getState().version()).isEqualTo(version);
+  }
+
+  @Test
+  void aliasUpdateIsCheckedAsAWhole() {
+    master.createIndex("old", 1, 0);
+    IndexUuid newIndex = master.createIndex("new", 1, 0);
+    Alias alias = new Alias("cars", null, null, null, true, null);
+    master.execute(
+        new MetadataRequest.UpdateAliases(1, List.of(new AliasAction.Add(List.of("old"), alias))));
+    AliasAction addToNew = new AliasAction.Add(List.of("new"), alias);
+    assertThatThrownBy(
+            () -> master.execute(new MetadataRequest.UpdateAliases(2, List.of(addToNew))))
+        .hasMessageContaining("more than one write index");
+    assertThat(getMetadata(newIndex).aliases()).isEmpty();
+    MasterRequest swap =
+        new MetadataRequest.UpdateAliases(
+            3, List.of(addToNew, new AliasAction.Remove(List.of("old"), List.of("cars"), true)));
+    master.execute(swap);
+    master.execute(swap);
+    assertThat(master.getState().aliasIndices().get("cars")).containsExactly(newIndex);
+    assertThatThrownBy(() -> master.createIndex("cars", 1, 0))
+        .hasMessageContaining("already exists as alias");
+  }
+
+  @Test
+  void refusesMoreCopiesThanTheShardLimit() {
+    master.putClusterSetting("cluster.max_shards_per_node", 5);
+    IndexUuid index = master.createIndex("cars", 5, 1);
+    assertThatThrownBy(() -> master.createIndex("boats", 1, 0))
+        .hasMessageContaining("cluster.max_shards_per_node");
+    assertThatThrownBy(() -> master.putIndexSetting(index, "index.number_of_replicas", 2))
+        .hasMessageContaining("[10]/[10]");
+  }
+
+  @Test
+  void refusesUnknownInvalidAndStaticSettings() {
+    IndexUuid index = master.createIndex("cars", 1, 0);
+    assertThatThrownBy(() -> master.putIndexSetting(index, "index.colour", 1))
+        .hasMessageContaining("unknown setting [index.colour]");
+    assertThatThrownBy(() -> master.putIndexSetting(index, "index.number_of_replicas", -1))
+        .hasMessageContaining("must be >= 0");
+    assertThatThrownBy(() -> master.putIndexSetting(index, "index.number_of_shards", 2))
+        .hasMessageContaining("non dynamic");
+    assertThatThrownBy(
+            () -> master.putClusterSetting("cluster.routing.allocation.disk.watermark.low", "120%"))
+        .hasMessageContaining("at most 100%");
+  }
+
+  private IndexMetadata getMetadata(IndexUuid uuid) {
+    return requireNonNull(master.getState().getIndex(uuid)).metadata();
+  }
+}
