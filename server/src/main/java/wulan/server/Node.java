@@ -71,7 +71,7 @@ public final class Node implements Closeable {
             dataLoop,
             runtime.getPool(NodeRuntime.Pool.WRITE),
             guard,
-            (_, _, _, _) -> {},
+            assembly.getMetrics(),
             activeRequests,
             security == null ? null : security.createHttpContext(),
             options.getMaxBodyBytes());

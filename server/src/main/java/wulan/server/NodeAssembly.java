@@ -25,6 +25,7 @@ import wulan.rest.query.QueryParser;
 import wulan.rest.search.SearchRoutes;
 import wulan.rest.security.CredentialRoutes;
 import wulan.runtime.Lane;
+import wulan.server.metrics.NodeMetrics;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
@@ -34,6 +35,7 @@ import wulan.state.NodeReport;
 /** Constructs a node's modules and connects them. */
 final class NodeAssembly implements Closeable {
   private final RestRouter router = new RestRouter();
+  private final NodeMetrics metrics;
   private final ClusterService clusterService;
   private final @Nullable MasterService masterService;
   private final @Nullable DataServices dataServices;
@@ -69,6 +71,15 @@ final class NodeAssembly implements Closeable {
             ? new DataServices(
                 runtime, clusterService.getClusterView(), clusterService.getMasterClient(), schemas)
             : null;
+    metrics = new NodeMetrics(runtime);
+    metrics.registerRoute(router);
+    metrics.addClusterMetrics(clusterService::getStats);
+    if (masterService != null) {
+      metrics.addMasterMetrics(masterService::getStats);
+    }
+    if (dataServices != null) {
+      metrics.addDataMetrics(dataServices.replication::getStats, dataServices.search);
+    }
     NodeReport masterOnlyReport = new NodeReport(0, 0, runtime.getDisk().getUsage());
     clusterService.start(
         dataServices != null ? dataServices.replication::createNodeReport : () -> masterOnlyReport);
@@ -76,6 +87,10 @@ final class NodeAssembly implements Closeable {
 
   ClusterView getClusterView() {
     return clusterService.getClusterView();
+  }
+
+  NodeMetrics getMetrics() {
+    return metrics;
   }
 
   RestRouter getRouter() {

@@ -17,7 +17,8 @@ record HealthCondition(
     boolean allActive,
     boolean noRelocating,
     boolean noInitializing) {
-  private static final Pattern NODE_COUNT = Pattern.compile("(|[<>]=?|[gl][et]\\()(\\d{1,9})\\)?");
+  private static final Pattern COUNT_COMPARISON =
+      Pattern.compile("(|[<>]=?|[gl][et]\\()(\\d{1,9})\\)?");
   private static final List<String> PRIORITIES =
       List.of("immediate", "urgent", "high", "normal", "low", "languid");
 
@@ -48,7 +49,7 @@ record HealthCondition(
   }
 
   private static IntPredicate parseNodeCountTest(String text) {
-    Matcher matcher = NODE_COUNT.matcher(text);
+    Matcher matcher = COUNT_COMPARISON.matcher(text);
     if (!matcher.matches()) {
       throw WulanException.illegalArgument(
           "[wait_for_nodes] must be like 3, >=3 or lt(3), but was [" + text + "]");

@@ -1,0 +1,243 @@
+package wulan.server.metrics;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import wulan.coordinator.cluster.ClusterStats;
+import wulan.coordinator.search.ShardSearchService;
+import wulan.master.service.MasterStats;
+import wulan.replication.ReplicationStats;
+import wulan.rest.http.Access;
+import wulan.rest.http.RequestObserver;
+import wulan.rest.http.RestResponse;
+import wulan.rest.http.RestRouter;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeRuntime;
+import wulan.server.runtime.ProcessRuntime;
+
+/** A node's Prometheus metrics, served at {@code /_metrics}. Thread-safe. */
+public final class NodeMetrics implements RequestObserver {
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Histogram requestDurations =
+      Histogram.builder()
+          .name("wulan_http_request_duration_seconds")
+          .help("Time from a request's headers to its rendered response")
+          .labelNames("method", "route", "status")
+          .classicOnly()
+          .withoutExemplars()
+          .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
+          .register(registry);
+
+  public NodeMetrics(ProcessRuntime runtime) {
+    GaugeWithCallback.builder()
+        .name("wulan_pool_queued_tasks")
+        .help("Tasks waiting for a thread")
+        .labelNames("pool")
+        .callback(
+            callback ->
+                Arrays.stream(NodeRuntime.Pool.values())
+                    .forEach(
+                        pool ->
+                            callback.call(
+                                runtime.getPool(pool).getQueue().size(), formatLabel(pool))))
+        .register(registry);
+    CounterWithCallback.builder()
+        .name("wulan_transport_sent_bytes")
+        .help("Bytes sent to other nodes")
+        .labelNames("lane")
+        .callback(
+            callback ->
+                Arrays.stream(Lane.Kind.values())
+                    .forEach(
+                        lane ->
+                            callback.call(
+                                (double) runtime.getTransport().getNetwork(lane).getSentBytes(),
+                                formatLabel(lane))))
+        .register(registry);
+    addGauge(
+        "heap_used_bytes",
+        "Heap in use, garbage included",
+        () -> (double) ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+    addCounter(
+        "gc_seconds",
+        "Time spent in garbage collection",
+        () ->
+            (double)
+                    ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum()
+                / 1e3);
+    addCounter(
+        "process_cpu_seconds",
+        "CPU time of the process",
+        () ->
+            (double) ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
+                / NANOS_PER_SECOND);
+  }
+
+  public void addClusterMetrics(Supplier<ClusterStats> stats) {
+    addGauge(
+        "state_version",
+        "The applied cluster state version",
+        () -> (double) stats.get().appliedVersion());
+    addGauge(
+        "state_version_lag",
+        "Versions that the master has committed and this node has not applied",
+        () -> (double) stats.get().versionLag());
+    addGauge(
+        "state_lease_valid",
+        "1 while this node may serve clients",
+        () -> stats.get().leaseValid() ? 1 : 0);
+    addCounter(
+        "state_applied_deltas",
+        "State deltas applied",
+        () -> (double) stats.get().appliedDeltaCount());
+    addCounter(
+        "state_apply_seconds",
+        "Time spent applying deltas, listeners included",
+        () -> (double) (stats.get().applyNanos() + stats.get().listenerNanos()) / NANOS_PER_SECOND);
+    addCounter(
+        "state_snapshots", "Full states fetched", () -> (double) stats.get().snapshotCount());
+  }
+
+  public void addMasterMetrics(Supplier<MasterStats> stats) {
+    addGauge("master_term", "The Raft term", () -> (double) stats.get().term());
+    addGauge(
+        "master_committed_version",
+        "The committed cluster state version",
+        () -> (double) stats.get().committedVersion());
+    addGauge(
+        "master_queued_requests",
+        "Requests waiting for the next batch",
+        () -> stats.get().queuedRequestCount());
+    addGauge(
+        "master_publication_max_seconds",
+        "The longest time from commit until every online node had applied, among recent versions",
+        () ->
+            (double)
+                    stats.get().recentPublicationNanos().stream()
+                        .mapToLong(nanos -> nanos)
+                        .max()
+                        .orElse(0)
+                / NANOS_PER_SECOND);
+    addCounter(
+        "master_published_bytes",
+        "Delta bytes sent, over all receivers",
+        () -> (double) stats.get().publishedBytes());
+    addCounter(
+        "master_snapshot_bytes",
+        "Full-state bytes sent",
+        () -> (double) stats.get().snapshotBytes());
+  }
+
+  public void addDataMetrics(Supplier<ReplicationStats> stats, ShardSearchService search) {
+    addGauge("shard_copies", "Shard copies on this node", () -> stats.get().copyCount());
+    addGauge(
+        "shard_copies_in_sync",
+        "Copies on this node that are in sync",
+        () -> stats.get().inSyncCopyCount());
+    addGauge("shard_primaries", "Primaries on this node", () -> stats.get().primaryCount());
+    addGauge(
+        "refresh_lag_operations",
+        "The most committed operations that one copy has not made searchable",
+        () -> (double) stats.get().maxRefreshLagOperations());
+    addGauge(
+        "write_in_flight_bytes",
+        "Writes accepted and not yet answered",
+        () -> (double) stats.get().inFlightWriteBytes());
+    addGauge(
+        "write_backlog_bytes",
+        "Operations in the WAL that are not yet indexed",
+        () -> (double) stats.get().backlogBytes());
+    addCounter(
+        "written_operations",
+        "Operations written",
+        () -> (double) stats.get().writtenOperationCount());
+    addCounter(
+        "rejected_writes",
+        "Writes refused with 429",
+        () -> (double) stats.get().rejectedWriteCount());
+    addCounter("wal_syncs", "Fsyncs of the WAL", () -> (double) stats.get().walSyncCount());
+    addGauge("wal_segments", "WAL segments retained", () -> stats.get().walSegmentCount());
+    addCounter(
+        "recovery_sent_bytes",
+        "File bytes sent to recovering copies",
+        () -> (double) stats.get().recoveryBytesSent());
+    addCounter(
+        "recovery_received_bytes",
+        "File bytes received by recovering copies",
+        () -> (double) stats.get().recoveryBytesReceived());
+    addGauge(
+        "recovery_throttle_bytes_per_second",
+        "The current recovery rate limit, or 0 for none",
+        () -> (double) stats.get().recoveryBytesPerSecondLimit());
+    addGauge(
+        "search_queue_length",
+        "Search requests waiting or running on this node's shards",
+        search::getQueueLength);
+    addGauge("search_contexts", "Open scrolls and points in time", search::getContextCount);
+  }
+
+  public void registerRoute(RestRouter router) {
+    router.register(
+        "GET",
+        Access.READ,
+        _ ->
+            callback ->
+                callback.onSuccess(
+                    new RestResponse.RawBody(
+                        200, PrometheusTextFormatWriter.CONTENT_TYPE, renderMetrics())),
+        "/_metrics");
+  }
+
+  @Override
+  public void onRequestCompleted(String method, String route, int status, long durationNanos) {
+    // Without a route the method is the client's text, and would make the label set unbounded.
+    requestDurations
+        .labelValues(route.isEmpty() ? "" : method, route, Integer.toString(status))
+        .observe((double) durationNanos / NANOS_PER_SECOND);
+  }
+
+  private byte[] renderMetrics() {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(output, registry.scrape());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return output.toByteArray();
+  }
+
+  private void addGauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name("wulan_" + name)
+        .help(help)
+        .callback(callback -> callback.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private void addCounter(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
+        .name("wulan_" + name)
+        .help(help)
+        .callback(callback -> callback.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private static String formatLabel(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}
