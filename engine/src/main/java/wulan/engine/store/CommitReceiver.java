@@ -1,14 +1,11 @@
 package wulan.engine.store;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.apache.lucene.util.IOUtils;
@@ -23,10 +20,15 @@ import wulan.runtime.CorruptDataException;
 final class CommitReceiver implements ShardStoreProvider.FileReceiver {
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
-  private final ShardDirectory directory;
-  private final Set<StoreFile> verifiedFiles = ConcurrentHashMap.newKeySet();
+  /** Bounds the dirty pages, whose writeback would otherwise delay the WAL's fsync in one burst. */
+  private static final long SYNC_INTERVAL_BYTES = 8 << 20;
 
-  CommitReceiver(ShardDirectory directory) throws IOException {
+  private final ShardDirectory directory;
+  private final CopyIo io;
+  private final Map<StoreFile, FileVerifier> verifiers = new ConcurrentHashMap<>();
+
+  CommitReceiver(ShardDirectory directory, CopyIo io) throws IOException {
+    this.io = io;
     this.directory = directory;
     directory.prepareIndex();
     Files.createDirectories(directory.getIncomingPath());
@@ -34,43 +36,31 @@ final class CommitReceiver implements ShardStoreProvider.FileReceiver {
 
   @Override
   public long getReceivedLength(StoreFile file) throws IOException {
-    if (verifiedFiles.contains(file)) {
-      return file.length();
-    }
-    Path incoming = resolveIncoming(file);
-    Path local = directory.getIndexPath().resolve(file.name());
-    if (StoreFiles.hasContent(local, file)) {
-      Files.deleteIfExists(incoming);
-      Files.createLink(incoming, local);
-      markVerified(file);
-      return file.length();
-    }
-    long length = Files.exists(incoming) ? Files.size(incoming) : 0;
-    return length < file.length() || verifyOrDelete(file) ? length : 0;
+    return getVerifier(file).getLength();
   }
 
   @Override
   public void writeChunk(StoreFile file, long offset, byte[] chunk) throws IOException {
+    FileVerifier verifier = getVerifier(file);
     long end = offset + chunk.length;
-    if (verifiedFiles.contains(file)) {
-      return;
+    if (offset != verifier.getLength() || end > file.length() || chunk.length == 0) {
+      throw new IOException(
+          "chunk [%d, %d) does not continue the %d received bytes of %s"
+              .formatted(offset, end, verifier.getLength(), file));
     }
-    try (FileChannel channel =
-        FileChannel.open(
-            resolveIncoming(file), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      if (offset < 0 || offset > channel.size() || end > file.length()) {
-        throw new IOException(
-            "chunk [%d, %d) does not continue the %d received bytes of %s"
-                .formatted(offset, end, channel.size(), file));
-      }
-      ByteBuffer buffer = ByteBuffer.wrap(chunk);
-      while (buffer.hasRemaining()) {
-        channel.write(buffer, offset + buffer.position());
-      }
-    }
-    if (end == file.length() && !verifyOrDelete(file)) {
+    // After a failure, the next call reads the file again to learn what it holds.
+    verifiers.remove(file);
+    verifier.appendBytes(chunk);
+    Path incoming = resolveIncoming(file);
+    io.writeRange(incoming, offset, chunk, offset < verifier.getSearchedLength());
+    if (end == file.length() && !verifier.isCompleteAndValid()) {
+      Files.delete(incoming);
       throw new CorruptDataException("received file does not match its checksum: " + file);
     }
+    if (end == file.length() || offset / SYNC_INTERVAL_BYTES != end / SYNC_INTERVAL_BYTES) {
+      syncOrDelete(incoming);
+    }
+    verifiers.put(file, verifier);
   }
 
   @Override
@@ -88,29 +78,49 @@ final class CommitReceiver implements ShardStoreProvider.FileReceiver {
     Files.move(staging, directory.getInstalledPath(), StandardCopyOption.ATOMIC_MOVE);
     IOUtils.fsync(directory.root(), true);
     directory.prepareIndex();
-    verifiedFiles.clear();
+    verifiers.clear();
     IOUtils.rm(directory.getIncomingPath());
     Files.createDirectory(directory.getIncomingPath());
   }
 
   @Override
   public void close() {
-    verifiedFiles.clear();
+    verifiers.clear();
   }
 
-  private boolean verifyOrDelete(StoreFile file) throws IOException {
-    Path incoming = resolveIncoming(file);
-    if (!StoreFiles.hasContent(incoming, file)) {
-      Files.delete(incoming);
-      return false;
+  /** Starts from the store's own equal file, or else from what an earlier attempt received. */
+  private FileVerifier getVerifier(StoreFile file) throws IOException {
+    FileVerifier verifier = verifiers.get(file);
+    if (verifier != null) {
+      return verifier;
     }
-    markVerified(file);
-    return true;
+    Path incoming = resolveIncoming(file);
+    Path local = directory.getIndexPath().resolve(file.name());
+    verifier = FileVerifier.readFile(io, local, file);
+    if (verifier.isCompleteAndValid()) {
+      Files.deleteIfExists(incoming);
+      Files.createLink(incoming, local);
+    } else {
+      verifier = FileVerifier.readFile(io, incoming, file);
+    }
+    if (verifier.isCompleteAndValid()) {
+      syncOrDelete(incoming);
+    } else if (verifier.getLength() == 0 || verifier.getLength() == file.length()) {
+      Files.deleteIfExists(incoming);
+      verifier = new FileVerifier(file);
+    }
+    verifiers.put(file, verifier);
+    return verifier;
   }
 
-  private void markVerified(StoreFile file) throws IOException {
-    IOUtils.fsync(resolveIncoming(file), false);
-    verifiedFiles.add(file);
+  /** After a failed fsync the page cache no longer shows what the disk holds. */
+  private static void syncOrDelete(Path path) throws IOException {
+    try {
+      IOUtils.fsync(path, false);
+    } catch (IOException exception) {
+      IOUtils.deleteFilesIgnoringExceptions(path);
+      throw exception;
+    }
   }
 
   private Path resolveIncoming(StoreFile file) throws IOException {

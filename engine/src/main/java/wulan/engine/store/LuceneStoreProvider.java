@@ -12,9 +12,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchemas;
@@ -31,10 +35,22 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
 
   private final Path directory;
   private final IndexSchemas schemas;
+  private final UnaryOperator<Directory> directoryWrapper;
+  private final StoreMaintenance maintenance;
   private final Map<ShardId, LuceneShardStore> openStores = new ConcurrentHashMap<>();
 
   /** Creates {@code directory} if it is missing. */
   public LuceneStoreProvider(Path directory, IndexSchemas schemas) throws IOException {
+    this(directory, schemas, StoreMaintenance.Limits.createDefault(), UnaryOperator.identity());
+  }
+
+  LuceneStoreProvider(
+      Path directory,
+      IndexSchemas schemas,
+      StoreMaintenance.Limits limits,
+      UnaryOperator<Directory> directoryWrapper)
+      throws IOException {
+    this.directoryWrapper = directoryWrapper;
     this.directory = Files.createDirectories(directory).toRealPath();
     this.schemas = schemas;
     IOUtils.fsync(requireNonNull(this.directory.getParent()), true);
@@ -43,6 +59,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
         IOUtils.rm(path);
       }
     }
+    maintenance = new StoreMaintenance(limits);
   }
 
   @Override
@@ -69,19 +86,22 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   public ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException {
     ShardDirectory shardDirectory = resolveClosedShard(shardId);
     shardDirectory.prepareIndex();
+    Path path = shardDirectory.getIndexPath();
+    SegmentFiles files =
+        new SegmentFiles(
+            path,
+            directoryWrapper.apply(new MMapDirectory(path, NoLockFactory.INSTANCE)),
+            maintenance::executeCleanup);
     LuceneShardStore store =
         new LuceneShardStore(
-            shardDirectory.getIndexPath(),
-            index,
-            schemas,
-            closed -> openStores.remove(shardId, closed));
+            files, index, schemas, maintenance, closed -> openStores.remove(shardId, closed));
     openStores.put(shardId, store);
     return store;
   }
 
   @Override
   public FileReceiver openFileReceiver(ShardId shardId) throws IOException {
-    return new CommitReceiver(resolveClosedShard(shardId));
+    return new CommitReceiver(resolveClosedShard(shardId), CopyIo.DEFAULT);
   }
 
   @Override
@@ -92,7 +112,14 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   /** Closes the open stores without committing them. */
   @Override
   public void close() throws IOException {
-    IOUtils.close(List.copyOf(openStores.values()));
+    try (maintenance) {
+      IOUtils.close(List.copyOf(openStores.values()));
+    }
+  }
+
+  /** Returns the estimated heap size of the tail segments of all stores. */
+  public long getTailMemoryBytes() {
+    return maintenance.getUsedBytes();
   }
 
   private ShardDirectory resolveClosedShard(ShardId shardId) {

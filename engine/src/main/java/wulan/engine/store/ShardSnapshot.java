@@ -2,6 +2,7 @@ package wulan.engine.store;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
@@ -55,6 +56,12 @@ public interface ShardSnapshot extends AutoCloseable {
   long getPrimaryTerm(LeafReaderContext leaf, int doc) throws IOException;
 
   long getVersion(LeafReaderContext leaf, int doc) throws IOException;
+
+  /**
+   * Returns the one object that the search layer keeps with this snapshot, creating it on first
+   * use. Concurrent first calls can each run {@code factory}.
+   */
+  <T> T getAttachment(Class<T> type, Function<ShardSnapshot, T> factory);
 
   /** Adds a reference, to be released by one more {@link #close}. The caller already holds one. */
   void retain();

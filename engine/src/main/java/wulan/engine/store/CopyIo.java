@@ -1,0 +1,127 @@
+package wulan.engine.store;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes the files of a recovery without evicting searched data from the page cache.
+ * While memory is free, caching evicts nothing; otherwise it uses direct I/O where the file system
+ * supports it. Thread-safe.
+ */
+final class CopyIo {
+  /**
+   * Bypasses the page cache when less than a tenth of the machine's or container's memory is free.
+   */
+  static final CopyIo DEFAULT =
+      new CopyIo(
+          () ->
+              !(ManagementFactory.getOperatingSystemMXBean()
+                      instanceof OperatingSystemMXBean system)
+                  || system.getFreeMemorySize() < system.getTotalMemorySize() / 10);
+
+  private static final int BLOCK_BYTES = 4096;
+  private static final @Nullable OpenOption DIRECT = findDirectOption();
+
+  private final BooleanSupplier isMemoryScarce;
+
+  CopyIo(BooleanSupplier isMemoryScarce) {
+    this.isMemoryScarce = isMemoryScarce;
+  }
+
+  /** Reads {@code length} bytes, or fewer at the end of the file. */
+  byte[] readRange(Path path, long offset, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      int count = Math.clamp(channel.size() - offset, 0, length);
+      if (count >= BLOCK_BYTES
+          && isMemoryScarce.getAsBoolean()
+          && !isCached(channel, offset, count)) {
+        byte[] bytes = tryReadDirect(path, offset, count);
+        if (bytes != null) {
+          return bytes;
+        }
+      }
+      ByteBuffer buffer = ByteBuffer.allocate(count);
+      readAtLeast(channel, buffer, offset, count);
+      return buffer.array();
+    }
+  }
+
+  /** Writes without fsync. {@code cached} keeps the bytes in the page cache, for searches. */
+  void writeRange(Path path, long offset, byte[] bytes, boolean cached) throws IOException {
+    boolean aligned = offset % BLOCK_BYTES == 0 && bytes.length % BLOCK_BYTES == 0;
+    if (DIRECT != null && !cached && aligned && isMemoryScarce.getAsBoolean()) {
+      try {
+        writeFully(
+            path, offset, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT);
+        return;
+      } catch (IOException | UnsupportedOperationException _) {
+        // The file system has no direct I/O. Any other failure repeats below.
+      }
+    }
+    writeFully(path, offset, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  private static byte @Nullable [] tryReadDirect(Path path, long offset, int length) {
+    if (DIRECT == null) {
+      return null;
+    }
+    int start = (int) (offset % BLOCK_BYTES);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(Math.ceilDiv(start + length, BLOCK_BYTES) * BLOCK_BYTES);
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, DIRECT)) {
+      readAtLeast(channel, buffer, offset - start, start + length);
+    } catch (IOException | UnsupportedOperationException _) {
+      // The file system has no direct I/O. Any other failure repeats in the caller.
+      return null;
+    }
+    return buffer.capacity() == length
+        ? buffer.array()
+        : Arrays.copyOfRange(buffer.array(), start, start + length);
+  }
+
+  private static boolean isCached(FileChannel channel, long offset, int length) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, offset, length, arena).isLoaded();
+    }
+  }
+
+  private static void readAtLeast(FileChannel channel, ByteBuffer buffer, long offset, int length)
+      throws IOException {
+    while (buffer.position() < length) {
+      if (channel.read(buffer, offset + buffer.position()) < 0) {
+        throw new EOFException("file ends at offset " + (offset + buffer.position()));
+      }
+    }
+  }
+
+  private static void writeFully(Path path, long offset, byte[] bytes, OpenOption... options)
+      throws IOException {
+    try (FileChannel channel = FileChannel.open(path, options)) {
+      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+      while (buffer.hasRemaining()) {
+        channel.write(buffer, offset + buffer.position());
+      }
+    }
+  }
+
+  /** The option is in an unsupported module, whose use by name is a compiler warning. */
+  private static @Nullable OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException _) {
+      return null;
+    }
+  }
+}

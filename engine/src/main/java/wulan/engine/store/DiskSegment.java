@@ -1,0 +1,191 @@
+package wulan.engine.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.FilterCodecReader;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.Operation;
+import wulan.runtime.Invariants;
+
+/** A segment in one immutable, memory-mapped file; see {@link SegmentLayout}. */
+final class DiskSegment extends Segment {
+  private final String name;
+  private final SegmentFiles files;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  /** Only its clones are positioned, so that threads share no state. */
+  private final IndexInput input;
+
+  private final SegmentLayout layout;
+  private final long slotsOffset;
+  private final long recordOffsetsOffset;
+  private final long docsByRecordOffset;
+  private final long recordsByDocOffset;
+
+  /** Null if the segment has only tombstones. */
+  private final @Nullable DirectoryReader reader;
+
+  private final @Nullable FixedBitSet rootDocs;
+
+  /** Opens a file. The caller holds the first reference; the last one releases the file. */
+  DiskSegment(SegmentFiles files, String name) throws IOException {
+    this.files = files;
+    this.name = name;
+    input = files.openInput(name);
+    try {
+      SegmentLayout.Located located = SegmentLayout.readLayout(input);
+      layout = located.layout();
+      slotsOffset = located.tablesOffset();
+      recordOffsetsOffset = slotsOffset + (long) Long.BYTES * layout.slotCount();
+      docsByRecordOffset = recordOffsetsOffset + (long) Long.BYTES * layout.recordCount();
+      recordsByDocOffset = docsByRecordOffset + (long) Integer.BYTES * layout.recordCount();
+      rootDocs = hasNestedDocs() ? readRootDocs() : null;
+      reader =
+          layout.docCount() == 0
+              ? null
+              : DirectoryReader.open(new EmbeddedDirectory(input, layout.luceneFiles()));
+    } catch (IOException | RuntimeException exception) {
+      IOUtils.closeWhileHandlingException(input);
+      throw exception;
+    }
+    files.retainFile(name);
+  }
+
+  String getName() {
+    return name;
+  }
+
+  private boolean hasNestedDocs() {
+    return layout.docCount() != layout.recordCount() - layout.tombstoneCount();
+  }
+
+  private FixedBitSet readRootDocs() throws IOException {
+    FixedBitSet roots = new FixedBitSet(layout.docCount());
+    IndexInput table = seekTo(recordsByDocOffset);
+    for (int doc = 0; doc < roots.length(); doc++) {
+      if (table.readInt() != NONE) {
+        roots.set(doc);
+      }
+    }
+    return roots;
+  }
+
+  @Override
+  int findRecord(String id) throws IOException {
+    int hash = layout.computeHash(id);
+    IndexInput slots = input.clone();
+    for (int slot = layout.getFirstSlot(hash); ; slot = layout.getNextSlot(slot)) {
+      slots.seek(slotsOffset + (long) Long.BYTES * slot);
+      long entry = slots.readLong();
+      int record = (int) entry - 1;
+      if (record == NONE
+          || ((int) (entry >>> Integer.SIZE) == hash
+              && readRecord(record, false).id().equals(id))) {
+        return record;
+      }
+    }
+  }
+
+  @Override
+  Operation readRecord(int record, boolean includeSource) throws IOException {
+    IndexInput cursor = seekTo(recordOffsetsOffset + (long) Long.BYTES * record);
+    cursor.seek(cursor.readLong());
+    return RecordFormat.readRecord(cursor, includeSource);
+  }
+
+  @Override
+  int getDoc(int record) throws IOException {
+    return seekTo(docsByRecordOffset + (long) Integer.BYTES * record).readInt();
+  }
+
+  @Override
+  int getRecord(int doc) throws IOException {
+    return seekTo(recordsByDocOffset + (long) Integer.BYTES * doc).readInt();
+  }
+
+  private IndexInput seekTo(long offset) throws IOException {
+    IndexInput cursor = input.clone();
+    cursor.seek(offset);
+    return cursor;
+  }
+
+  @Override
+  SegmentView.Content createContent() {
+    return new SegmentView.Content(
+        layout.recordCount(),
+        layout.tombstoneCount(),
+        layout.docCount(),
+        rootDocs,
+        input.length(),
+        (liveDocs, liveCount) ->
+            new LiveReader(
+                (CodecReader) requireNonNull(reader).leaves().getFirst().reader(),
+                liveDocs,
+                liveCount));
+  }
+
+  @Override
+  int getDocCount() {
+    return layout.docCount();
+  }
+
+  @Override
+  int getRecordCount() {
+    return layout.recordCount();
+  }
+
+  @Override
+  void retain() {
+    Invariants.check(referenceCount.getAndIncrement() > 0, "segment %s is closed", name);
+  }
+
+  @Override
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      files.closeLater(() -> IOUtils.close(reader, input, () -> files.releaseFile(name)));
+    }
+  }
+
+  /** Adds deletions to a Lucene segment, which has none of its own, and keeps its core key. */
+  private static final class LiveReader extends FilterCodecReader {
+    private final @Nullable FixedBitSet liveDocs;
+    private final int liveCount;
+
+    LiveReader(CodecReader segment, @Nullable FixedBitSet liveDocs, int liveCount) {
+      super(segment);
+      this.liveDocs = liveDocs;
+      this.liveCount = liveCount;
+    }
+
+    @Override
+    public @Nullable Bits getLiveDocs() {
+      return liveDocs;
+    }
+
+    @Override
+    public int numDocs() {
+      return liveCount;
+    }
+
+    @Override
+    public CacheHelper getCoreCacheHelper() {
+      return in.getCoreCacheHelper();
+    }
+
+    @Override
+    public @Nullable CacheHelper getReaderCacheHelper() {
+      return null;
+    }
+
+    @Override
+    protected void doClose() {}
+  }
+}

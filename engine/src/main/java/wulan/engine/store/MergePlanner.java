@@ -1,0 +1,97 @@
+package wulan.engine.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses adjacent segments to merge, so that sizes fall geometrically from the oldest segment to
+ * the newest and deleted documents stay a bounded fraction.
+ */
+final class MergePlanner {
+  /** How far merging goes. */
+  enum Goal {
+    /** For a shard that is searched: each segment is over twice the size of all newer ones. */
+    FEW_SEGMENTS(2, 1 / 3.0),
+    /** For a shard that is only written: about eight segments of one size are merged at a time. */
+    FEW_MERGES(1 / 7.0, 0.6);
+
+    private final double sizeRatio;
+    private final double maxDeletedFraction;
+
+    Goal(double sizeRatio, double maxDeletedFraction) {
+      this.sizeRatio = sizeRatio;
+      this.maxDeletedFraction = maxDeletedFraction;
+    }
+  }
+
+  /** The segments with indexes in {@code [from, to)}. */
+  record Range(int from, int to) {}
+
+  /** Upper limits of a merge's result. */
+  record Limit(long docCount, long sizeBytes) {}
+
+  /** A flush delays the release of memory, and at worst writes, so it takes only small segments. */
+  static final Limit FLUSH_LIMIT = new Limit(16_384, 32L << 20);
+
+  /** Bounds the heap and the time of one merge. */
+  static final Limit MERGE_LIMIT = new Limit(1 << 20, 5L << 30);
+
+  /** Segments below this size count as this size, because each costs a search a fixed time. */
+  private static final int MIN_DOC_COUNT = 128;
+
+  private static final int TOMBSTONES_PER_DOC = 8;
+
+  private MergePlanner() {}
+
+  /** Returns the first index of the suffix to write together with the tail, the last element. */
+  static int selectFlushStart(List<SegmentView> views, Goal goal) {
+    return selectStart(views, views.size(), goal, FLUSH_LIMIT);
+  }
+
+  /** Returns the next merge among sealed segments, or null if none is due. */
+  static @Nullable Range selectMerge(List<SegmentView> views, Goal goal) {
+    for (int to = views.size(); to > 0; to--) {
+      int from = selectStart(views, to, goal, MERGE_LIMIT);
+      if (to - from > 1 || hasTooManyDeletions(views.get(from), goal)) {
+        return new Range(from, to);
+      }
+    }
+    return null;
+  }
+
+  private static int selectStart(List<SegmentView> views, int to, Goal goal, Limit limit) {
+    int start = to - 1;
+    long newerSize = getLiveSize(views.get(start));
+    long totalBytes = estimateLiveBytes(views.get(start));
+    for (int index = to - 2; index >= 0; index--) {
+      SegmentView view = views.get(index);
+      long size = getLiveSize(view);
+      totalBytes += estimateLiveBytes(view);
+      if (newerSize + size > limit.docCount() || totalBytes > limit.sizeBytes()) {
+        break;
+      }
+      if (size <= goal.sizeRatio * newerSize
+          || size <= MIN_DOC_COUNT
+          || hasTooManyDeletions(view, goal)) {
+        start = index;
+      }
+      newerSize += size;
+    }
+    return start;
+  }
+
+  private static boolean hasTooManyDeletions(SegmentView view, Goal goal) {
+    return view.deletedDocCount()
+        > goal.maxDeletedFraction * (getLiveSize(view) + view.deletedDocCount());
+  }
+
+  private static long getLiveSize(SegmentView view) {
+    return (long) view.getLiveDocCount() + view.content().tombstoneCount() / TOMBSTONES_PER_DOC;
+  }
+
+  private static long estimateLiveBytes(SegmentView view) {
+    int docCount = view.content().docCount();
+    long sizeBytes = view.content().sizeBytes();
+    return docCount == 0 ? sizeBytes : sizeBytes / docCount * view.getLiveDocCount();
+  }
+}

@@ -1,0 +1,100 @@
+package wulan.engine.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.zip.CRC32C;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import wulan.replication.Operation;
+import wulan.runtime.CorruptDataException;
+
+/**
+ * Encodes a record as a header and its uncompressed source. Each has a checksum that every read
+ * verifies, so that reading an ID never touches the source.
+ */
+final class RecordFormat {
+  private static final int MAX_FIXED_HEADER_LENGTH = 80;
+  private static final int MAX_HEADER_LENGTH = 1 << 24;
+
+  private RecordFormat() {}
+
+  static void writeRecord(DataOutput output, Operation operation) throws IOException {
+    byte[] source = operation.source();
+    String routing = operation.routing();
+    byte[] id = operation.id().getBytes(UTF_8);
+    byte[] routingBytes = routing == null ? new byte[0] : routing.getBytes(UTF_8);
+    byte[] header = new byte[MAX_FIXED_HEADER_LENGTH + id.length + routingBytes.length];
+    ByteArrayDataOutput fields = new ByteArrayDataOutput(header);
+    fields.writeZLong(operation.primaryTerm());
+    fields.writeZLong(operation.seqNo());
+    fields.writeZLong(operation.version());
+    fields.writeZLong(operation.mappingVersion());
+    fields.writeZLong(operation.wallMillis());
+    fields.writeZInt(source == null ? -1 : source.length);
+    fields.writeInt(source == null ? 0 : computeChecksum(source, source.length));
+    fields.writeZInt(id.length);
+    fields.writeZInt(routing == null ? -1 : routingBytes.length);
+    fields.writeBytes(id, id.length);
+    fields.writeBytes(routingBytes, routingBytes.length);
+    output.writeInt(fields.getPosition());
+    output.writeInt(computeChecksum(header, fields.getPosition()));
+    output.writeBytes(header, fields.getPosition());
+    if (source != null) {
+      output.writeBytes(source, source.length);
+    }
+  }
+
+  static Operation readRecord(DataInput input, boolean includeSource) throws IOException {
+    int headerLength = input.readInt();
+    if (headerLength <= 0 || headerLength > MAX_HEADER_LENGTH) {
+      throw new CorruptDataException("record header length is " + headerLength + " in " + input);
+    }
+    byte[] header = readVerifiedBytes(input, headerLength, input.readInt());
+    ByteArrayDataInput fields = new ByteArrayDataInput(header);
+    long primaryTerm = fields.readZLong();
+    long seqNo = fields.readZLong();
+    long version = fields.readZLong();
+    long mappingVersion = fields.readZLong();
+    long wallMillis = fields.readZLong();
+    int sourceLength = fields.readZInt();
+    int sourceChecksum = fields.readInt();
+    int idLength = fields.readZInt();
+    int routingLength = fields.readZInt();
+    String id = new String(header, fields.getPosition(), idLength, UTF_8);
+    String routing =
+        routingLength < 0
+            ? null
+            : new String(header, fields.getPosition() + idLength, routingLength, UTF_8);
+    byte[] source = null;
+    if (sourceLength >= 0) {
+      source =
+          includeSource
+              ? readVerifiedBytes(input, sourceLength, sourceChecksum)
+              : Segment.OMITTED_SOURCE;
+    }
+    return new Operation(
+        primaryTerm, seqNo, id, routing, version, source, mappingVersion, wallMillis);
+  }
+
+  private static byte[] readVerifiedBytes(DataInput input, int length, int expectedChecksum)
+      throws IOException {
+    byte[] bytes = new byte[length];
+    input.readBytes(bytes, 0, length);
+    int checksum = computeChecksum(bytes, length);
+    if (checksum != expectedChecksum) {
+      throw new CorruptDataException(
+          "record checksum must be %08x, but was %08x in %s"
+              .formatted(expectedChecksum, checksum, input));
+    }
+    return bytes;
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}

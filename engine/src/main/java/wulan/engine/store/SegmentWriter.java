@@ -1,0 +1,205 @@
+package wulan.engine.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.Operation;
+
+/** Writes the live records of adjacent segments into one new segment file. Used once. */
+final class SegmentWriter {
+  /**
+   * What to merge.
+   *
+   * @param olderSegments every segment of the store that precedes {@code inputs}
+   * @param inputs segments that receive no more records
+   * @param expiryMillis tombstones with an earlier wall time can be dropped
+   */
+  record Task(
+      List<SegmentView> olderSegments,
+      List<SegmentView> inputs,
+      @Nullable Sort sort,
+      long expiryMillis) {}
+
+  private final Task task;
+  private final IORunnable abortCheck;
+  private final List<FixedBitSet> keptRecords = new ArrayList<>();
+  private int recordCount;
+  private int tombstoneCount;
+  private int docCount;
+
+  /** {@code abortCheck} is called regularly, and throws to stop the merge. */
+  SegmentWriter(Task task, IORunnable abortCheck) {
+    this.task = task;
+    this.abortCheck = abortCheck;
+  }
+
+  /** Returns the open segment, which is not fsynced, or null if no record is kept. */
+  @Nullable DiskSegment writeSegment(SegmentFiles files) throws IOException {
+    long inputBytes = 0;
+    for (int index = 0; index < task.inputs().size(); index++) {
+      keptRecords.add(selectRecords(index));
+      inputBytes += task.inputs().get(index).content().sizeBytes();
+    }
+    if (recordCount == 0) {
+      return null;
+    }
+    String name = SegmentFiles.createSegmentName();
+    try {
+      try (LuceneMerge merge =
+              new LuceneMerge(
+                  files.getPath().resolve("temporary-" + name), inputBytes, abortCheck);
+          IndexOutput output = files.getDirectory().createOutput(name, IOContext.DEFAULT)) {
+        merge.mergeSegments(task.inputs(), task.sort());
+        writeFile(output, merge);
+      }
+      return new DiskSegment(files, name);
+    } catch (IOException | RuntimeException exception) {
+      IOUtils.deleteFilesIgnoringExceptions(files.getDirectory(), name);
+      throw exception;
+    }
+  }
+
+  private FixedBitSet selectRecords(int inputIndex) throws IOException {
+    SegmentView input = task.inputs().get(inputIndex);
+    FixedBitSet kept = new FixedBitSet(input.content().recordCount());
+    for (int record = 0; record < kept.length(); record++) {
+      int doc = input.segment().getDoc(record);
+      if (doc == Segment.NONE ? isTombstoneNeeded(inputIndex, record) : input.isLive(doc)) {
+        kept.set(record);
+        recordCount++;
+        tombstoneCount += doc == Segment.NONE ? 1 : 0;
+      }
+    }
+    docCount += input.getLiveDocCount();
+    return kept;
+  }
+
+  /**
+   * A lookup returns the newest record of an ID without consulting deletions, so an expired
+   * tombstone stays as long as an older segment has a record that it hides.
+   */
+  private boolean isTombstoneNeeded(int inputIndex, int record) throws IOException {
+    Segment segment = task.inputs().get(inputIndex).segment();
+    Operation tombstone = segment.readRecord(record, false);
+    String id = tombstone.id();
+    List<SegmentView> newerInputs = task.inputs().subList(inputIndex + 1, task.inputs().size());
+    return segment.findRecord(id) == record
+        && !containsId(newerInputs, id)
+        && (tombstone.wallMillis() >= task.expiryMillis() || containsId(task.olderSegments(), id));
+  }
+
+  private static boolean containsId(List<SegmentView> views, String id) throws IOException {
+    for (SegmentView view : views) {
+      if (view.segment().findRecord(id) != Segment.NONE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void writeFile(IndexOutput output, LuceneMerge merge) throws IOException {
+    SegmentLayout.writeHeader(output, merge.computeSizeBytes());
+    SegmentLayout layout =
+        new SegmentLayout(
+            recordCount,
+            tombstoneCount,
+            docCount,
+            recordCount + recordCount / 2 + 1,
+            ThreadLocalRandom.current().nextInt(),
+            merge.copyFiles(output));
+    Tables tables = new Tables(layout);
+    long[] seqNos = new long[task.sort() == null ? 0 : recordCount];
+    int newRecord = 0;
+    int endDoc = 0;
+    for (int index = 0; index < keptRecords.size(); index++) {
+      SegmentView input = task.inputs().get(index);
+      Segment segment = input.segment();
+      FixedBitSet kept = keptRecords.get(index);
+      for (int record = 0; record < kept.length(); record++) {
+        if (!kept.get(record)) {
+          continue;
+        }
+        abortCheck.run();
+        Operation operation = segment.readRecord(record, true);
+        tables.addRecord(newRecord, operation.id(), output.getFilePointer());
+        RecordFormat.writeRecord(output, operation);
+        if (task.sort() != null) {
+          seqNos[newRecord] = operation.seqNo();
+        } else if (!operation.isDelete()) {
+          endDoc += input.content().rootDocs() == null ? 1 : getBlockLength(segment, record);
+          tables.linkDocument(newRecord, endDoc - 1);
+        }
+        newRecord++;
+      }
+    }
+    if (task.sort() != null && docCount > 0) {
+      // A sorted index has no nested documents.
+      long[] seqNosByDoc = merge.readSeqNos();
+      for (int doc = 0; doc < docCount; doc++) {
+        tables.linkDocument(Arrays.binarySearch(seqNos, seqNosByDoc[doc]), doc);
+      }
+    }
+    layout.finishFile(output, tables);
+  }
+
+  private static int getBlockLength(Segment segment, int record) throws IOException {
+    int rootDoc = segment.getDoc(record);
+    return rootDoc + 1 - segment.findBlockStart(rootDoc);
+  }
+
+  private static final class Tables implements SegmentLayout.TableWriter {
+    private final SegmentLayout layout;
+    private final long[] slots;
+    private final long[] recordOffsets;
+    private final int[] docsByRecord;
+    private final int[] recordsByDoc;
+
+    Tables(SegmentLayout layout) {
+      this.layout = layout;
+      slots = new long[layout.slotCount()];
+      recordOffsets = new long[layout.recordCount()];
+      docsByRecord = new int[layout.recordCount()];
+      recordsByDoc = new int[layout.docCount()];
+      Arrays.fill(docsByRecord, Segment.NONE);
+      Arrays.fill(recordsByDoc, Segment.NONE);
+    }
+
+    void addRecord(int record, String id, long offset) {
+      recordOffsets[record] = offset;
+      int hash = layout.computeHash(id);
+      int slot = layout.getFirstSlot(hash);
+      while (slots[slot] != 0) {
+        slot = layout.getNextSlot(slot);
+      }
+      slots[slot] = (long) hash << Integer.SIZE | (record + 1);
+    }
+
+    void linkDocument(int record, int rootDoc) {
+      docsByRecord[record] = rootDoc;
+      recordsByDoc[rootDoc] = record;
+    }
+
+    @Override
+    public void writeTables(IndexOutput output) throws IOException {
+      for (long[] table : List.of(slots, recordOffsets)) {
+        for (long value : table) {
+          output.writeLong(value);
+        }
+      }
+      for (int[] table : List.of(docsByRecord, recordsByDoc)) {
+        for (int value : table) {
+          output.writeInt(value);
+        }
+      }
+    }
+  }
+}

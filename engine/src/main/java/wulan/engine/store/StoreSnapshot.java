@@ -1,0 +1,156 @@
+package wulan.engine.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.Operation;
+import wulan.replication.ShardStore;
+import wulan.runtime.Invariants;
+
+/** The views of a store's segments at one refresh. Its references are those of the segment list. */
+final class StoreSnapshot implements ShardSnapshot {
+  private final SegmentList segments;
+  private final List<SegmentView> views;
+  private final List<SegmentView> leafViews;
+  private final long visibleSeqNo;
+  private final boolean inSeqNoOrder;
+
+  /** Created on first use, so that a refresh that nobody searches costs no readers. */
+  private volatile @Nullable IndexReader reader;
+
+  private volatile @Nullable Object attachment;
+
+  StoreSnapshot(
+      SegmentList segments, List<SegmentView> views, long visibleSeqNo, boolean inSeqNoOrder) {
+    this.segments = segments;
+    this.views = views;
+    this.visibleSeqNo = visibleSeqNo;
+    this.inSeqNoOrder = inSeqNoOrder;
+    leafViews = new ArrayList<>(views.size());
+    for (SegmentView view : views) {
+      if (view.getLiveDocCount() > 0) {
+        leafViews.add(view);
+      }
+    }
+  }
+
+  boolean tryRetain() {
+    return segments.tryRetain();
+  }
+
+  ShardStore.Stats computeStats() {
+    return new ShardStore.Stats(
+        views.stream().mapToLong(SegmentView::getLiveWriteCount).sum(),
+        leafViews.stream().mapToLong(SegmentView::deletedDocCount).sum(),
+        views.stream().mapToLong(view -> view.content().sizeBytes()).sum());
+  }
+
+  @Override
+  public IndexReader getReader() {
+    IndexReader result = reader;
+    return result != null ? result : createReader();
+  }
+
+  private synchronized IndexReader createReader() {
+    IndexReader result = reader;
+    if (result == null) {
+      IndexReader[] leaves = new IndexReader[leafViews.size()];
+      Arrays.setAll(leaves, index -> leafViews.get(index).openReader());
+      try {
+        result = new MultiReader(leaves);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+      // The context is created lazily and without a lock, so it is created before publication.
+      Invariants.check(result.leaves().size() == leaves.length, "each segment must be one leaf");
+      reader = result;
+    }
+    return result;
+  }
+
+  @Override
+  public long getVisibleSeqNo() {
+    return visibleSeqNo;
+  }
+
+  @Override
+  public boolean isInSeqNoOrder() {
+    return inSeqNoOrder;
+  }
+
+  @Override
+  public @Nullable FixedBitSet getRootDocuments(LeafReaderContext leaf) {
+    return leafViews.get(leaf.ord).content().rootDocs();
+  }
+
+  @Override
+  public String getId(LeafReaderContext leaf, int doc) throws IOException {
+    return readRecord(leaf, doc, false).id();
+  }
+
+  @Override
+  public byte[] getSource(LeafReaderContext leaf, int doc) throws IOException {
+    return requireNonNull(readRecord(leaf, doc, true).source());
+  }
+
+  @Override
+  public @Nullable String getRouting(LeafReaderContext leaf, int doc) throws IOException {
+    return readRecord(leaf, doc, false).routing();
+  }
+
+  @Override
+  public long getSeqNo(LeafReaderContext leaf, int doc) throws IOException {
+    return readRecord(leaf, doc, false).seqNo();
+  }
+
+  @Override
+  public long getPrimaryTerm(LeafReaderContext leaf, int doc) throws IOException {
+    return readRecord(leaf, doc, false).primaryTerm();
+  }
+
+  @Override
+  public long getVersion(LeafReaderContext leaf, int doc) throws IOException {
+    return readRecord(leaf, doc, false).version();
+  }
+
+  private Operation readRecord(LeafReaderContext leaf, int doc, boolean includeSource)
+      throws IOException {
+    SegmentView view = leafViews.get(leaf.ord);
+    int record = view.segment().getRecord(Objects.checkIndex(doc, view.content().docCount()));
+    if (record == Segment.NONE) {
+      throw new IllegalArgumentException("doc " + doc + " is not a top-level document");
+    }
+    return view.segment().readRecord(record, includeSource);
+  }
+
+  @Override
+  public <T> T getAttachment(Class<T> type, Function<ShardSnapshot, T> factory) {
+    Object result = attachment;
+    if (result == null) {
+      result = factory.apply(this);
+      attachment = result;
+    }
+    return type.cast(result);
+  }
+
+  @Override
+  public void retain() {
+    segments.retain();
+  }
+
+  @Override
+  public void close() {
+    segments.close();
+  }
+}

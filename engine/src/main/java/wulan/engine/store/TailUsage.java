@@ -1,0 +1,43 @@
+package wulan.engine.store;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The heap that one store's tail segments use, as a part of the node's total. Updates come from one
+ * thread at a time; any thread reads.
+ */
+final class TailUsage {
+  private final AtomicLong nodeBytes;
+  private final AtomicLong sealedBytes = new AtomicLong();
+  private volatile long activeBytes;
+  private volatile int activeDocCount;
+
+  TailUsage(AtomicLong nodeBytes) {
+    this.nodeBytes = nodeBytes;
+  }
+
+  long getActiveBytes() {
+    return activeBytes;
+  }
+
+  int getActiveDocCount() {
+    return activeDocCount;
+  }
+
+  void updateTail(long bytes, int docCount) {
+    nodeBytes.addAndGet(bytes - activeBytes);
+    activeBytes = bytes;
+    activeDocCount = docCount;
+  }
+
+  /** Keeps counting the active tail, which is about to be flushed, until {@link #releaseSealed}. */
+  void sealTail() {
+    sealedBytes.addAndGet(activeBytes);
+    activeBytes = 0;
+    activeDocCount = 0;
+  }
+
+  void releaseSealed() {
+    nodeBytes.addAndGet(-sealedBytes.getAndSet(0));
+  }
+}

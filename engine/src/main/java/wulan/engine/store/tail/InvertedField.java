@@ -1,0 +1,166 @@
+package wulan.engine.store.tail;
+
+import java.io.IOException;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.document.InvertableType;
+import org.apache.lucene.index.FieldInvertState;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.Version;
+import org.jspecify.annotations.Nullable;
+
+/** Inverts one field as {@link IndexWriter} does, without offsets or payloads. One thread. */
+final class InvertedField {
+  private final String name;
+  private final IndexOptions options;
+  private final TermDictionary dictionary = new TermDictionary();
+  private final PostingLists lists;
+  private final @Nullable ValueColumn norms;
+  private byte[] normByDoc = new byte[0];
+  private int docCount;
+  private int docLimit;
+  private long postingCount;
+  private long occurrenceCount;
+
+  // The state of the current document.
+  private int position = -1;
+  private int length;
+  private int overlapCount;
+  private int uniqueTermCount;
+
+  InvertedField(IndexableField first) {
+    name = first.name();
+    IndexOptions requested = first.fieldType().indexOptions();
+    options =
+        requested == IndexOptions.DOCS_AND_FREQS_AND_POSITIONS_AND_OFFSETS
+            ? IndexOptions.DOCS_AND_FREQS_AND_POSITIONS
+            : requested;
+    lists = new PostingLists(options != IndexOptions.DOCS);
+    norms = first.fieldType().omitNorms() ? null : new ValueColumn();
+  }
+
+  IndexOptions getOptions() {
+    return options;
+  }
+
+  @Nullable ValueColumn getNorms() {
+    return norms;
+  }
+
+  /** Returns the norms again as bytes, or null if the field has none. */
+  byte @Nullable [] getNormByDoc() {
+    return norms == null ? null : normByDoc;
+  }
+
+  void addValue(int doc, IndexableField field, Analyzer analyzer, TokenBatch batch)
+      throws IOException {
+    if (field.invertableType() == InvertableType.BINARY) {
+      BytesRef term = field.binaryValue();
+      addOccurrence(doc, term, TermDictionary.computeHash(term), countToken(1));
+      return;
+    }
+    try (TokenStream stream = field.tokenStream(analyzer, null)) {
+      TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
+      PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
+      stream.reset();
+      while (stream.incrementToken()) {
+        batch.addToken(term.getBytesRef(), countToken(increment.getPositionIncrement()));
+        if (batch.count == TokenBatch.CAPACITY) {
+          drainBatch(doc, batch);
+        }
+      }
+      drainBatch(doc, batch);
+      stream.end();
+      advancePosition(increment.getPositionIncrement());
+    }
+    if (field.fieldType().tokenized()) {
+      advancePosition(analyzer.getPositionIncrementGap(name));
+    }
+  }
+
+  private void drainBatch(int doc, TokenBatch batch) {
+    dictionary.prefetchTerms(batch);
+    lists.prefetchLists(batch);
+    for (int index = 0; index < batch.count; index++) {
+      addOccurrence(doc, batch.getTerm(index), batch.hashes[index], batch.positions[index]);
+    }
+    batch.count = 0;
+  }
+
+  /** Returns the position of the next token. */
+  private int countToken(int positionIncrement) {
+    advancePosition(positionIncrement);
+    length++;
+    if (positionIncrement == 0) {
+      overlapCount++;
+    }
+    return Math.max(position, 0);
+  }
+
+  private void addOccurrence(int doc, BytesRef term, int hash, int termPosition) {
+    if (lists.addOccurrence(dictionary.addTerm(term, hash), doc, termPosition)) {
+      uniqueTermCount++;
+    }
+  }
+
+  /** Saturates, because an operation is already committed and must not fail here. */
+  private void advancePosition(int increment) {
+    position = (int) Math.min((long) position + increment, IndexWriter.MAX_POSITION);
+  }
+
+  void finishDocument(int doc) {
+    if (norms != null) {
+      normByDoc = TailArrays.grow(normByDoc, doc + 1);
+      normByDoc[doc] = length == 0 ? 0 : (byte) computeNorm();
+      norms.addValue(normByDoc[doc]);
+      norms.finishDocument(doc);
+    }
+    docLimit = doc + 1;
+    docCount += length == 0 ? 0 : 1;
+    postingCount += uniqueTermCount;
+    occurrenceCount += length;
+    position = -1;
+    length = 0;
+    overlapCount = 0;
+    uniqueTermCount = 0;
+  }
+
+  private long computeNorm() {
+    // At least one token counts, because a norm of 0 means that the field has no terms.
+    int countedOverlaps = Math.min(overlapCount, length - 1);
+    return IndexSearcher.getDefaultSimilarity()
+        .computeNorm(
+            new FieldInvertState(
+                Version.LATEST.major,
+                name,
+                options,
+                position,
+                length,
+                countedOverlaps,
+                0,
+                0,
+                uniqueTermCount));
+  }
+
+  /** Returns null if no document has a term. */
+  @Nullable TailTerms createView() {
+    if (docCount == 0) {
+      return null;
+    }
+    TailTerms.Statistics statistics =
+        new TailTerms.Statistics(docCount, postingCount, occurrenceCount);
+    return new TailTerms(dictionary.createView(), lists, options, docLimit, statistics);
+  }
+
+  long getMemoryBytes() {
+    return dictionary.getMemoryBytes()
+        + lists.getMemoryBytes()
+        + (norms == null ? 0 : norms.getMemoryBytes() + normByDoc.length);
+  }
+}

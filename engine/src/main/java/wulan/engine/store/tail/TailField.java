@@ -1,0 +1,159 @@
+package wulan.engine.store.tail;
+
+import java.io.IOException;
+import java.util.HashMap;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.DocValuesSkipIndexType;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.IndexableFieldType;
+import org.apache.lucene.index.PointValues;
+import org.apache.lucene.index.VectorEncoding;
+import org.apache.lucene.index.VectorSimilarityFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The postings, norms, doc values and points of one field. One thread writes. */
+final class TailField {
+  /** The field as of one document count; a component is null if the field lacks it. Immutable. */
+  record View(
+      @Nullable TailTerms terms,
+      ValueColumn.@Nullable View norms,
+      byte @Nullable [] normByDoc,
+      DocValuesType valuesType,
+      ValueColumn.@Nullable View values,
+      TermDictionary.@Nullable View valueTerms,
+      @Nullable PointValues points) {}
+
+  private static final int OVERHEAD_BYTES = 600;
+
+  private final String name;
+  private final int number;
+  private @Nullable InvertedField inverted;
+  private DocValuesType valuesType = DocValuesType.NONE;
+  private @Nullable ValueColumn values;
+  private @Nullable TermDictionary valueTerms;
+  private @Nullable PointColumn points;
+  private int lastDoc = -1;
+  private @Nullable View view;
+
+  TailField(String name, int number) {
+    this.name = name;
+    this.number = number;
+  }
+
+  /** Returns whether this is the first call for {@code doc}. */
+  boolean startDocument(int doc) {
+    boolean first = lastDoc != doc;
+    lastDoc = doc;
+    return first;
+  }
+
+  /** Creates the structures that {@code field} needs, and returns whether any was missing. */
+  boolean prepareStructures(IndexableField field) {
+    IndexableFieldType type = field.fieldType();
+    boolean changed = false;
+    if (inverted == null && type.indexOptions() != IndexOptions.NONE) {
+      inverted = new InvertedField(field);
+      changed = true;
+    }
+    if (values == null && type.docValuesType() != DocValuesType.NONE) {
+      valuesType = type.docValuesType();
+      values = new ValueColumn();
+      valueTerms =
+          switch (valuesType) {
+            case NUMERIC, SORTED_NUMERIC -> null;
+            case SORTED_SET -> new TermDictionary();
+            default ->
+                throw new IllegalArgumentException(
+                    "field [" + name + "] has the unsupported doc values type " + valuesType);
+          };
+      changed = true;
+    }
+    if (points == null && type.pointDimensionCount() > 0) {
+      points = new PointColumn(field);
+      changed = true;
+    }
+    return changed;
+  }
+
+  void addValue(IndexableField field, Analyzer analyzer, TokenBatch batch) throws IOException {
+    IndexableFieldType type = field.fieldType();
+    if (inverted != null && type.indexOptions() != IndexOptions.NONE) {
+      inverted.addValue(lastDoc, field, analyzer, batch);
+    }
+    if (values != null && type.docValuesType() != DocValuesType.NONE) {
+      values.addValue(
+          valueTerms == null
+              ? field.numericValue().longValue()
+              : valueTerms.addTerm(
+                  field.binaryValue(), TermDictionary.computeHash(field.binaryValue())));
+    }
+    if (points != null && type.pointDimensionCount() > 0) {
+      points.addPoint(lastDoc, field.binaryValue());
+    }
+  }
+
+  void finishDocument() {
+    if (inverted != null) {
+      inverted.finishDocument(lastDoc);
+    }
+    if (values != null) {
+      if (valueTerms == null) {
+        values.sortNumbers();
+      } else {
+        values.sortTerms(valueTerms);
+      }
+      values.finishDocument(lastDoc);
+    }
+    view = null;
+  }
+
+  View createView() {
+    if (view == null) {
+      ValueColumn norms = inverted == null ? null : inverted.getNorms();
+      view =
+          new View(
+              inverted == null ? null : inverted.createView(),
+              norms == null ? null : norms.createView(),
+              inverted == null ? null : inverted.getNormByDoc(),
+              valuesType,
+              values == null ? null : values.createView(),
+              valueTerms == null ? null : valueTerms.createView(),
+              points == null ? null : points.createView());
+    }
+    return view;
+  }
+
+  FieldInfo createFieldInfo() {
+    int dimensionCount = points == null ? 0 : points.getDimensionCount();
+    return new FieldInfo(
+        name,
+        number,
+        /* storeTermVector= */ false,
+        /* omitNorms= */ inverted != null && inverted.getNorms() == null,
+        /* storePayloads= */ false,
+        inverted == null ? IndexOptions.NONE : inverted.getOptions(),
+        valuesType,
+        DocValuesSkipIndexType.NONE,
+        /* dvGen= */ -1,
+        new HashMap<>(),
+        dimensionCount,
+        dimensionCount,
+        points == null ? 0 : points.getDimensionLength(),
+        /* vectorDimension= */ 0,
+        VectorEncoding.FLOAT32,
+        VectorSimilarityFunction.EUCLIDEAN,
+        /* softDeletesField= */ false,
+        /* isParentField= */ false);
+  }
+
+  long getMemoryBytes() {
+    return OVERHEAD_BYTES
+        + (inverted == null ? 0 : inverted.getMemoryBytes())
+        + (values == null ? 0 : values.getMemoryBytes())
+        + (valueTerms == null ? 0 : valueTerms.getMemoryBytes())
+        + (points == null ? 0 : points.getMemoryBytes());
+  }
+}

@@ -1,0 +1,116 @@
+package wulan.engine.store.tail;
+
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over the entries {@code [start, end)} of a pool of {@link PostingLists}. */
+final class TailPostings extends PostingsEnum {
+  private final int[] pool;
+  private final int start;
+  private final int end;
+  private final int entryLength;
+  private final boolean hasPositions;
+  private int address;
+  private int doc = -1;
+  private int positionIndex;
+
+  TailPostings(ArrayLeaf.Postings postings, boolean hasPositions) {
+    pool = postings.entries();
+    start = postings.start();
+    end = postings.end();
+    entryLength = postings.stride();
+    this.hasPositions = hasPositions;
+    address = start - entryLength;
+  }
+
+  /**
+   * Returns the address of the first entry in {@code [from, end)} at or past {@code doc}, or end.
+   */
+  static int findEntry(int[] pool, int from, int end, int entryLength, int doc) {
+    int low = from;
+    int step = entryLength;
+    while (low + step < end && pool[low + step - entryLength] < doc) {
+      low += step;
+      step *= 2;
+    }
+    int high = Math.min(low + step, end);
+    while (low < high) {
+      int middle = low + (((high - low) >>> 1) & -entryLength);
+      if (pool[middle] < doc) {
+        low = middle + entryLength;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  @Override
+  public int docID() {
+    return doc;
+  }
+
+  @Override
+  public int nextDoc() {
+    return moveTo(address + entryLength);
+  }
+
+  @Override
+  public int advance(int target) {
+    return moveTo(findEntry(pool, address + entryLength, end, entryLength, target));
+  }
+
+  @Override
+  public void intoBitSet(int upTo, FixedBitSet bitSet, int offset) {
+    int next = address;
+    for (; next < end && pool[next] < upTo; next += entryLength) {
+      bitSet.set(pool[next] - offset);
+    }
+    moveTo(next);
+  }
+
+  private int moveTo(int newAddress) {
+    address = newAddress;
+    positionIndex = 0;
+    doc = newAddress < end ? pool[newAddress] : NO_MORE_DOCS;
+    return doc;
+  }
+
+  @Override
+  public long cost() {
+    return ((long) end - start) / entryLength;
+  }
+
+  @Override
+  public int freq() {
+    return PostingLists.getFrequency(pool, address, entryLength);
+  }
+
+  @Override
+  public int nextPosition() {
+    if (!hasPositions) {
+      return -1;
+    }
+    int position = pool[address + 1];
+    return position >= 0
+        ? position
+        : pool[~position + PostingLists.POSITION_LIST_HEADER_LENGTH + positionIndex++];
+  }
+
+  @Override
+  public int startOffset() {
+    return -1;
+  }
+
+  @Override
+  public int endOffset() {
+    return -1;
+  }
+
+  @Override
+  public @Nullable BytesRef getPayload() {
+    return null;
+  }
+}

@@ -1,0 +1,207 @@
+package wulan.engine.store.tail;
+
+import org.apache.lucene.index.BaseTermsEnum;
+import org.apache.lucene.index.ImpactsEnum;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.OrdTermState;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SlowImpactsEnum;
+import org.apache.lucene.index.TermState;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOBooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The terms, postings and exact statistics of one field, for doc IDs below a limit. Immutable. */
+final class TailTerms extends Terms {
+  /** The sums over the field's visible documents. */
+  record Statistics(int docCount, long postingCount, long occurrenceCount) {}
+
+  private static final ArrayLeaf.Postings NO_POSTINGS = new ArrayLeaf.Postings(new int[0], 0, 0, 1);
+
+  private final TermDictionary.View dictionary;
+  private final PostingLists lists;
+  private final IndexOptions options;
+  private final int docLimit;
+  private final Statistics statistics;
+
+  TailTerms(
+      TermDictionary.View dictionary,
+      PostingLists lists,
+      IndexOptions options,
+      int docLimit,
+      Statistics statistics) {
+    this.dictionary = dictionary;
+    this.lists = lists;
+    this.options = options;
+    this.docLimit = docLimit;
+    this.statistics = statistics;
+  }
+
+  ArrayLeaf.@Nullable Postings findPostings(BytesRef term) {
+    int termId = dictionary.findTerm(term);
+    return termId < 0 ? null : readPostings(termId);
+  }
+
+  private ArrayLeaf.Postings readPostings(int termId) {
+    long list = lists.getList(termId);
+    int[] pool = lists.getPool();
+    int entryLength = lists.getEntryLength();
+    int start = PostingLists.getAddress(list);
+    int end = start + PostingLists.getEntryCount(list) * entryLength;
+    if (pool[end - entryLength] >= docLimit) {
+      end = TailPostings.findEntry(pool, start, end, entryLength, docLimit);
+    }
+    return new ArrayLeaf.Postings(pool, start, end, entryLength);
+  }
+
+  @Override
+  public TermsEnum iterator() {
+    return new TermCursor();
+  }
+
+  @Override
+  public long size() {
+    return dictionary.getCount();
+  }
+
+  @Override
+  public long getSumTotalTermFreq() {
+    return hasFreqs() ? statistics.occurrenceCount() : statistics.postingCount();
+  }
+
+  @Override
+  public long getSumDocFreq() {
+    return statistics.postingCount();
+  }
+
+  @Override
+  public int getDocCount() {
+    return statistics.docCount();
+  }
+
+  @Override
+  public boolean hasFreqs() {
+    return options != IndexOptions.DOCS;
+  }
+
+  @Override
+  public boolean hasOffsets() {
+    return false;
+  }
+
+  @Override
+  public boolean hasPositions() {
+    return options == IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
+  }
+
+  @Override
+  public boolean hasPayloads() {
+    return false;
+  }
+
+  /** An exact seek is a hash lookup; only ordered access sorts the terms. */
+  private final class TermCursor extends BaseTermsEnum {
+    private final BytesRef term = new BytesRef();
+    private int termId = -1;
+    private ArrayLeaf.Postings postings = NO_POSTINGS;
+
+    @Override
+    public boolean seekExact(BytesRef target) {
+      int id = dictionary.findTerm(target);
+      if (id >= 0) {
+        moveTo(id);
+      }
+      return id >= 0;
+    }
+
+    @Override
+    public @Nullable IOBooleanSupplier prepareSeekExact(BytesRef target) {
+      return seekExact(target) ? () -> true : null;
+    }
+
+    @Override
+    public boolean preferSeekExact() {
+      return true;
+    }
+
+    @Override
+    public void seekExact(BytesRef target, TermState state) {
+      moveTo((int) ((OrdTermState) state).ord);
+    }
+
+    @Override
+    public void seekExact(long ord) {
+      moveTo(dictionary.getPermutation().getItems()[(int) ord]);
+    }
+
+    @Override
+    public SeekStatus seekCeil(BytesRef target) {
+      if (seekExact(target)) {
+        return SeekStatus.FOUND;
+      }
+      int rank = -1 - dictionary.searchTerm(target);
+      if (rank == dictionary.getCount()) {
+        return SeekStatus.END;
+      }
+      seekExact(rank);
+      return SeekStatus.NOT_FOUND;
+    }
+
+    @Override
+    public @Nullable BytesRef next() {
+      long rank = termId < 0 ? 0 : ord() + 1;
+      if (rank == dictionary.getCount()) {
+        return null;
+      }
+      seekExact(rank);
+      return term();
+    }
+
+    private void moveTo(int id) {
+      termId = id;
+      postings = readPostings(id);
+    }
+
+    @Override
+    public TermState termState() {
+      OrdTermState state = new OrdTermState();
+      state.ord = termId;
+      return state;
+    }
+
+    @Override
+    public BytesRef term() {
+      return dictionary.getTerm(termId, term);
+    }
+
+    @Override
+    public long ord() {
+      return dictionary.getPermutation().getRanks()[termId];
+    }
+
+    @Override
+    public int docFreq() {
+      return postings.getCount();
+    }
+
+    @Override
+    public long totalTermFreq() {
+      return (long) docFreq()
+          + (hasFreqs()
+              ? PostingLists.countRepeats(postings.entries(), postings.start(), postings.end())
+              : 0);
+    }
+
+    @Override
+    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
+      return new TailPostings(postings, hasPositions());
+    }
+
+    @Override
+    public ImpactsEnum impacts(int flags) {
+      return new SlowImpactsEnum(postings(null, flags));
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package wulan.engine.store.tail;
+
+import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns consecutive IDs to distinct terms. One thread writes; any thread reads a view. */
+final class TermDictionary {
+  /**
+   * The first {@code count} terms. The writer still appends to the arrays and fills empty slots,
+   * neither of which changes what a view returns.
+   */
+  static final class View {
+    private final byte[] bytes;
+    private final int[] offsets;
+    private final int[] slots;
+    private final int count;
+    private final SortedOrder order;
+    private SortedOrder.@Nullable Permutation permutation;
+
+    private View(TermDictionary dictionary) {
+      bytes = dictionary.bytes;
+      offsets = dictionary.offsets;
+      slots = dictionary.slots;
+      count = dictionary.count;
+      order = dictionary.order;
+    }
+
+    int getCount() {
+      return count;
+    }
+
+    /** Returns the ID of {@code term}, or -1. */
+    int findTerm(BytesRef term) {
+      int mask = slots.length - 1;
+      for (int slot = computeHash(term) & mask; ; slot = (slot + 1) & mask) {
+        int id = slots[slot] - 1;
+        if (id < 0 || (id < count && hasBytes(bytes, offsets, id, term))) {
+          return id;
+        }
+      }
+    }
+
+    /** Points {@code result} at the bytes of term {@code id} and returns it. */
+    BytesRef getTerm(int id, BytesRef result) {
+      result.bytes = bytes;
+      result.offset = offsets[id];
+      result.length = offsets[id + 1] - offsets[id];
+      return result;
+    }
+
+    SortedOrder.Permutation getPermutation() {
+      SortedOrder.Permutation result = permutation;
+      if (result == null) {
+        result =
+            order.sortItems(count, (first, second) -> compareTerms(bytes, offsets, first, second));
+        permutation = result;
+      }
+      return result;
+    }
+
+    /** Returns the rank of {@code term}, or {@code -1 - insertionPoint}. */
+    int searchTerm(BytesRef term) {
+      int[] ids = getPermutation().getItems();
+      int low = 0;
+      int high = count - 1;
+      while (low <= high) {
+        int middle = (low + high) >>> 1;
+        int id = ids[middle];
+        int comparison =
+            Arrays.compareUnsigned(
+                bytes,
+                offsets[id],
+                offsets[id + 1],
+                term.bytes,
+                term.offset,
+                term.offset + term.length);
+        if (comparison == 0) {
+          return middle;
+        } else if (comparison < 0) {
+          low = middle + 1;
+        } else {
+          high = middle - 1;
+        }
+      }
+      return -1 - low;
+    }
+  }
+
+  private final SortedOrder order = new SortedOrder();
+  private byte[] bytes = new byte[32];
+  private int[] offsets = new int[8];
+
+  /** An open-addressing table of ID + 1 that is at most half full. */
+  private int[] slots = new int[8];
+
+  private int count;
+  private @Nullable View view;
+
+  /** Returns the ID of {@code term}; that of a new term is the previous count. */
+  int addTerm(BytesRef term, int hash) {
+    int mask = slots.length - 1;
+    int slot = hash & mask;
+    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+      if (hasBytes(bytes, offsets, slots[slot] - 1, term)) {
+        return slots[slot] - 1;
+      }
+    }
+    int start = offsets[count];
+    bytes = TailArrays.grow(bytes, start + term.length + 1);
+    System.arraycopy(term.bytes, term.offset, bytes, start, term.length);
+    offsets = TailArrays.grow(offsets, count + 2);
+    offsets[++count] = start + term.length;
+    slots[slot] = count;
+    if (count * 2 >= slots.length) {
+      growSlots();
+    }
+    view = null;
+    return count - 1;
+  }
+
+  /** Loads the first slot of each token and the term in it, and sets the batch's candidate IDs. */
+  void prefetchTerms(TokenBatch batch) {
+    int mask = slots.length - 1;
+    for (int index = 0; index < batch.count; index++) {
+      int id = slots[batch.hashes[index] & mask] - 1;
+      // A branch here would be mispredicted and would stop the loads that follow.
+      batch.candidateIds[index] = id & ~(id >> 31);
+    }
+    for (int index = 0; index < batch.count; index++) {
+      batch.prefetchSum += bytes[offsets[batch.candidateIds[index]]];
+    }
+  }
+
+  int compareTerms(int firstId, int secondId) {
+    return compareTerms(bytes, offsets, firstId, secondId);
+  }
+
+  private static int compareTerms(byte[] bytes, int[] offsets, int firstId, int secondId) {
+    return Arrays.compareUnsigned(
+        bytes,
+        offsets[firstId],
+        offsets[firstId + 1],
+        bytes,
+        offsets[secondId],
+        offsets[secondId + 1]);
+  }
+
+  View createView() {
+    if (view == null) {
+      view = new View(this);
+    }
+    return view;
+  }
+
+  long getMemoryBytes() {
+    return bytes.length + (long) Integer.BYTES * (offsets.length + slots.length);
+  }
+
+  private void growSlots() {
+    int[] grown = new int[slots.length * 2];
+    int mask = grown.length - 1;
+    for (int id = 0; id < count; id++) {
+      int slot = computeHash(bytes, offsets[id], offsets[id + 1] - offsets[id]) & mask;
+      while (grown[slot] != 0) {
+        slot = (slot + 1) & mask;
+      }
+      grown[slot] = id + 1;
+    }
+    slots = grown;
+  }
+
+  private static boolean hasBytes(byte[] bytes, int[] offsets, int id, BytesRef term) {
+    return Arrays.equals(
+        bytes, offsets[id], offsets[id + 1], term.bytes, term.offset, term.offset + term.length);
+  }
+
+  static int computeHash(BytesRef term) {
+    return computeHash(term.bytes, term.offset, term.length);
+  }
+
+  private static int computeHash(byte[] bytes, int offset, int length) {
+    return StringHelper.murmurhash3_x86_32(bytes, offset, length, StringHelper.GOOD_FAST_HASH_SEED);
+  }
+}

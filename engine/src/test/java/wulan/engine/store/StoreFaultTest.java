@@ -1,0 +1,218 @@
+package wulan.engine.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.engine.store.TestIndices.SHARD_ID;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.engine.document.IndexSchemas;
+import wulan.replication.Operation;
+import wulan.replication.ShardStore;
+import wulan.replication.ShardStore.PinnedCommit;
+import wulan.replication.ShardStore.StoreFile;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.ShardId;
+import wulan.state.IndexMetadata;
+
+class StoreFaultTest {
+  private static final int ID_COUNT = 400;
+
+  @TempDir Path directory;
+  private final IndexSchemas schemas = new IndexSchemas();
+  private final IndexMetadata index = TestIndices.createIndex("{\"title\": {\"type\": \"text\"}}");
+
+  @Test
+  void recoversACommitAtOrAfterTheLastCompletedOneAfterACrashAtAnyStep() throws IOException {
+    List<Predicate<String>> lostEntries =
+        List.of(_ -> false, _ -> true, name -> name.startsWith("segment"));
+    boolean crashed = true;
+    for (int run = 0; crashed; run++) {
+      int stepCount = run / lostEntries.size();
+      Path root = directory.resolve("run" + run);
+      AtomicReference<CrashingDirectory> faults = new AtomicReference<>();
+      long durableSeqNo = -1;
+      try (LuceneStoreProvider provider =
+          new LuceneStoreProvider(
+              root,
+              schemas,
+              StoreMaintenance.Limits.createDefault(),
+              files -> faults.updateAndGet(_ -> new CrashingDirectory(files, stepCount)))) {
+        ShardStore store = provider.openStore(SHARD_ID, index);
+        for (int endSeqNo : new int[] {400, 450, 700}) {
+          applyOperations(store, durableSeqNo + 1, endSeqNo);
+          durableSeqNo = store.commit(new byte[0]).seqNo();
+        }
+      } catch (IOException exception) {
+        assertThat(exception).hasMessageContaining("simulated crash");
+      }
+      crashed = faults.get().hasCrashed();
+      faults
+          .get()
+          .losePower(findShard(root).getIndexPath(), lostEntries.get(run % lostEntries.size()));
+      assertThat(verifyStore(root)).isGreaterThanOrEqualTo(durableSeqNo);
+    }
+  }
+
+  @Test
+  void opensTheOldOrTheNewCommitAfterACrashAtAnyStepOfAnInstallation() throws IOException {
+    Path received = findShard(createStore("received", 500)).getIndexPath();
+    for (int step = 0; step < 4; step++) {
+      Path root = createStore("step" + step, 100);
+      ShardDirectory shard = findShard(root);
+      Files.createDirectory(shard.getStagingPath());
+      for (Path file : listFiles(received)) {
+        Files.copy(file, shard.getStagingPath().resolve(file.getFileName()));
+      }
+      if (step >= 1) {
+        Files.move(shard.getStagingPath(), shard.getInstalledPath());
+      }
+      if (step == 2) {
+        Files.delete(listFiles(shard.getIndexPath()).getFirst());
+      } else if (step == 3) {
+        IOUtils.rm(shard.getIndexPath());
+      }
+      assertThat(verifyStore(root)).isEqualTo(step == 0 ? 99 : 499);
+    }
+  }
+
+  @Test
+  void refusesToOpenAStoreWithAMissingOrTruncatedFile() throws IOException {
+    for (int fault = 0; fault < 4; fault++) {
+      Path root = createStore("fault" + fault, 100);
+      Path file = listFiles(findShard(root).getIndexPath()).get(fault % 2);
+      if (fault < 2) {
+        Files.delete(file);
+      } else {
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
+      }
+      assertThatThrownBy(() -> verifyStore(root)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void neverReturnsOrMergesACorruptSource() throws IOException {
+    Path root = createStore("corrupt", 100);
+    Path segment = listFiles(findShard(root).getIndexPath()).getLast();
+    byte[] content = Files.readAllBytes(segment);
+    content[new String(content, StandardCharsets.ISO_8859_1).indexOf("motor 42")] ^= 1;
+    Files.write(segment, content);
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      assertThatThrownBy(() -> store.getDocument("id42", true))
+          .isInstanceOf(CorruptDataException.class);
+      assertThatThrownBy(() -> store.forceMerge(1))
+          .hasRootCauseInstanceOf(CorruptDataException.class);
+      assertThatThrownBy(store::refresh).hasMessageContaining("the store has failed");
+      assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
+    }
+  }
+
+  @Test
+  void keepsTheTailsOfManyShardsWithinTheNodeBudget() throws IOException {
+    long budgetBytes = 1 << 20;
+    StoreMaintenance.Limits limits = new StoreMaintenance.Limits(budgetBytes, 100_000, 100_000);
+    LuceneStoreProvider provider =
+        new LuceneStoreProvider(directory, schemas, limits, UnaryOperator.identity());
+    try (provider) {
+      List<ShardStore> stores = new ArrayList<>();
+      for (int number = 0; number < 10; number++) {
+        stores.add(provider.openStore(new ShardId(index.uuid(), number), index));
+      }
+      for (int seqNo = 0; seqNo < 3000; seqNo += 20) {
+        for (ShardStore store : stores) {
+          applyOperations(store, seqNo, seqNo + 20);
+          assertThat(provider.getTailMemoryBytes()).isLessThan(4 * budgetBytes);
+        }
+      }
+    }
+    assertThat(provider.getTailMemoryBytes()).isZero();
+  }
+
+  @Test
+  void deletesReplacedFilesWhenTheirPinIsClosed() throws IOException {
+    Path root = createStore("pinned", 100);
+    Path indexPath = findShard(root).getIndexPath();
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      PinnedCommit pinned = store.pinLastCommit();
+      applyOperations(store, 100, 200);
+      store.commit(new byte[0]);
+      store.refresh();
+      List<Path> pinnedFiles =
+          pinned.listFiles().stream().map(StoreFile::name).map(indexPath::resolve).toList();
+      assertThat(pinnedFiles).allMatch(Files::exists);
+      pinned.close();
+      // Segments are closed in the background.
+      while (pinnedFiles.stream().anyMatch(Files::exists)) {
+        Thread.onSpinWait();
+      }
+      assertThat(listFiles(indexPath)).hasSize(2);
+    }
+  }
+
+  private Path createStore(String name, int operationCount) throws IOException {
+    Path root = directory.resolve(name);
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      applyOperations(store, 0, operationCount);
+      store.commit(new byte[0]);
+    }
+    return root;
+  }
+
+  /** Checks that the store holds exactly the operations of its commit, and returns its seqNo. */
+  private long verifyStore(Path root) throws IOException {
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      long committedSeqNo = store.getLastCommit().seqNo();
+      List<String> expectedIds = new ArrayList<>();
+      for (long seqNo = Math.max(0, committedSeqNo - ID_COUNT + 1);
+          seqNo <= committedSeqNo;
+          seqNo++) {
+        Operation operation = createOperation(seqNo);
+        assertThat(store.getDocument(operation.id(), false).seqNo()).isEqualTo(seqNo);
+        if (!operation.isDelete()) {
+          expectedIds.add(operation.id());
+        }
+      }
+      try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+        assertThat(TestIndices.listVisibleIds(snapshot)).isEqualTo(expectedIds);
+      }
+      return committedSeqNo;
+    }
+  }
+
+  private void applyOperations(ShardStore store, long fromSeqNo, long toSeqNo) throws IOException {
+    store.applyOperations(
+        index, LongStream.range(fromSeqNo, toSeqNo).mapToObj(this::createOperation).toList());
+  }
+
+  private Operation createOperation(long seqNo) {
+    String source = seqNo % 11 == 0 ? null : "{\"title\":\"motor " + seqNo + "\"}";
+    return TestIndices.createOperation(index, seqNo, "id" + seqNo % ID_COUNT, source);
+  }
+
+  private static ShardDirectory findShard(Path root) throws IOException {
+    return new ShardDirectory(listFiles(root).getFirst());
+  }
+
+  private static List<Path> listFiles(Path path) throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.sorted().toList();
+    }
+  }
+}
