@@ -33,6 +33,7 @@ public final class DocumentCoordinator {
   private final ClusterView clusterView;
   private final DispatchContext context;
   private final IndexAutoCreator autoCreator;
+  private final StateBarrier stateBarrier;
   private final long maxInFlightBytes;
   private long inFlightBytes;
 
@@ -52,6 +53,7 @@ public final class DocumentCoordinator {
     this.maxInFlightBytes = maxInFlightBytes;
     context = new DispatchContext(lane.scheduler(), lane.rpc(), clusterView, new LinkedHashSet<>());
     autoCreator = new IndexAutoCreator(lane.scheduler(), masterClient);
+    stateBarrier = new StateBarrier(masterClient);
     clusterView.addListener(
         (_, _, _) ->
             List.copyOf(context.activeDispatches()).forEach(PrimaryDispatch::handleNewState));
@@ -93,7 +95,17 @@ public final class DocumentCoordinator {
       long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
       clusterView.awaitLease(
           READ_TIMEOUT_NANOS,
-          admitted.onResult(_ -> new ReadDispatch(context, deadlineNanos, admitted).start(reads)));
+          admitted.onResult(
+              state -> {
+                Runnable startReads =
+                    () -> new ReadDispatch(context, deadlineNanos, admitted).start(reads);
+                if (reads.stream()
+                    .anyMatch(read -> IndexAutoCreator.isMissing(state, read.index()))) {
+                  stateBarrier.awaitCurrentState(startReads);
+                } else {
+                  startReads.run();
+                }
+              }));
     }
   }
 

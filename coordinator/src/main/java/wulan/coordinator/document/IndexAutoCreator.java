@@ -49,9 +49,7 @@ final class IndexAutoCreator {
       Consumer<Map<String, Failure>> next) {
     Set<String> missingNames = null;
     for (DocumentWrite write : writes) {
-      if (state.getIndex(write.index()) == null
-          && createsIndex(write)
-          && state.getAliasedIndices(write.index()).isEmpty()) {
+      if (isMissing(state, write.index()) && createsIndex(write)) {
         missingNames = missingNames == null ? new LinkedHashSet<>() : missingNames;
         missingNames.add(write.index());
       }
@@ -81,6 +79,11 @@ final class IndexAutoCreator {
                 markDone.run();
               }));
     }
+  }
+
+  /** Returns whether {@code name} is neither an index nor an alias. */
+  static boolean isMissing(ClusterState state, String name) {
+    return state.getIndex(name) == null && state.getAliasedIndices(name).isEmpty();
   }
 
   /** A delete creates an index only to keep the tombstone of an external version. */

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
@@ -22,15 +23,19 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
+import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.simulation.Simulation;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.IndexMetadata;
+import wulan.state.MasterClient;
+import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.Settings;
 import wulan.state.ShardCopy;
@@ -89,6 +94,27 @@ class DocumentCoordinatorTest {
     }
   }
 
+  /** Holds each request until the test completes it. */
+  private static final class ManualMaster implements MasterClient {
+    final List<Callback<ClusterState>> callbacks = new ArrayList<>();
+
+    @Override
+    public void submit(
+        MasterRequest request,
+        Completion completion,
+        long timeoutNanos,
+        Callback<ClusterState> callback) {
+      callbacks.add(callback);
+    }
+
+    @Override
+    public <R extends Message> void query(
+        Request<R> request, long timeoutNanos, Callback<R> callback) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  private final ManualMaster master = new ManualMaster();
   private final Simulation simulation = new Simulation(1);
   private final FixedView view = new FixedView();
   private final List<ShardCopy> copies = new ArrayList<>();
@@ -126,7 +152,7 @@ class DocumentCoordinatorTest {
                 Mapping.EMPTY,
                 new TreeMap<>())));
     coordinator =
-        new DocumentCoordinator(simulation.addMachine("coordinator").start(), view, null, 1000);
+        new DocumentCoordinator(simulation.addMachine("coordinator").start(), view, master, 1000);
   }
 
   private void promoteCopy(int nodeIndex, long term) {
@@ -227,6 +253,24 @@ class DocumentCoordinatorTest {
     awaitAttempt(2).answer(new WriteResponse.RetryUnverified(41, Nanos.ofMillis(1)));
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
     assertThat(attempts).hasSize(3);
+  }
+
+  @Test
+  void catchesUpWithTheMasterBeforeReportingAMissingIndex() {
+    List<ReadOutcome> reads = new ArrayList<>();
+    coordinator.readDocuments(
+        List.of(
+            new DocumentRead("new", "1", null, true), new DocumentRead("absent", "1", null, true)),
+        Callback.of(reads::addAll, failure -> refusals.add(failure.getFailure())));
+    view.applyChange(
+        new StateChange.PutIndex(
+            new IndexMetadata(
+                new IndexUuid(2), "new", 1, 1, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>())));
+    master.callbacks.getFirst().onSuccess(view.getState());
+    simulation.runUntil(() -> !reads.isEmpty(), Nanos.ofSeconds(20));
+    assertThat(reads)
+        .extracting(read -> read.failure().type())
+        .containsExactly("no_shard_available_action_exception", "index_not_found_exception");
   }
 
   @Test

@@ -54,6 +54,13 @@ public record AnalysisSettings(
       return reference;
     }
     JsonNode configured = definitions.path(kind).path(reference.asText());
-    return configured.isObject() ? configured : Json.createObject().put("type", reference.asText());
+    if (configured.isObject()) {
+      return configured;
+    }
+    ObjectNode builtIn = Json.createObject().put("type", reference.asText());
+    // OpenSearch's built-in filter of this name differs from the defaults of its type.
+    return kind.equals("filter") && reference.asText().equals("edge_ngram")
+        ? builtIn.put("max_gram", 1)
+        : builtIn;
   }
 }

@@ -1,9 +1,11 @@
 package wulan.engine.analysis;
 
 import java.io.Reader;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
 import org.apache.lucene.analysis.charfilter.MappingCharFilter;
@@ -16,9 +18,13 @@ final class CharFilters {
 
   private CharFilters() {}
 
-  static UnaryOperator<Reader> createCharFilter(String type, ComponentOptions options) {
+  /** Adds to {@code triggerCharacters} the characters at which the filter can start a change. */
+  static UnaryOperator<Reader> createCharFilter(
+      String type, ComponentOptions options, BitSet triggerCharacters) {
     return switch (type) {
       case "html_strip" -> {
+        triggerCharacters.set('<');
+        triggerCharacters.set('&');
         Set<String> escapedTags = new TreeSet<>(options.getList("escaped_tags"));
         yield reader -> new HTMLStripCharFilter(reader, escapedTags.isEmpty() ? null : escapedTags);
       }
@@ -29,14 +35,15 @@ final class CharFilters {
           if (arrow < 0) {
             throw options.createError("Invalid mapping rule: [" + rule + "]");
           }
-          builder.add(
-              unescapeText(rule.substring(0, arrow).strip()),
-              unescapeText(rule.substring(arrow + 2).strip()));
+          String match = unescapeText(rule.substring(0, arrow).strip());
+          builder.add(match, unescapeText(rule.substring(arrow + 2).strip()));
+          triggerCharacters.set(match.charAt(0));
         }
         NormalizeCharMap mappings = builder.build();
         yield reader -> new MappingCharFilter(mappings, reader);
       }
       case "pattern_replace" -> {
+        triggerCharacters.set(0, Character.MAX_VALUE + 1);
         Pattern pattern = options.getPattern(null);
         String replacement = options.getString("replacement", "");
         yield reader -> new PatternReplaceCharFilter(pattern, replacement, reader);
@@ -51,7 +58,7 @@ final class CharFilters {
         .replaceAll(
             match -> {
               String escape = match.group(1);
-              return java.util.regex.Matcher.quoteReplacement(
+              return Matcher.quoteReplacement(
                   switch (escape) {
                     case "n", "t", "r", "b", "f" -> match.group().translateEscapes();
                     default ->

@@ -1,12 +1,12 @@
 package wulan.engine.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -129,7 +129,7 @@ public final class IndexAnalyzers {
                     options.getStopWords("stopwords", language.getStopWords(), false),
                     new CharArraySet(options.getList("stem_exclusion"), false));
             yield new NamedAnalyzer(
-                name, languageAnalyzer, definition, true, DEFAULT_POSITION_INCREMENT_GAP);
+                name, languageAnalyzer, _ -> true, DEFAULT_POSITION_INCREMENT_GAP);
           }
         };
     int gap = options.getInt("position_increment_gap", DEFAULT_POSITION_INCREMENT_GAP);
@@ -138,8 +138,7 @@ public final class IndexAnalyzers {
           "option [position_increment_gap] must not be negative, but was [" + gap + "]");
     }
     options.checkFullyRead();
-    return new NamedAnalyzer(
-        name, analyzer.analyzer(), analyzer.definition(), analyzer.alwaysIndexable(), gap);
+    return new NamedAnalyzer(name, analyzer.analyzer(), analyzer.knownIndexable(), gap);
   }
 
   private NamedAnalyzer createBuiltIn(
@@ -212,7 +211,8 @@ public final class IndexAnalyzers {
   /** Builds an analyzer from components that are given by name or inline. */
   NamedAnalyzer createChain(
       String name, List<JsonNode> charFilters, JsonNode tokenizer, List<JsonNode> tokenFilters) {
-    ArrayNode definitions = Json.MAPPER.createArrayNode();
+    // Character filters leave a text unchanged unless it has one of these characters.
+    BitSet triggerCharacters = new BitSet();
     try {
       List<ChainAnalyzer.Stage<Reader>> readerStages = new ArrayList<>();
       for (JsonNode reference : charFilters) {
@@ -220,17 +220,15 @@ public final class IndexAnalyzers {
             createComponent(
                 "char_filter",
                 reference,
-                definitions,
                 (type, options) ->
                     new ChainAnalyzer.Stage<>(
                         getComponentName(reference),
                         type,
-                        CharFilters.createCharFilter(type, options),
+                        CharFilters.createCharFilter(type, options, triggerCharacters),
                         !type.equals("html_strip"))));
       }
       boolean alwaysIndexable =
-          readerStages.isEmpty()
-              && Tokenizers.emitsShortTokens(settings.resolveDefinition("tokenizer", tokenizer));
+          Tokenizers.emitsShortTokens(settings.resolveDefinition("tokenizer", tokenizer));
       ChainAnalyzer chain =
           new ChainAnalyzer(
               readerStages,
@@ -238,7 +236,6 @@ public final class IndexAnalyzers {
               createComponent(
                   "tokenizer",
                   tokenizer,
-                  definitions,
                   (type, options) -> Tokenizers.createTokenizer(type, options, settings)),
               List.of());
       List<ChainAnalyzer.Stage<TokenStream>> tokenStages = new ArrayList<>();
@@ -248,7 +245,6 @@ public final class IndexAnalyzers {
             createComponent(
                 "filter",
                 reference,
-                definitions,
                 (type, options) ->
                     new ChainAnalyzer.Stage<>(
                         getComponentName(reference),
@@ -263,7 +259,10 @@ public final class IndexAnalyzers {
       // Lucene's constructors check their arguments, and run only when a stream is created.
       analyzer.tokenStream("", "").close();
       return new NamedAnalyzer(
-          name, analyzer, definitions, alwaysIndexable, DEFAULT_POSITION_INCREMENT_GAP);
+          name,
+          analyzer,
+          alwaysIndexable ? text -> containsNone(text, triggerCharacters) : _ -> false,
+          DEFAULT_POSITION_INCREMENT_GAP);
     } catch (IllegalArgumentException | IOException exception) {
       throw WulanException.illegalArgument(
           "failed to build [" + name + "]: " + exception.getMessage());
@@ -271,17 +270,27 @@ public final class IndexAnalyzers {
   }
 
   private <T> T createComponent(
-      String kind,
-      JsonNode reference,
-      ArrayNode definitions,
-      BiFunction<String, ComponentOptions, T> factory) {
+      String kind, JsonNode reference, BiFunction<String, ComponentOptions, T> factory) {
     JsonNode definition = settings.resolveDefinition(kind, reference);
-    definitions.add(definition);
+
     ComponentOptions options =
         new ComponentOptions(kind + " [" + getComponentName(reference) + "]", definition);
     T component = factory.apply(options.getRequiredString("type"), options);
     options.checkFullyRead();
     return component;
+  }
+
+  private static boolean containsNone(String text, BitSet characters) {
+    if (characters.isEmpty()) {
+      return true;
+    }
+    for (int i = 0; i < text.length(); i++) {
+      if (characters.get(text.charAt(i))) {
+        return false;
+      }
+    }
+    // A pattern can also match the empty text.
+    return !text.isEmpty();
   }
 
   private static String getComponentName(JsonNode reference) {

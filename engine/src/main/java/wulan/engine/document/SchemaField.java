@@ -214,13 +214,7 @@ public final class SchemaField {
   public BytesRef toTerm(String text) {
     return switch (getType()) {
       case BOOLEAN -> new BytesRef(toSortableLong(text) == 1 ? "T" : "F");
-      case IP -> {
-        try {
-          yield new BytesRef(InetAddressPoint.encode(InetAddress.ofLiteral(text)));
-        } catch (IllegalArgumentException _) {
-          throw WulanException.illegalArgument("'" + text + "' is not an IP string literal.");
-        }
-      }
+      case IP -> new BytesRef(InetAddressPoint.encode(parseAddress(text)));
       default ->
           normalized ? indexAnalyzer.analyzer().normalize(getPath(), text) : new BytesRef(text);
     };
@@ -269,6 +263,21 @@ public final class SchemaField {
     return getType() == FieldType.IP
         ? formatAddress(InetAddressPoint.decode(BytesRef.deepCopyOf(term).bytes))
         : term.utf8ToString();
+  }
+
+  private static InetAddress parseAddress(String text) {
+    try {
+      InetAddress address = InetAddress.ofLiteral(text);
+      // The JDK also accepts the abbreviated IPv4 forms, such as 1.2.3 and 127.
+      if (text.contains(":")
+          ? !text.startsWith("[") && !text.contains("%")
+          : address.getHostAddress().equals(text)) {
+        return address;
+      }
+    } catch (IllegalArgumentException _) {
+      // Reported below.
+    }
+    throw WulanException.illegalArgument("'" + text + "' is not an IP string literal.");
   }
 
   /** Returns the form of RFC 5952, in which the first longest run of zero groups is {@code ::}. */

@@ -84,7 +84,7 @@ final class ValueParser {
     }
     positionCount +=
         field.getPositionIncrementGap()
-            + (field.getIndexAnalyzer().alwaysIndexable()
+            + (field.getIndexAnalyzer().knownIndexable().test(text)
                 ? text.length()
                 : TokenChecker.checkTokens(field, text, _ -> {}));
     if (positionCount > IndexWriter.MAX_POSITION) {
@@ -144,12 +144,14 @@ final class ValueParser {
   private void parsePoints(JsonParser parser, SchemaField field, @Nullable Document document)
       throws IOException {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
-      parsePointTree(
+      // Reading a tree clears the current token, which the caller still needs after a scalar.
+      JsonNode json =
           parser.currentToken().isScalarValue()
-              ? TextNode.valueOf(parser.getText())
-              : SourceJson.readTree(parser),
-          field,
-          document);
+              ? parser.currentToken() == JsonToken.VALUE_STRING
+                  ? TextNode.valueOf(parser.getText())
+                  : Json.parse(parser.getText())
+              : SourceJson.readTree(parser);
+      parsePointTree(json, field, document);
       return;
     }
     double lat = Double.NaN;

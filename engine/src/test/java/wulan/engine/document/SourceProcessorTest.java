@@ -78,6 +78,8 @@ class SourceProcessorTest {
       {'b': '1'}                        | passed as String
       {'f': 1e39}                       | only finite values
       {'g': {'lat': 106, 'lon': -6}}    | illegal latitude
+      {'g': 127}                        | geo_point must be
+      {'ip': '1.2.3'}                   | not an IP string literal
       {'k': {'a': 1}}                   | found an object
       {'n': 'x'}                        | found a concrete value
       {'strict': {'color': 1}}          | dynamic introduction of [color] within [strict]
@@ -202,8 +204,8 @@ class SourceProcessorTest {
   /**
    * A document that a primary accepts must be indexed by every copy, and must be usable afterwards.
    */
-  @FuzzTest
   @MethodSource("listFuzzSeeds")
+  @FuzzTest
   void acceptsOnlyWhatLuceneCanIndex(byte[] source) throws IOException {
     JsonNode patch;
     try {

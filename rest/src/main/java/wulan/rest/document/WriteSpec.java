@@ -34,6 +34,7 @@ final class WriteSpec {
   @Nullable SourceFilter sourceFilter;
 
   private String versionType = "internal";
+  private boolean retriesOnConflict;
   private long version = UNSET;
   private long ifSeqNo = UNSET;
   private long ifPrimaryTerm = UNSET;
@@ -57,11 +58,17 @@ final class WriteSpec {
       case "require_alias" ->
           requireAlias = !parseChoice(name, value, "true", "false", "").equals("false");
       case "op_type" -> {
-        String opType = parseChoice(name, value.toLowerCase(Locale.ROOT), "index", "create");
+        String opType =
+            parseChoice(
+                name,
+                value.toLowerCase(Locale.ROOT),
+                operation.equals("create")
+                    ? new String[] {"create"}
+                    : new String[] {"index", "create"});
         operation = operation.equals("index") ? opType : operation;
       }
       // An update is atomic on the primary, so it has no conflict to retry.
-      case "retry_on_conflict" -> parseLong(name, value);
+      case "retry_on_conflict" -> retriesOnConflict = parseLong(name, value) > 0;
       case "pipeline" -> {
         if (!value.equals("_none")) {
           throw WulanException.illegalArgument(
@@ -98,6 +105,13 @@ final class WriteSpec {
       throw WulanException.validation("index is missing");
     }
     Condition condition = toCondition();
+    if (condition instanceof WriteItem.IfSeqNo
+        && action instanceof WriteItem.Update update
+        && (retriesOnConflict || update.upsert() != null)) {
+      throw WulanException.validation(
+          "compare and write operations can not be "
+              + (retriesOnConflict ? "retried" : "used with upsert"));
+    }
     checkId(condition);
     return new DocumentWrite(
         index, id, routing, action, condition, requireAlias && !operation.equals("delete"));

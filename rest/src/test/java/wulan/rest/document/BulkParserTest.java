@@ -118,8 +118,8 @@ class BulkParserTest {
             .getBytes(UTF_8));
   }
 
-  @FuzzTest
   @MethodSource("listFuzzSeeds")
+  @FuzzTest
   void failsOnlyWithStatus400(byte[] body) {
     try {
       assertThat(parseItems(body))

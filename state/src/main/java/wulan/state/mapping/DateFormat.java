@@ -25,7 +25,8 @@ public final class DateFormat {
           Stream.of(pattern.split("\\|\\|", -1))
               .map(name -> DateSyntaxes.createSyntax(name, locale))
               .toList();
-    } catch (IllegalArgumentException exception) {
+    } catch (IllegalArgumentException | ClassCastException exception) {
+      // The JDK throws the latter for a padded number that is adjacent to another number.
       throw WulanException.illegalArgument(
           "Invalid format: [" + pattern + "]: " + exception.getMessage());
     }

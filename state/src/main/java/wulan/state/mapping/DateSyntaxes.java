@@ -105,9 +105,13 @@ final class DateSyntaxes {
           if (printing) {
             builder.appendFraction(ChronoField.NANO_OF_SECOND, 3, 3, true);
           } else {
-            builder
-                .appendPattern("['.'][',']")
-                .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, false);
+            for (char separator : new char[] {'.', ','}) {
+              builder
+                  .optionalStart()
+                  .appendLiteral(separator)
+                  .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, false)
+                  .optionalEnd();
+            }
           }
         }
         case 'Z' -> {

@@ -162,7 +162,8 @@ final class MappingMerger {
       JsonNode oldValue = existing.findParameter(parameter.name());
       JsonNode newValue = parameters.get(parameter.name());
       if (!Objects.equals(oldValue, newValue)) {
-        if (parameter.update() == MappingParameter.Update.FIXED) {
+        // The root object always exists, so its fixed parameters come with the first mapping.
+        if (parameter.update() == MappingParameter.Update.FIXED && base.version() > 0) {
           throw WulanException.illegalArgument(
               "Mapper for ["
                   + (path.isEmpty() ? "_doc" : path)
@@ -174,7 +175,7 @@ final class MappingMerger {
                   + describeValue(newValue)
                   + "]");
         }
-        affectsIndexing |= parameter.update() == MappingParameter.Update.VERSIONED;
+        affectsIndexing |= parameter.update() != MappingParameter.Update.UNVERSIONED;
       }
     }
     List<FieldMapping.Revision> revisions = new ArrayList<>(existing.revisions());

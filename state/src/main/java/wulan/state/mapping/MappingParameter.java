@@ -44,6 +44,8 @@ record MappingParameter(String name, Update update, Parser parser) {
       new MappingParameter("enabled", Update.FIXED, parseFlag(true));
   private static final MappingParameter DOC_VALUES =
       new MappingParameter("doc_values", Update.FIXED, parseFlag(true));
+  private static final MappingParameter NO_DOC_VALUES =
+      new MappingParameter("doc_values", Update.FIXED, parseChoice("false"));
   private static final MappingParameter INDEX =
       new MappingParameter("index", Update.FIXED, parseFlag(true));
   private static final MappingParameter NULL_VALUE =
@@ -109,7 +111,17 @@ record MappingParameter(String name, Update update, Parser parser) {
               INDEX,
               GLOBAL_ORDINALS,
               SIMILARITY,
-              new MappingParameter("analyzer", Update.FIXED, MappingParameter::parseString),
+              new MappingParameter(
+                  "analyzer",
+                  Update.FIXED,
+                  value -> value.asText().equals("default") ? null : parseString(value)),
+              NO_DOC_VALUES,
+              // Highlighting analyzes the source again, so term vectors would change no result.
+              new MappingParameter(
+                  "term_vector",
+                  Update.FIXED,
+                  parseChoice(
+                      "no", "yes", "with_positions", "with_offsets", "with_positions_offsets")),
               new MappingParameter(
                   "search_analyzer", Update.UNVERSIONED, MappingParameter::parseString),
               new MappingParameter(
@@ -159,8 +171,7 @@ record MappingParameter(String name, Update update, Parser parser) {
               IGNORE_MALFORMED,
               new MappingParameter(
                   "ignore_z_value", Update.VERSIONED, MappingParameter::parseBoolean));
-      case BINARY ->
-          List.of(new MappingParameter("doc_values", Update.FIXED, parseChoice("false")));
+      case BINARY -> List.of(NO_DOC_VALUES);
     };
   }
 

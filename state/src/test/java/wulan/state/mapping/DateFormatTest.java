@@ -55,7 +55,8 @@ class DateFormatTest {
         "2025-02-30T00:00:00Z",
         "2025-6-1",
         "01/06/2025",
-        "2025-06-01T08:30:61Z"
+        "2025-06-01T08:30:61Z",
+        "2025-06-01T08:30:0112"
       })
   void namesTheValueAndFormatOfAnInvalidDate(String text) {
     assertThatThrownBy(() -> DateFormat.DEFAULT.parseMillis(text))
@@ -98,6 +99,7 @@ class DateFormatTest {
             "now-1d/d",
             "now+99999999999y",
             "now/2d",
+            "pHH:pmss\n1",
             "2025-06-01T08:30:01.5+07:00||-1M/w",
             "-1.5||+",
             "yyyy-'W'ww[ HH]||epoch_second\n2025-W03 04",
@@ -106,8 +108,8 @@ class DateFormatTest {
   }
 
   /** The input is an expression, optionally preceded by a line with a format. */
-  @FuzzTest
   @MethodSource("listFuzzSeeds")
+  @FuzzTest
   void failsOnlyWithStatus400(byte[] input) {
     String[] lines = new String(input, UTF_8).split("\n", 2);
     try {

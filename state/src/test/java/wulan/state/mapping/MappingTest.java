@@ -3,6 +3,7 @@ package wulan.state.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Json;
 import wulan.runtime.codec.Codec;
@@ -26,6 +27,15 @@ class MappingTest {
         {"properties":{"photos":{"type":"object"},
          "seller":{"properties":{"id":{"type":"keyword","fields":{"words":{"type":"text"}}}}}}}"""));
     assertThat(mapping.merge(mapping.toJson())).isSameAs(mapping);
+  }
+
+  @Test
+  void takesFixedRootParametersOnlyFromTheFirstMapping() {
+    JsonNode routingRequired = Json.parse("{\"_routing\":{\"required\":true}}");
+    assertThat(Mapping.EMPTY.merge(routingRequired).isRoutingRequired()).isTrue();
+    Mapping existing = mergeFields(Mapping.EMPTY, "{'a':{'type':'long'}}");
+    assertThatThrownBy(() -> existing.merge(routingRequired))
+        .hasMessageContaining("Cannot update parameter [_routing]");
   }
 
   @Test
