@@ -22,6 +22,8 @@ import wulan.replication.ReplicationService;
 import wulan.replication.ShardStoreProvider;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.Lane;
+import wulan.coordinator.placement.SearchLoadReporter;
 import wulan.state.ClusterView;
 import wulan.state.IndexValidator;
 import wulan.state.MasterClient;
@@ -93,13 +95,15 @@ public final class NodeServices {
       replication =
           new ReplicationService(
               runtime, view, masterClient, storage.stores, storage.documents, storage.options);
+      ShardSearchCounter searchCounter = new ShardSearchCounter();
+      SearchLoadReporter.start(runtime.getLane(Lane.Kind.DATA).scheduler(), searchCounter, masterClient);
       shardSearches =
           new ShardSearchService(
               runtime,
               view,
               replication.getReadLeases(),
               storage.searcher,
-              new ShardSearchCounter(),
+              searchCounter,
               replication::recordSearchLatency);
       cluster.start(replication::createNodeReport);
     }

@@ -1,21 +1,22 @@
 package wulan.server;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
+import wulan.coordinator.NodeServices;
 import wulan.coordinator.cluster.ClusterService;
-import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SchemaTextAnalyzer;
 import wulan.engine.document.SchemaValidator;
-import wulan.master.allocation.Allocator;
-import wulan.master.metadata.CredentialComponent;
-import wulan.master.metadata.MetadataComponent;
+import wulan.engine.document.SourceProcessor;
+import wulan.engine.search.LuceneNodeSearcher;
+import wulan.engine.store.LuceneStoreProvider;
 import wulan.master.service.MasterService;
-import wulan.master.shard.ShardSupervisor;
+import wulan.replication.ReplicationOptions;
 import wulan.rest.AdminRoutes;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.document.AnalyzeHandler;
@@ -25,20 +26,21 @@ import wulan.rest.query.QueryParser;
 import wulan.rest.search.SearchRoutes;
 import wulan.rest.security.CredentialRoutes;
 import wulan.runtime.Lane;
+import wulan.replication.ReplicationService;
 import wulan.server.metrics.NodeMetrics;
+import wulan.server.runtime.FileDisk;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
-import wulan.state.NodeReport;
 
-/** Constructs a node's modules and connects them. */
+/** Connects a node's deterministic modules to Lucene and to the REST routes. */
 final class NodeAssembly implements Closeable {
   private final RestRouter router = new RestRouter();
   private final NodeMetrics metrics;
   private final ClusterService clusterService;
-  private final @Nullable MasterService masterService;
-  private final @Nullable DataServices dataServices;
+  private final NodeServices services;
+  private final @Nullable LuceneStoreProvider stores;
 
   NodeAssembly(ProcessRuntime runtime, NodeOptions options) throws IOException {
     IndexSchemas schemas = new IndexSchemas();
@@ -52,37 +54,44 @@ final class NodeAssembly implements Closeable {
             options.isDataNode(),
             true,
             false);
-    masterService =
-        options.isMasterEligible()
-            ? new MasterService(
-                runtime,
-                options.getMasterAddresses(),
-                context ->
-                    List.of(
-                        new MetadataComponent(context, new SchemaValidator(schemas)),
-                        new CredentialComponent(),
-                        new Allocator(context),
-                        new ShardSupervisor(context)))
-            : null;
-    clusterService = new ClusterService(runtime, localNode, options.getMasterAddresses());
-    registerRoutes(runtime, options, schemas);
-    dataServices =
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    stores =
         options.isDataNode()
-            ? new DataServices(
-                runtime, clusterService.getClusterView(), clusterService.getMasterClient(), schemas)
+            ? new LuceneStoreProvider(
+                FileDisk.create(runtime.getDisk().directory().resolve("shards")).directory(),
+                schemas)
             : null;
+    NodeServices.Storage storage =
+        stores == null
+            ? null
+            : new NodeServices.Storage(
+                stores,
+                new SourceProcessor(schemas),
+                new LuceneNodeSearcher(stores, schemas),
+                ReplicationOptions.forHeap(heapBytes));
+    services =
+        new NodeServices(
+            runtime,
+            new NodeServices.Dependencies(
+                localNode,
+                options.getMasterAddresses(),
+                new SchemaValidator(schemas),
+                QueryParser::parseQuery,
+                heapBytes / 8,
+                storage));
+    clusterService = services.getClusterService();
+    registerRoutes(runtime, options, schemas);
     metrics = new NodeMetrics(runtime);
     metrics.registerRoute(router);
     metrics.addClusterMetrics(clusterService::getStats);
+    MasterService masterService = services.getMasterService();
     if (masterService != null) {
       metrics.addMasterMetrics(masterService::getStats);
     }
-    if (dataServices != null) {
-      metrics.addDataMetrics(dataServices.replication::getStats, dataServices.search);
+    ReplicationService replication = services.getReplicationService();
+    if (replication != null) {
+      metrics.addDataMetrics(replication::getStats, requireNonNull(services.getShardSearchService()));
     }
-    NodeReport masterOnlyReport = new NodeReport(0, 0, runtime.getDisk().getUsage());
-    clusterService.start(
-        dataServices != null ? dataServices.replication::createNodeReport : () -> masterOnlyReport);
   }
 
   ClusterView getClusterView() {
@@ -102,13 +111,14 @@ final class NodeAssembly implements Closeable {
   }
 
   @Nullable MasterService getMasterService() {
-    return masterService;
+    return services.getMasterService();
   }
 
   @Override
   public void close() throws IOException {
-    if (dataServices != null) {
-      dataServices.close();
+    if (stores != null) {
+      requireNonNull(services.getReplicationService()).close();
+      stores.close();
     }
   }
 
@@ -118,12 +128,12 @@ final class NodeAssembly implements Closeable {
     AdminContext adminContext =
         new AdminContext(
             runtime, view, masterClient, () -> clusterService.getStats().masterAddress() != null);
-    SearchCoordinator searches = new SearchCoordinator(runtime, view, QueryParser::parseQuery);
+    SearchCoordinator searches = services.getSearchCoordinator();
     DocumentRoutes.register(
         router,
         runtime,
         view,
-        new DocumentCoordinator(runtime, view, masterClient, Runtime.getRuntime().maxMemory() / 8),
+        services.getDocumentCoordinator(),
         searches);
     AdminRoutes.register(
         router,
