@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.coordinator.cluster.ClusterService;
 import wulan.coordinator.document.DocumentCoordinator;
+import wulan.coordinator.placement.SearchLoadReporter;
 import wulan.coordinator.search.NodeSearcher;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.ShardSearchService;
@@ -20,10 +21,9 @@ import wulan.replication.DocumentProcessor;
 import wulan.replication.ReplicationOptions;
 import wulan.replication.ReplicationService;
 import wulan.replication.ShardStoreProvider;
+import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Lane;
-import wulan.coordinator.placement.SearchLoadReporter;
 import wulan.state.ClusterView;
 import wulan.state.IndexValidator;
 import wulan.state.MasterClient;
@@ -96,7 +96,8 @@ public final class NodeServices {
           new ReplicationService(
               runtime, view, masterClient, storage.stores, storage.documents, storage.options);
       ShardSearchCounter searchCounter = new ShardSearchCounter();
-      SearchLoadReporter.start(runtime.getLane(Lane.Kind.DATA).scheduler(), searchCounter, masterClient);
+      SearchLoadReporter.start(
+          runtime.getLane(Lane.Kind.DATA).scheduler(), searchCounter, masterClient);
       shardSearches =
           new ShardSearchService(
               runtime,

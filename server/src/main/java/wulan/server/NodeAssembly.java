@@ -17,6 +17,7 @@ import wulan.engine.search.LuceneNodeSearcher;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.master.service.MasterService;
 import wulan.replication.ReplicationOptions;
+import wulan.replication.ReplicationService;
 import wulan.rest.AdminRoutes;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.document.AnalyzeHandler;
@@ -26,7 +27,6 @@ import wulan.rest.query.QueryParser;
 import wulan.rest.search.SearchRoutes;
 import wulan.rest.security.CredentialRoutes;
 import wulan.runtime.Lane;
-import wulan.replication.ReplicationService;
 import wulan.server.metrics.NodeMetrics;
 import wulan.server.runtime.FileDisk;
 import wulan.server.runtime.ProcessRuntime;
@@ -90,7 +90,8 @@ final class NodeAssembly implements Closeable {
     }
     ReplicationService replication = services.getReplicationService();
     if (replication != null) {
-      metrics.addDataMetrics(replication::getStats, requireNonNull(services.getShardSearchService()));
+      metrics.addDataMetrics(
+          replication::getStats, requireNonNull(services.getShardSearchService()));
     }
   }
 
@@ -129,12 +130,7 @@ final class NodeAssembly implements Closeable {
         new AdminContext(
             runtime, view, masterClient, () -> clusterService.getStats().masterAddress() != null);
     SearchCoordinator searches = services.getSearchCoordinator();
-    DocumentRoutes.register(
-        router,
-        runtime,
-        view,
-        services.getDocumentCoordinator(),
-        searches);
+    DocumentRoutes.register(router, runtime, view, services.getDocumentCoordinator(), searches);
     AdminRoutes.register(
         router,
         adminContext,
