@@ -1,0 +1,29 @@
+# Retrying writes and gets at the coordinator
+
+## Problem
+
+A frozen primary neither answers nor closes its connection. Waiting for the call's timeout would cost
+the client's whole `timeout`, and the target for the longest write wait is 3 s.
+
+## Options
+
+These were decided by reasoning and by scripted tests, not by measurement.
+
+- **A short timeout for each attempt.** Rejected: under overload it sends every slow bulk request again
+  and adds to the load. The cost is that a response which is lost without a disconnect is noticed only
+  at the deadline.
+- **A state listener for each request.** It costs a registration on the single-document path.
+- **One listener for the node**, which walks the requests in flight on each new state. Chosen. A shard
+  whose primary term changed is sent again at once. Its call is cancelled only when no other shard of
+  that call still waits for it, and a late outcome for that shard is ignored.
+
+Once an attempt may have been executed, every later refusal, a 429 included, is reported as an unknown
+outcome: a client must be able to trust that a 4xx wrote nothing.
+
+## A get on a node that does not know the index yet
+
+Waiting until an auto-created index is acknowledged by all nodes protects only the request that created
+it. A concurrent write through a node that has applied the index can be acknowledged earlier, and a get
+through a lagging node would then answer 404. So a get that names a missing index first catches up with
+the master, in a round shared by concurrent gets. If no master answers within 1 s, the node uses its own
+state, which the state lease bounds. Deletes and non-realtime gets do not take this step.
