@@ -25,7 +25,7 @@ import wulan.state.IndexSettings;
  */
 final class StoreDriver {
   /** The delay until an operation is searchable, if the index does not set a refresh interval. */
-  static final long DEFAULT_REFRESH_NANOS = Nanos.ofSeconds(1);
+  static final long DEFAULT_REFRESH_NANOS = Nanos.ofMillis(20);
 
   /** Shorter intervals fire together for all shards; longer ones are spread over time. */
   private static final long MAX_ALIGNED_INTERVAL_NANOS = Nanos.ofMillis(100);

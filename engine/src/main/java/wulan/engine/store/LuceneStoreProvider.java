@@ -3,8 +3,10 @@ package wulan.engine.store;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +18,8 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.IndexNotFoundException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NoLockFactory;
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchemas;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStoreProvider;
+import wulan.runtime.CorruptDataException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
@@ -92,11 +97,19 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
             path,
             directoryWrapper.apply(new MMapDirectory(path, NoLockFactory.INSTANCE)),
             maintenance::executeCleanup);
-    LuceneShardStore store =
-        new LuceneShardStore(
-            files, index, schemas, maintenance, closed -> openStores.remove(shardId, closed));
-    openStores.put(shardId, store);
-    return store;
+    try {
+      LuceneShardStore store =
+          new LuceneShardStore(
+              files, index, schemas, maintenance, closed -> openStores.remove(shardId, closed));
+      openStores.put(shardId, store);
+      return store;
+    } catch (CorruptIndexException
+        | IndexNotFoundException
+        | NoSuchFileException
+        | EOFException exception) {
+      // A format that is too old or too new is not corruption: another release can read it.
+      throw new CorruptDataException("the store of shard " + shardId + " is corrupt: " + exception);
+    }
   }
 
   @Override

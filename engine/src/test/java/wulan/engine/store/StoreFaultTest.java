@@ -99,7 +99,7 @@ class StoreFaultTest {
       } else {
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
       }
-      assertThatThrownBy(() -> verifyStore(root)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> verifyStore(root)).isInstanceOf(CorruptDataException.class);
     }
   }
 
