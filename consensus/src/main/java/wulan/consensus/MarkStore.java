@@ -4,20 +4,17 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.RecordFile;
 import wulan.runtime.Request;
 import wulan.runtime.Rpc;
 import wulan.runtime.Unit;
@@ -31,7 +28,9 @@ import wulan.runtime.WulanException;
  */
 public final class MarkStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkStore.class);
-  private static final int FORMAT_VERSION = 1;
+
+  /** Each record holds all marks, so the file is rewritten only to bound its size. */
+  private static final int MAX_RECORD_COUNT = 256;
 
   /** Stores the sender's mark. The reply follows the fsync. */
   record StoreMark(long sequence) implements Request<Mark> {}
@@ -48,7 +47,7 @@ public final class MarkStore {
   record StoredMark(long sequence, long bootId) {}
 
   private final NodeRuntime runtime;
-  private final RecordFile<StoredMarks> file;
+  private final FrameFile<StoredMarks> file;
   private final BlockingExecutor executor;
   private final SortedMap<NodeId, StoredMark> marks;
   private final boolean complete;
@@ -57,6 +56,7 @@ public final class MarkStore {
   private final Map<NodeId, Runnable> pendingReplies = new LinkedHashMap<>();
 
   private boolean writing;
+  private int recordCount;
 
   /** Reads the stored marks and starts to serve the voters. */
   public static void registerHandlers(NodeRuntime runtime) throws IOException {
@@ -71,21 +71,20 @@ public final class MarkStore {
     this.runtime = runtime;
     Lane lane = runtime.getLane(Lane.Kind.CONTROL);
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, lane.scheduler());
-    file =
-        new RecordFile<>(
-            runtime.getDisk().openDirectory("witness"), "marks", FORMAT_VERSION, StoredMarks.class);
+    file = new FrameFile<>(runtime.getDisk().openDirectory("witness"), "marks", StoredMarks.class);
     StoredMarks stored = readMarks(file);
     marks = new TreeMap<>(stored.marks());
     complete = stored.complete();
   }
 
-  private static StoredMarks readMarks(RecordFile<StoredMarks> file) throws IOException {
-    try {
-      return Objects.requireNonNullElse(file.read(), new StoredMarks(new TreeMap<>(), true));
-    } catch (CorruptDataException exception) {
-      LOGGER.warn("witness marks are lost: {}", exception.getMessage());
-      return new StoredMarks(new TreeMap<>(), false);
+  private static StoredMarks readMarks(FrameFile<StoredMarks> file) throws IOException {
+    FrameFile.Content<StoredMarks> content = file.read();
+    if (content.damaged()) {
+      LOGGER.warn("the file of witness marks is corrupt; the marks are lost");
     }
+    return content.damaged() || content.records().isEmpty()
+        ? new StoredMarks(new TreeMap<>(), !content.damaged())
+        : content.records().getLast();
   }
 
   private Mark getEarlierMark(NodeIdentity voter) {
@@ -120,9 +119,11 @@ public final class MarkStore {
     List<Runnable> replies = List.copyOf(pendingReplies.values());
     pendingReplies.clear();
     StoredMarks content = new StoredMarks(new TreeMap<>(marks), complete);
+    boolean rewrite = recordCount == 0;
+    recordCount = (recordCount + 1) % MAX_RECORD_COUNT;
     executor.submit(
         () -> {
-          file.write(content);
+          file.write(content, rewrite);
           return Unit.INSTANCE;
         },
         Callback.of(
@@ -131,9 +132,10 @@ public final class MarkStore {
               replies.forEach(Runnable::run);
               writeMarks();
             },
-            // The file is replaced whole, so a failure loses nothing; the voter tries another node.
+            // The next write replaces the file, and meanwhile the voter tries another node.
             failure -> {
               writing = false;
+              recordCount = 0;
               LOGGER.warn("cannot store witness marks: {}", failure.getMessage());
             }));
   }

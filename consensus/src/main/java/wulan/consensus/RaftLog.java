@@ -79,6 +79,14 @@ final class RaftLog {
     return copy;
   }
 
+  void replayRecord(LogRecord record) {
+    if (record.snapshot() != null) {
+      installSnapshot(record.snapshot());
+    }
+    truncate(record.firstIndex());
+    record.entries().forEach(this::append);
+  }
+
   void append(LogEntry entry) {
     Invariants.check(
         entry.index() == getLastIndex() + 1,

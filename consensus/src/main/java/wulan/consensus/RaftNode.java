@@ -228,7 +228,7 @@ public final class RaftNode {
         tickCount
             + delayTicks
             + rank * RANK_SPACING_TICKS
-            + lane.scheduler().getRandom().nextInt(1 + delayTicks / 4);
+            + lane.scheduler().getRandom().nextInt(follower != null ? 1 : 1 + delayTicks / 4);
   }
 
   private void startCampaign(boolean preVote) {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
+import wulan.runtime.Disk;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
@@ -22,7 +23,7 @@ final class RaftStorage {
   private final NodeRuntime runtime;
   private final Scheduler scheduler;
   private final BlockingExecutor executor;
-  private final LogFile file;
+  private final FrameFile<LogRecord> file;
   private final MarkWriter markWriter;
   private final Runnable onDurable;
   private final RaftLog log = new RaftLog();
@@ -53,12 +54,21 @@ final class RaftStorage {
     scheduler = lane.scheduler();
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
     markWriter = new MarkWriter(lane);
-    file = new LogFile(runtime.getDisk().openDirectory("raft"));
-    LogFile.Content content = file.read();
+    file = openFile(runtime.getDisk());
+    FrameFile.Content<LogRecord> content = file.read();
     damaged = content.damaged();
     content.records().forEach(this::replayRecord);
     witnesses = targets.witnesses();
     // durableIndex stays 0 until the first write: the last record may lack its mark.
+  }
+
+  static FrameFile<LogRecord> openFile(Disk dataDirectory) throws IOException {
+    return new FrameFile<>(dataDirectory.openDirectory("raft"), "log", LogRecord.class);
+  }
+
+  /** The term in the high bits puts a restored disk's new records past its lost ones. */
+  static long computeNextSequence(long sequence, long term) {
+    return Math.max(sequence + 1, term << 32);
   }
 
   private void replayRecord(LogRecord record) {
@@ -68,11 +78,7 @@ final class RaftStorage {
 
     targets = Objects.requireNonNullElse(record.targets(), targets);
     previousTargets = record.previousTargets();
-    if (record.snapshot() != null) {
-      log.installSnapshot(record.snapshot());
-    }
-    log.truncate(record.firstIndex());
-    record.entries().forEach(log::append);
+    log.replayRecord(record);
   }
 
   /** Returns the log for reading. All changes go through this class. */
@@ -192,11 +198,7 @@ final class RaftStorage {
     MarkTargets markTargets = Objects.requireNonNullElse(previousTargets, targets);
     executor.submit(
         () -> {
-          if (rewrite) {
-            file.rewrite(record);
-          } else {
-            file.append(record);
-          }
+          file.write(record, rewrite);
           return Unit.INSTANCE;
         },
         Callback.of(
@@ -217,8 +219,7 @@ final class RaftStorage {
       previousTargets = targets;
       targets = newTargets;
     }
-    // The term in the high bits puts a restored disk's new records past its lost ones.
-    sequence = Math.max(sequence + 1, term << 32);
+    sequence = computeNextSequence(sequence, term);
     long firstIndex = (rewrite ? log.getSnapshotIndex() : writtenIndex) + 1;
     return new LogRecord(
         sequence,

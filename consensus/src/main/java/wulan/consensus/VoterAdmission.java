@@ -11,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,10 @@ import wulan.runtime.Request;
  *   <li>all other voters have answered. It then copies their newest log, adopts their highest term,
  *       and abstains in that term.
  * </ul>
+ *
+ * <p>A wiped voter or witness never answers. It is skipped if all the surviving ones have answered
+ * and none has a mark past this disk. That is wrong only if this disk is old as well, and then both
+ * copies of the entries at stake are gone whatever this node does.
  */
 final class VoterAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterAdmission.class);
@@ -269,7 +274,7 @@ final class VoterAdmission {
       waitReason = "restarted; waiting for the witnesses " + listAddresses(listUnreadHolders());
       return listUnreadHolders().isEmpty()
           || lane.scheduler().getNanos() - startNanos > SOLE_VOTER_WAIT_NANOS;
-    } else if (!missingVoters.isEmpty()) {
+    } else if (!missingVoters.isEmpty() && !canSkipWipedVoters(missingVoters, configuration)) {
       waitReason =
           "restarted; waiting for the voters "
               + listAddresses(missingVoters)
@@ -299,6 +304,21 @@ final class VoterAdmission {
         storage.getLog().getLastPosition());
     storage.setTermAndVote(highestTerm, localMember.id());
     return true;
+  }
+
+  /**
+   * Returns whether {@code missingVoters} can never answer, because their disks have been replaced,
+   * while every surviving holder's mark shows this disk to be current.
+   */
+  private boolean canSkipWipedVoters(List<Member> missingVoters, Configuration configuration) {
+    Set<NodeAddress> answeredAddresses =
+        marks.keySet().stream().map(Member::address).collect(Collectors.toSet());
+    return 2 * missingVoters.size() < configuration.voters().size()
+        && missingVoters.stream().allMatch(voter -> statuses.containsKey(voter.address()))
+        && listUnreadHolders().stream()
+            .allMatch(holder -> answeredAddresses.contains(holder.address()))
+        && !storage.isDamaged()
+        && getHighestMark() <= startSequence;
   }
 
   private void fetchLog(Status source) {

@@ -17,7 +17,7 @@ import wulan.simulation.Simulation;
 
 class RaftDiskTest {
   private static void corruptLog(SimulatedDisk disk, String text) throws IOException {
-    try (DiskFile file = disk.getRoot().openDirectory("raft").openFile(LogFile.NAME)) {
+    try (DiskFile file = disk.getRoot().openDirectory("raft").openFile("log")) {
       int offset =
           new String(file.read(0, (int) file.getSize()), StandardCharsets.ISO_8859_1).indexOf(text);
       file.write(offset, ByteBuffer.allocate(1));
@@ -191,6 +191,53 @@ class RaftDiskTest {
     group.runSeconds(10);
     assertThat(voter.machine.getHaltReason()).contains("older than a witness mark");
     assertThat(group.leaderTerms).hasSize(1);
+  }
+
+  @Test
+  void restartOfAllWithAWipedVoterAndAWipedWitnessNeedsNoOperator() {
+    RaftGroup group = new RaftGroup(9, 3, 2);
+    group.commit("before");
+    group.voters.forEach(voter -> voter.machine.kill());
+    SimulatedMachine witness = group.witnesses.getFirst();
+    witness.kill();
+    witness.replaceDisk(new SimulatedDisk());
+    group.startWitness(witness);
+    group.voters.getFirst().machine.replaceDisk(new SimulatedDisk());
+    group.voters.forEach(Voter::start);
+    group.awaitConvergence();
+  }
+
+  @Test
+  void oldDiskDoesNotSkipAWipedVoter() {
+    RaftGroup group = new RaftGroup(10, 3, 2);
+    Voter leader = group.awaitLeader();
+    List<Voter> followers = group.listFollowers();
+    SimulatedDisk backup = leader.machine.getDisk().copy();
+    group.isolate(followers.getLast());
+    group.commit("committed");
+    leader.restartWithDisk(backup);
+    followers.getFirst().restartWithDisk(new SimulatedDisk());
+    group.network.heal();
+    group.runSeconds(20);
+    assertThat(group.hasLeader()).isFalse();
+  }
+
+  @Test
+  void forcedSoleVoterRebuildsAGroupThatHasLostItsQuorum() throws IOException {
+    RaftGroup group = new RaftGroup(11, 3, 2);
+    Voter survivor = group.awaitLeader();
+    group.commit("before");
+    group.listFollowers().forEach(voter -> voter.restartWithDisk(new SimulatedDisk()));
+    group.runSeconds(20);
+    assertThat(group.hasLeader()).isFalse();
+    survivor.machine.kill();
+    group.allowForcedConfiguration();
+    UnsafeRecovery.forceSoleVoter(survivor.machine.getDisk().getRoot(), survivor.getId());
+    survivor.start();
+    group.awaitConvergence();
+    group.runSeconds(1);
+    survivor.machine.kill();
+    group.commit("after");
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -135,6 +134,7 @@ final class RaftGroup {
   final Set<Long> leaderTerms = new HashSet<>();
   private final Set<Member> witnessMembers = new LinkedHashSet<>();
   private Configuration configuration;
+  private boolean soleVoterForced;
 
   /** Starts all nodes, and runs until the first leader is known to all. */
   RaftGroup(long seed, int voterCount, int witnessCount) {
@@ -204,6 +204,11 @@ final class RaftGroup {
     runUntil(this::isConverged);
   }
 
+  /** Exempts a configuration of one voter from the checks of voter changes. */
+  void allowForcedConfiguration() {
+    soleVoterForced = true;
+  }
+
   void isolate(Voter isolated) {
     network.partition(
         List.of(isolated.getAddress()),
@@ -240,14 +245,16 @@ final class RaftGroup {
       assertThat(entry.data()).isEqualTo(committedEntries.get((int) entry.index() - 1).data());
       return;
     }
-    if (entry.configuration() != null && configuration != null) {
+    if (entry.configuration() != null
+        && configuration != null
+        && !(soleVoterForced && entry.configuration().voters().size() == 1)) {
       assertThat(Math.abs(entry.configuration().voters().size() - configuration.voters().size()))
           .isEqualTo(1);
       assertThat(committedEntries.getLast().term())
           .as("a voter change follows an entry of its term")
           .isEqualTo(entry.term());
     }
-    configuration = Objects.requireNonNullElse(entry.configuration(), configuration);
+    configuration = entry.configuration() != null ? entry.configuration() : configuration;
     committedEntries.add(entry);
   }
 }

@@ -36,7 +36,7 @@ class RaftRandomizedTest {
         unreliable.restartWithDisk(backups.get(random.nextInt(backups.size())).copy());
       } else if (fault == 1) {
         backups.add(unreliable.machine.getDisk().copy());
-      } else if (fault == 2 && !group.witnesses.isEmpty() && seed % 5 == 0 && group.isConverged()) {
+      } else if (fault == 2 && seed % 5 == 0 && group.isConverged()) {
         backups.clear();
         unreliable.restartWithDisk(new SimulatedDisk());
       } else {

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       DeleteKeyCommand.class,
       DrainCommand.class,
       ForgetCommand.class,
+      ForceMasterCommand.class,
       AcceptDataLossCommand.class
     })
 public final class AdminCommand {}

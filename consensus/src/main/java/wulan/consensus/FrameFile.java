@@ -17,41 +17,42 @@ import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
 
 /**
- * The file that holds a voter's term, vote, snapshot and entries. Every method blocks; one caller
- * at a time.
+ * An append-only file of records, at one fsync a record. Every method blocks; one caller at a time.
  *
  * <p>Layout: the format version (4 bytes), then frames. A frame is the payload length, the CRC32C
- * of the payload, the CRC32C of those 8 bytes, and an encoded {@link LogRecord}. Each frame is
- * fsynced before the next is written, so only the last one can be torn.
+ * of the payload, the CRC32C of those 8 bytes, and an encoded record. Each frame is fsynced before
+ * the next is written, so only the last one can be torn.
  */
-final class LogFile {
-  static final String NAME = "log";
+final class FrameFile<T> {
   private static final int FORMAT_VERSION = 1;
   private static final int FRAME_HEADER_BYTES = 12;
-  private static final Codec<LogRecord> CODEC = RecordCodec.of(LogRecord.class);
 
   /**
    * The valid prefix of the file.
    *
    * @param damaged whether a frame that was once durable is invalid
    */
-  record Content(List<LogRecord> records, boolean damaged) {}
+  record Content<T>(List<T> records, boolean damaged) {}
 
   private final Disk disk;
+  private final String name;
+  private final Codec<T> codec;
   private @Nullable DiskFile file;
   private long size;
 
-  LogFile(Disk disk) {
+  FrameFile(Disk disk, String name, Class<T> type) {
     this.disk = disk;
+    this.name = name;
+    this.codec = RecordCodec.of(type);
   }
 
-  /** Reads the file, and makes what it read durable. The next write must be {@link #rewrite}. */
-  Content read() throws IOException {
-    if (!disk.listFiles().contains(NAME)) {
-      return new Content(List.of(), false);
+  /** Reads the file, and makes what it read durable. The next write must be a rewrite. */
+  Content<T> read() throws IOException {
+    if (!disk.listFiles().contains(name)) {
+      return new Content<>(List.of(), false);
     }
     ByteBuffer bytes;
-    try (DiskFile existingFile = disk.openFile(NAME)) {
+    try (DiskFile existingFile = disk.openFile(name)) {
       existingFile.sync();
       bytes = ByteBuffer.wrap(existingFile.read(0, Math.toIntExact(existingFile.getSize())));
     }
@@ -60,17 +61,19 @@ final class LogFile {
         && bytes.getInt(0) != FORMAT_VERSION
         && measureFrame(bytes, Integer.BYTES) > 0) {
       throw new CorruptDataException(
-          "the Raft log has format version "
+          "file "
+              + name
+              + " has format version "
               + bytes.getInt(0)
               + ", but this release reads version "
               + FORMAT_VERSION);
     }
-    List<LogRecord> records = new ArrayList<>();
+    List<T> records = new ArrayList<>();
     int offset = Integer.BYTES;
     for (int length = measureFrame(bytes, offset);
         length > 0;
         length = measureFrame(bytes, offset)) {
-      records.add(CODEC.read(new BinaryReader(bytes.array(), offset + FRAME_HEADER_BYTES, length)));
+      records.add(codec.read(new BinaryReader(bytes.array(), offset + FRAME_HEADER_BYTES, length)));
       offset += FRAME_HEADER_BYTES + length;
     }
     // The first frame is durable before the file has its name, so it is never torn.
@@ -78,34 +81,35 @@ final class LogFile {
         records.isEmpty()
             || IntStream.range(offset, bytes.limit())
                 .anyMatch(start -> measureFrame(bytes, start) > 0);
-    return new Content(records, damaged);
+    return new Content<>(records, damaged);
   }
 
-  /** Appends {@code record}. It is durable on return. */
-  void append(LogRecord record) throws IOException {
-    size = writeFrame(requireNonNull(file), size, record);
-  }
-
-  /** Atomically replaces the file by one that holds only {@code record}. Durable on return. */
-  void rewrite(LogRecord record) throws IOException {
+  /**
+   * Appends {@code record} or, with {@code rewrite}, atomically replaces the file by one that holds
+   * only {@code record}. It is durable on return.
+   */
+  void write(T record, boolean rewrite) throws IOException {
+    if (!rewrite) {
+      size = writeFrame(requireNonNull(file), size, record);
+      return;
+    }
     if (file != null) {
       file.close();
     }
-    String temporaryName = NAME + ".tmp";
+    String temporaryName = name + ".tmp";
     try (DiskFile temporaryFile = disk.openFile(temporaryName)) {
       temporaryFile.truncate(0);
       temporaryFile.write(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, FORMAT_VERSION));
       size = writeFrame(temporaryFile, Integer.BYTES, record);
     }
-    disk.renameFile(temporaryName, NAME);
+    disk.renameFile(temporaryName, name);
     disk.syncDirectory();
-    file = disk.openFile(NAME);
+    file = disk.openFile(name);
   }
 
   /** Writes and fsyncs a frame at {@code position}, and returns its end. */
-  private static long writeFrame(DiskFile destination, long position, LogRecord record)
-      throws IOException {
-    byte[] payload = CODEC.encode(record);
+  private long writeFrame(DiskFile destination, long position, T record) throws IOException {
+    byte[] payload = codec.encode(record);
     ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + payload.length);
     frame.putInt(payload.length).putInt(computeChecksum(ByteBuffer.wrap(payload)));
     frame.putInt(computeChecksum(frame.slice(0, 8))).put(payload).flip();

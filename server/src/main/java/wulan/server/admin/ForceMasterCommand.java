@@ -1,0 +1,50 @@
+package wulan.server.admin;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import wulan.consensus.UnsafeRecovery;
+import wulan.server.runtime.DataDirectory;
+
+/** Recovers a cluster whose majority of master disks is destroyed. */
+@Command(
+    name = "force-master",
+    description =
+        "Makes a stopped master the only voter, after most master disks are destroyed. Unsafe: changes that it lacks are lost. Start the other masters only with empty disks, and restart all data nodes.")
+final class ForceMasterCommand implements Callable<Integer> {
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The data directory of the surviving master with the highest state version.")
+  private Path path = Path.of("");
+
+  @Option(
+      names = "--accept-data-loss",
+      required = true,
+      description =
+          "Confirms that acknowledged index and mapping changes, and the data of those indices, can be lost.")
+  private boolean lossAccepted;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!lossAccepted) {
+      throw new IllegalArgumentException("--accept-data-loss must be true");
+    } else if (!Files.isDirectory(path.resolve("raft"))) {
+      throw new IllegalArgumentException(
+          "--data-dir must be the data directory of a master, but was " + path);
+    }
+    try (DataDirectory directory = DataDirectory.open(path)) {
+      long version =
+          UnsafeRecovery.forceSoleVoter(directory.disk(), directory.bootRecord().nodeId());
+      System.out.println(
+          "This master is now the only voter, with state version "
+              + version
+              + ". Start it with its usual options.");
+    }
+    return 0;
+  }
+}
