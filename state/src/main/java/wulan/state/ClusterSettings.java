@@ -73,11 +73,5 @@ public final class ClusterSettings {
           Setting.ofChoice(
               "cluster.routing.recovery.throttle", "feedback", "feedback", "fixed", "none"));
 
-  // Search.
-  public static final Setting<Integer> MAX_BUCKETS =
-      REGISTRY.register(ofInt("search.max_buckets", 65_535, 0));
-  public static final Setting<Integer> MAX_CLAUSE_COUNT =
-      REGISTRY.register(ofInt("indices.query.bool.max_clause_count", 1024, 1));
-
   private ClusterSettings() {}
 }

@@ -37,10 +37,7 @@ public final class IndexSettings {
       REGISTRY.register(ofInt("index.number_of_routing_shards", 1, 1).asStatic());
 
   // Writes and storage.
-  public static final Setting<Boolean> WRITE_BLOCK =
-      REGISTRY.register(IndexBlock.WRITE.defineSetting());
-  public static final Setting<Boolean> READ_ONLY_BLOCK =
-      REGISTRY.register(IndexBlock.READ_ONLY.defineSetting());
+
   public static final Setting<Long> REFRESH_INTERVAL =
       REGISTRY.register(ofNanos("index.refresh_interval", "1s"));
   public static final Setting<Long> TOMBSTONE_RETENTION =
@@ -84,6 +81,12 @@ public final class IndexSettings {
       REGISTRY.register(ofInt("index.max_result_window", 10_000, 1));
   public static final Setting<Integer> MAX_TERMS_COUNT =
       REGISTRY.register(ofInt("index.max_terms_count", 65_536, 1));
+
+  static {
+    for (IndexBlock block : IndexBlock.values()) {
+      REGISTRY.register(block.defineSetting());
+    }
+  }
 
   // Index definitions often spell these out. Only the value that describes this server is accepted.
   static {

@@ -43,11 +43,11 @@ final class GroupResizer {
   }
 
   /** Merges groups of the indices that have no move under way. */
-  void planMerges(Set<IndexUuid> movingIndices) {
+  void planMerges() {
     plan.getSizings()
         .forEach(
             (index, sizing) -> {
-              if (sizing.mergeUpTo() > 1 && !movingIndices.contains(index)) {
+              if (sizing.mergeUpTo() > 1 && !plan.hasMoves(index)) {
                 listCopySets(index).forEach(nodes -> mergeGroups(index, nodes, sizing));
               }
             });

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,8 @@ final class MovePlan {
   private final Map<IndexUuid, GroupSizing> sizings = new TreeMap<>();
   private final Map<NodeId, Double> loads = new HashMap<>();
   private final Set<TrackedNode> idleNodes = new LinkedHashSet<>();
+  private final Set<ShardId> movingShards = new HashSet<>();
+  private final Set<IndexUuid> movingIndices = new HashSet<>();
   private final List<Move> moves = new ArrayList<>();
   private final double meanCopyCount;
   private final double meanLoad;
@@ -41,7 +44,7 @@ final class MovePlan {
       PlacementTracker tracker,
       PlacementRules rules,
       SearchLoads searchLoads,
-      Set<TrackedNode> busyNodes) {
+      List<Move> pendingMoves) {
     this.tracker = tracker;
     this.rules = rules;
     List<TrackedNode> nodes = rules.getAvailableNodes();
@@ -59,14 +62,16 @@ final class MovePlan {
       loads.put(
           node.getId(),
           node.groups.keySet().stream().mapToDouble(index -> getGroupLoad(node, index)).sum());
-      if (!busyNodes.contains(node) && node.incomingRecoveryCount == 0) {
+      if (node.incomingRecoveryCount == 0) {
         idleNodes.add(node);
       }
     }
+    pendingMoves.forEach(this::addMove);
     meanCopyCount = nodes.stream().mapToInt(node -> node.copyCount).average().orElse(0);
     meanLoad = nodes.stream().mapToDouble(this::getLoad).average().orElse(0);
   }
 
+  /** Returns the pending moves and the new ones. */
   List<Move> getMoves() {
     return moves;
   }
@@ -95,6 +100,10 @@ final class MovePlan {
     return getSizing(index).computeLoad(node.getGroupSize(index));
   }
 
+  boolean hasMoves(IndexUuid index) {
+    return movingIndices.contains(index);
+  }
+
   boolean isIdle(TrackedNode node) {
     return idleNodes.contains(node);
   }
@@ -114,8 +123,11 @@ final class MovePlan {
 
   /** Returns the shards of {@code index} that can move from {@code source} to {@code target}. */
   List<TrackedShard> listMovableShards(IndexUuid index, TrackedNode source, TrackedNode target) {
+    // Two copies of a shard that both change zones could choose the same one.
+    boolean sameZone = source.info.zone().equals(target.info.zone());
     return requireNonNull(source.groups.get(index)).stream()
         .mapToObj(tracker.getShards(index)::get)
+        .filter(shard -> sameZone || !movingShards.contains(shard.id))
         .filter(shard -> rules.findMovableCopy(shard, source, target) != null)
         .toList();
   }
@@ -131,8 +143,14 @@ final class MovePlan {
   }
 
   void moveShards(List<TrackedShard> shards, TrackedNode source, TrackedNode target) {
-    shards.forEach(shard -> moves.add(new Move(shard.id, source, target)));
-    idleNodes.remove(source);
-    idleNodes.remove(target);
+    shards.forEach(shard -> addMove(new Move(shard.id, source, target)));
+  }
+
+  private void addMove(Move move) {
+    moves.add(move);
+    movingShards.add(move.shardId());
+    movingIndices.add(move.shardId().index());
+    idleNodes.remove(move.source());
+    idleNodes.remove(move.target());
   }
 }

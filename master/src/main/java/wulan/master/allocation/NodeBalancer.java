@@ -122,8 +122,7 @@ final class NodeBalancer {
       GroupSizing sizing = plan.getSizing(index);
       int count = (int) Math.min(neededCount, sizeGap.applyAsInt(index) / 2);
       if (count > 0
-          && (target.groups.containsKey(index)
-              || source.getGroupSize(index) > sizing.keepWholeUpTo())
+          && source.getGroupSize(index) > sizing.keepWholeUpTo()
           && plan.hasRoomForLoad(target, sizing.computeLoad(count))) {
         List<TrackedShard> shards =
             plan.listMovableShards(index, source, target).stream().limit(count).toList();

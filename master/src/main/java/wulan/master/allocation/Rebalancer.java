@@ -3,17 +3,17 @@ package wulan.master.allocation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import wulan.runtime.IndexUuid;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 
 /** Moves complete copies: off full disks, and at low priority to improve the layout. */
 final class Rebalancer {
+  private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
+
   private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final SearchLoads searchLoads;
@@ -52,21 +52,19 @@ final class Rebalancer {
     if (!isEnabled() || rules.getAvailableNodes().size() < 2) {
       return;
     }
-    Set<TrackedNode> busyNodes = new LinkedHashSet<>();
-    Set<IndexUuid> movingIndices = new HashSet<>();
-    for (MovePlan.Move move : pendingMoves) {
-      busyNodes.add(move.source());
-      busyNodes.add(move.target());
-      movingIndices.add(move.shardId().index());
-    }
-    MovePlan plan = new MovePlan(tracker, rules, searchLoads, busyNodes);
+    MovePlan plan = new MovePlan(tracker, rules, searchLoads, pendingMoves);
     GroupResizer resizer = new GroupResizer(tracker, plan);
     NodeBalancer balancer = new NodeBalancer(plan);
     resizer.planSplits();
-    plan.getMoves().forEach(move -> movingIndices.add(move.shardId().index()));
-    resizer.planMerges(movingIndices);
+
+    resizer.planMerges();
     balancer.planLoadMoves();
     balancer.planCountMoves();
+    int newMoveCount = plan.getMoves().size() - pendingMoves.size();
+    if (newMoveCount > 0) {
+      LOG.info("rebalancing {} shard copies to even out load and copy counts", newMoveCount);
+    }
+    pendingMoves.clear();
     pendingMoves.addAll(plan.getMoves());
   }
 
