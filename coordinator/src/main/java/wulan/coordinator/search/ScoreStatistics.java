@@ -1,5 +1,6 @@
 package wulan.coordinator.search;
 
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,11 @@ public record ScoreStatistics(Map<String, FieldCounts> fields, Map<FieldTerm, Te
   public static final ScoreStatistics EMPTY = new ScoreStatistics(Map.of(), Map.of());
 
   /** A term of a field; {@code term} has one character for each byte. */
-  public record FieldTerm(String field, String term) {}
+  public record FieldTerm(String field, String term) {
+    public static FieldTerm of(String field, byte[] bytes, int offset, int length) {
+      return new FieldTerm(field, new String(bytes, offset, length, StandardCharsets.ISO_8859_1));
+    }
+  }
 
   public record FieldCounts(long maxDoc, long docCount, long sumTotalTermFreq, long sumDocFreq) {
     FieldCounts add(FieldCounts other) {

@@ -9,7 +9,6 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
@@ -84,10 +83,8 @@ public final class Aggregator implements AutoCloseable {
     }
   }
 
-  /** Adds the set bits of {@code docs}, without scores. */
-  public void collect(FixedBitSet docs) throws IOException {
-    long[] words = docs.getBits();
-    int wordCount = FixedBitSet.bits2words(docs.length());
+  /** Adds the set bits of the first {@code wordCount} words, without scores. */
+  public void collect(long[] words, int wordCount) throws IOException {
     for (int i = 0; i < wordCount; i++) {
       if (batch.size >= BATCH_SIZE - Long.SIZE) {
         flushBatch();

@@ -46,6 +46,7 @@ import wulan.api.query.Query.SimpleQueryString;
 import wulan.api.query.Query.Term;
 import wulan.api.query.Query.Terms;
 import wulan.api.query.Query.Wildcard;
+import wulan.engine.column.ColumnQuery;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.store.MetaFields;
@@ -138,15 +139,7 @@ final class Compilation {
       case MultiMatch match -> new MultiFieldMatch(this, match).compile();
       case QueryString queryString -> new QueryStringCompiler(this, queryString).compile();
       case SimpleQueryString simple -> new SimpleQueryStringCompiler(this, simple).compile();
-      case GeoDistance geo ->
-          compileGeo(
-              geo.field(),
-              geo.ignoreUnmapped(),
-              name ->
-                  LatLonPoint.newDistanceQuery(name, geo.latitude(), geo.longitude(), geo.meters()),
-              name ->
-                  LatLonDocValuesField.newSlowDistanceQuery(
-                      name, geo.latitude(), geo.longitude(), geo.meters()));
+      case GeoDistance geo -> compileDistance(geo);
       case GeoBoundingBox box ->
           compileGeo(
               box.field(),
@@ -279,6 +272,25 @@ final class Compilation {
         };
     return new ToParentBlockJoinQuery(
         childQuery, NestedDocuments.getLevelBits(parentPath), scoreMode);
+  }
+
+  private Query compileDistance(GeoDistance geo) {
+    Query query =
+        compileGeo(
+            geo.field(),
+            geo.ignoreUnmapped(),
+            name ->
+                LatLonPoint.newDistanceQuery(name, geo.latitude(), geo.longitude(), geo.meters()),
+            name ->
+                LatLonDocValuesField.newSlowDistanceQuery(
+                    name, geo.latitude(), geo.longitude(), geo.meters()));
+    SchemaField field = findLeafField(geo.field());
+    return field == null || !field.hasDocValues()
+        ? query
+        : new ColumnQuery(
+            field.getPath(),
+            new ColumnQuery.Circle(geo.latitude(), geo.longitude(), geo.meters()),
+            () -> query);
   }
 
   private Query compileGeo(

@@ -15,6 +15,7 @@ import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 import wulan.api.query.Query.Range;
+import wulan.engine.column.ColumnQuery;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
@@ -60,7 +61,16 @@ public final class NumericQueries {
     String path = field.getPath();
     if (min > max) {
       return Compilation.MATCH_NONE;
-    } else if (!field.isIndexed()) {
+    } else if (!field.hasDocValues()) {
+      return createLuceneRangeQuery(field, min, max);
+    }
+    return new ColumnQuery(
+        path, new ColumnQuery.Range(min, max), () -> createLuceneRangeQuery(field, min, max));
+  }
+
+  private static Query createLuceneRangeQuery(SchemaField field, long min, long max) {
+    String path = field.getPath();
+    if (!field.isIndexed()) {
       return SortedNumericDocValuesField.newSlowRangeQuery(path, min, max);
     } else if (field.getType() == FieldType.BOOLEAN) {
       List<BytesRef> terms = new ArrayList<>();

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.Collapse;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
+import wulan.coordinator.search.NodeSearcher;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.store.ShardSnapshot;
@@ -25,14 +26,14 @@ import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
 /**
- * Finds the best hit of each of the best groups of a shard. It ranks plain hits, keeps the first of
- * each group, and repeats without the groups that it has until it has enough.
+ * Finds the best hit of each of the best groups of some shards. It ranks plain hits, keeps the
+ * first of each group, and repeats without the groups that it has until it has enough.
  */
 final class Collapser {
   /** How many hits a pass ranks for each group that is still needed. */
   private static final int HITS_PER_GROUP = 4;
 
-  /** Ranks the best {@code limit} matches of a query in one shard. */
+  /** Ranks the best {@code limit} matches of a query. */
   @FunctionalInterface
   interface HitSource {
     Hits findHits(Query query, int limit) throws IOException;
@@ -57,18 +58,20 @@ final class Collapser {
     this.valueReader = new DocValueReader(schemaField, null);
   }
 
-  Hits findGroups(ShardSnapshot snapshot, Query query, int groupLimit, HitSource source)
+  Hits findGroups(List<NodeSearcher.Shard> shards, Query query, int groupLimit, HitSource source)
       throws IOException {
     Map<@Nullable Object, Hit> groups = new LinkedHashMap<>();
-    int hitLimit =
-        Math.multiplyExact(Math.min(groupLimit, snapshot.getReader().maxDoc() + 1), HITS_PER_GROUP);
+    int hitLimit = (int) Math.min(Integer.MAX_VALUE, (long) groupLimit * HITS_PER_GROUP);
     Hits firstPass = source.findHits(query, hitLimit);
     for (Hits pass = firstPass;
         ;
         pass = source.findHits(excludeGroups(query, groups.keySet()), hitLimit)) {
       for (int i = 0; i < pass.hits().size() && groups.size() < groupLimit; i++) {
         Hit hit = pass.hits().get(i);
-        Object key = readKey(snapshot, hit.doc());
+        Object key =
+            readKey(
+                LuceneNodeSearcher.getSnapshot(LuceneNodeSearcher.findShard(shards, hit)),
+                hit.doc());
         groups.putIfAbsent(
             key,
             new Hit(

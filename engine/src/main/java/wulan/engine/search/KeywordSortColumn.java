@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterBinaryDocValues;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.search.FieldComparator;
@@ -40,11 +41,10 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
 
   @Override
   public SortField createSortField() {
-    String path = field == null ? key.field() : field.getPath();
-    SortedSetSelector.Type selector =
-        key.mode() == SortKey.Mode.MIN ? SortedSetSelector.Type.MIN : SortedSetSelector.Type.MAX;
+    String path = getPath();
+    SortedSetSelector.Type selector = getSelector();
     boolean missingLast = key.missing().equals(SortKey.MISSING_LAST);
-    if (missingLast || key.missing().equals(SortKey.MISSING_FIRST)) {
+    if (!hasSubstitute()) {
       return new SortedSetSortField(
           path,
           key.descending(),
@@ -68,6 +68,29 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
   @Override
   public @Nullable Object toLuceneValue(@Nullable Object value, int shardOrdinal) {
     return value == null ? null : toTerm(value.toString());
+  }
+
+  /** Returns a hit's sort value by random access. */
+  @Nullable Object readValue(LeafReader reader, int doc) throws IOException {
+    SortedDocValues values =
+        SortedSetSelector.wrap(DocValues.getSortedSet(reader, getPath()), getSelector());
+    if (values.advanceExact(doc)) {
+      return toHitValue(values.lookupOrd(values.ordValue()), 0);
+    }
+    return hasSubstitute() ? toHitValue(toTerm(key.missing()), 0) : null;
+  }
+
+  private boolean hasSubstitute() {
+    return !key.missing().equals(SortKey.MISSING_LAST)
+        && !key.missing().equals(SortKey.MISSING_FIRST);
+  }
+
+  private String getPath() {
+    return field == null ? key.field() : field.getPath();
+  }
+
+  private SortedSetSelector.Type getSelector() {
+    return key.mode() == SortKey.Mode.MIN ? SortedSetSelector.Type.MIN : SortedSetSelector.Type.MAX;
   }
 
   private BytesRef toTerm(String text) {

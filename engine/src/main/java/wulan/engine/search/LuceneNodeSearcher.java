@@ -1,18 +1,18 @@
 package wulan.engine.search;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.coordinator.search.NodeSearcher;
 import wulan.coordinator.search.PartialResult;
 import wulan.coordinator.search.ScoreStatistics;
 import wulan.coordinator.search.SearchJob;
+import wulan.engine.column.SegmentCaches;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
@@ -39,13 +39,44 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   private final ShardSnapshots snapshots;
   private final IndexSchemas schemas;
 
+  private final @Nullable SegmentCaches caches;
+  private final LongAdder arraySearchCount = new LongAdder();
+
+  /** Gives the segment caches a quarter of the heap. */
   public LuceneNodeSearcher(ShardSnapshots snapshots, IndexSchemas schemas) {
+    this(snapshots, schemas, new SegmentCaches(Runtime.getRuntime().maxMemory() / 4));
+  }
+
+  /** Without {@code caches}, every search runs on Lucene's collectors, which tests compare with. */
+  public LuceneNodeSearcher(
+      ShardSnapshots snapshots, IndexSchemas schemas, @Nullable SegmentCaches caches) {
+    this.caches = caches;
     this.snapshots = snapshots;
     this.schemas = schemas;
   }
 
+  /** Returns how many searches of an index have run on arrays. */
+  public long getArraySearchCount() {
+    return arraySearchCount.sum();
+  }
+
   static ShardSnapshot getSnapshot(Shard shard) {
     return ((SnapshotReader) shard.reader()).snapshot();
+  }
+
+  /** Returns the one of {@code shards}, which ascend by ordinal, that {@code hit} is from. */
+  static Shard findShard(List<Shard> shards, Hit hit) {
+    int low = 0;
+    int high = shards.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (shards.get(middle).ordinal() < hit.shardOrdinal()) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return shards.get(low);
   }
 
   @Override
@@ -61,9 +92,14 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         () -> {
           List<PartialResult> results = new ArrayList<>(1);
           for (List<Shard> indexShards : groupByIndex(shards)) {
+            IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
+            PartialResult result =
+                caches == null ? null : search.searchArrays(caches, indexShards, checkDeadline);
+            if (result != null) {
+              arraySearchCount.increment();
+            }
             results.add(
-                new IndexSearch(job, indexShards.getFirst(), schemas)
-                    .search(indexShards, checkDeadline));
+                result != null ? result : search.searchWithLucene(indexShards, checkDeadline));
           }
           return PartialResult.merge(job.body(), results);
         });
@@ -73,15 +109,13 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   public List<Hit> fetch(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
     return convertFailures(
         () -> {
-          Map<Integer, Shard> shardsByOrdinal = HashMap.newHashMap(shards.size());
-          shards.forEach(shard -> shardsByOrdinal.put(shard.ordinal(), shard));
-          Map<IndexUuid, IndexSearch> searches = new HashMap<>();
+          Map<IndexUuid, IndexFetch> fetches = new HashMap<>();
           List<Hit> fetchedHits = new ArrayList<>(hits.size());
           for (Hit hit : hits) {
-            Shard shard = requireNonNull(shardsByOrdinal.get(hit.shardOrdinal()));
+            Shard shard = findShard(shards, hit);
             fetchedHits.add(
-                searches
-                    .computeIfAbsent(shard.id().index(), _ -> new IndexSearch(job, shard, schemas))
+                fetches
+                    .computeIfAbsent(shard.id().index(), _ -> new IndexFetch(job, shard, schemas))
                     .fetchHit(shard, hit));
           }
           return fetchedHits;
@@ -96,7 +130,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           for (List<Shard> indexShards : groupByIndex(shards)) {
             IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
             for (Shard shard : indexShards) {
-              statistics.add(search.collectStatistics(shard));
+              statistics.add(search.createSearcher(shard).collectStatistics(search.getQuery()));
             }
           }
           return ScoreStatistics.sum(statistics);

@@ -279,6 +279,30 @@ record NumericSortColumn(
     return toComparatorValue(encodeKey(value, shardOrdinal));
   }
 
+  /**
+   * Converts between a key and a rank key, of which lower is better. The conversion is its own
+   * inverse.
+   */
+  long toRankKey(long key) {
+    return descending ? ~key : key;
+  }
+
+  /** Returns a hit's sort value by random access. The encoding is not {@code SHARD_DOC}. */
+  Object readValue(LeafReader reader, int doc) throws IOException {
+    SortedNumericDocValues values = DocValues.getSortedNumeric(reader, path);
+    if (!values.advanceExact(doc)) {
+      return decodeKey(missingKey, 0);
+    } else if (reducer != null) {
+      return decodeKey(computeKey(values), 0);
+    }
+    for (int skipCount = mode == SortKey.Mode.MAX ? values.docValueCount() - 1 : 0;
+        skipCount > 0;
+        skipCount--) {
+      values.nextValue();
+    }
+    return decodeKey(values.nextValue(), 0);
+  }
+
   Object decodeKey(long key, int shardOrdinal) {
     return switch (encoding) {
       case INT, LONG -> key;

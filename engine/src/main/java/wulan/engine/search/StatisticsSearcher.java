@@ -1,7 +1,6 @@
 package wulan.engine.search;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.Term;
@@ -74,8 +73,6 @@ final class StatisticsSearcher extends IndexSearcher {
 
   private static FieldTerm toKey(Term term) {
     BytesRef bytes = term.bytes();
-    return new FieldTerm(
-        term.field(),
-        new String(bytes.bytes, bytes.offset, bytes.length, StandardCharsets.ISO_8859_1));
+    return FieldTerm.of(term.field(), bytes.bytes, bytes.offset, bytes.length);
   }
 }

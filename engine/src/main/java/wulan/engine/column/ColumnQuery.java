@@ -1,0 +1,73 @@
+package wulan.engine.column;
+
+import java.io.IOException;
+import java.util.function.Supplier;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+
+/**
+ * A constant-score query on the doc values of one field. The array-based search reads its
+ * parameters; Lucene evaluates an equivalent query, which is built only then. Thread-safe.
+ */
+public final class ColumnQuery extends Query {
+  /** What a document's value must satisfy. */
+  public sealed interface Condition {}
+
+  /** An inclusive range of sortable longs. */
+  public record Range(long min, long max) implements Condition {}
+
+  /** The encoded points within a distance. */
+  public record Circle(double latitude, double longitude, double meters) implements Condition {}
+
+  private final String field;
+  private final Condition condition;
+  private final Supplier<Query> luceneQueryFactory;
+
+  /** {@code luceneQueryFactory} does not throw. */
+  public ColumnQuery(String field, Condition condition, Supplier<Query> luceneQueryFactory) {
+    this.field = field;
+    this.condition = condition;
+    this.luceneQueryFactory = luceneQueryFactory;
+  }
+
+  public String getField() {
+    return field;
+  }
+
+  public Condition getCondition() {
+    return condition;
+  }
+
+  @Override
+  public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
+      throws IOException {
+    return searcher.rewrite(luceneQueryFactory.get()).createWeight(searcher, scoreMode, boost);
+  }
+
+  @Override
+  public void visit(QueryVisitor visitor) {
+    if (visitor.acceptField(field)) {
+      visitor.visitLeaf(this);
+    }
+  }
+
+  @Override
+  public String toString(String defaultField) {
+    return field + ":" + condition;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof ColumnQuery query
+        && field.equals(query.field)
+        && condition.equals(query.condition);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * field.hashCode() + condition.hashCode();
+  }
+}

@@ -1,0 +1,50 @@
+package wulan.engine.column;
+
+import org.apache.lucene.util.SmallFloat;
+
+/**
+ * BM25 for one field of one shard. Every floating-point operation is the one that Lucene's {@code
+ * BM25Similarity} performs with its default parameters, so scores are equal bit for bit.
+ */
+public final class FieldStatistics {
+  private static final float K1 = 1.2f;
+  private static final float B = 0.75f;
+  private static final float[] LENGTH_BY_NORM = new float[256];
+
+  static {
+    for (int norm = 0; norm < LENGTH_BY_NORM.length; norm++) {
+      LENGTH_BY_NORM[norm] = SmallFloat.byte4ToInt((byte) norm);
+    }
+  }
+
+  private final String field;
+  private final long docCount;
+  private final float[] inverseNorms = new float[LENGTH_BY_NORM.length];
+
+  /**
+   * {@code termCount} is the number of tokens in the {@code docCount} documents that have the
+   * field.
+   */
+  public FieldStatistics(String field, long docCount, long termCount) {
+    this.field = field;
+    this.docCount = docCount;
+    float averageLength = (float) (termCount / (double) docCount);
+    for (int norm = 0; norm < inverseNorms.length; norm++) {
+      inverseNorms[norm] = 1f / (K1 * ((1 - B) + B * LENGTH_BY_NORM[norm] / averageLength));
+    }
+  }
+
+  String getField() {
+    return field;
+  }
+
+  /** Returns the score that a term in {@code docFreq} documents approaches with its frequency. */
+  public float computeWeight(long docFreq, float boost) {
+    return boost * (float) Math.log(1 + (docCount - docFreq + 0.5) / (docFreq + 0.5));
+  }
+
+  /** Returns the score of a posting whose {@code impact} is as in {@link TermPostings}. */
+  public float computeScore(float weight, int impact) {
+    return weight - weight / (1f + (impact >>> 8) * inverseNorms[impact & 0xFF]);
+  }
+}

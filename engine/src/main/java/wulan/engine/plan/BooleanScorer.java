@@ -1,0 +1,124 @@
+package wulan.engine.plan;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+import wulan.engine.column.DocBits;
+
+/**
+ * Sums scores as Lucene does: required and optional clauses each in a double, and the two rounded
+ * sums in a float.
+ */
+final class BooleanScorer extends CompositeScorer {
+  private final List<ScoringMatcher> required;
+  private final List<ScoringMatcher> optional;
+  private final int minimumMatchCount;
+  private final boolean pureDisjunction;
+
+  /** The matches among the last candidates; not kept for a pure disjunction. */
+  private long[] matches = {};
+
+  BooleanScorer(
+      List<ScoringMatcher> required,
+      List<Matcher> filters,
+      List<ScoringMatcher> optional,
+      int minimumMatchCount,
+      List<Matcher> prohibited) {
+    super(
+        new BooleanFilter(
+            concatenate(required, filters), optional, minimumMatchCount, prohibited, true),
+        concatenate(required, optional));
+    this.required = required;
+    this.optional = optional;
+    this.minimumMatchCount = minimumMatchCount;
+    this.pureDisjunction =
+        minimumMatchCount == 1 && required.isEmpty() && filters.isEmpty() && prohibited.isEmpty();
+  }
+
+  @Override
+  boolean isPureDisjunction() {
+    return pureDisjunction;
+  }
+
+  @Override
+  void retainMatches(PlanContext context, long[] docs) throws IOException {
+    super.retainMatches(context, docs);
+    if (!pureDisjunction) {
+      matches = ArrayUtil.growNoCopy(matches, context.wordCount);
+      System.arraycopy(docs, 0, matches, 0, context.wordCount);
+    }
+  }
+
+  @Override
+  float getMaxScore() {
+    double requiredSum = 0;
+    for (ScoringMatcher clause : required) {
+      float maxScore = clause.getMaxScore();
+      if (maxScore == NO_MATCH) {
+        return NO_MATCH;
+      }
+      requiredSum += maxScore;
+    }
+    double optionalSum = 0;
+    int optionalCount = 0;
+    for (ScoringMatcher clause : optional) {
+      float maxScore = clause.getMaxScore();
+      if (maxScore != NO_MATCH) {
+        optionalSum += maxScore;
+        optionalCount++;
+      }
+    }
+    return optionalCount < minimumMatchCount ? NO_MATCH : (float) requiredSum + (float) optionalSum;
+  }
+
+  @Override
+  void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
+    Workspace.ScoreBuffers buffers = context.workspace.borrowScoreBuffers();
+    double[] sums = buffers.sums;
+    if (pureDisjunction) {
+      // The sign bit of the sum tells whether any clause has matched, since -0 + 0 is 0.
+      sumScores(optional, context, docs, count, buffers);
+      for (int i = 0; i < count; i++) {
+        scores[i] = Double.doubleToRawLongBits(sums[i]) < 0 ? NO_MATCH : (float) sums[i];
+      }
+    } else {
+      sumScores(required, context, docs, count, buffers);
+      for (int i = 0; i < count; i++) {
+        scores[i] = (float) sums[i] + 0f;
+      }
+      sumScores(optional, context, docs, count, buffers);
+      for (int i = 0; i < count; i++) {
+        scores[i] = DocBits.contains(matches, docs[i]) ? scores[i] + (float) sums[i] : NO_MATCH;
+      }
+    }
+    context.workspace.returnScoreBuffers(buffers);
+  }
+
+  /** Leaves in {@code buffers.sums} the sums over the matching clauses, or -0 if there is none. */
+  private static void sumScores(
+      List<ScoringMatcher> clauses,
+      PlanContext context,
+      int[] docs,
+      int count,
+      Workspace.ScoreBuffers buffers) {
+    float[] clauseScores = buffers.scores;
+    double[] sums = buffers.sums;
+    Arrays.fill(sums, 0, count, -0.0);
+    for (ScoringMatcher clause : clauses) {
+      if (clause.getMaxScore() != NO_MATCH) {
+        clause.computeScores(context, docs, count, clauseScores);
+        for (int i = 0; i < count; i++) {
+          sums[i] += Math.max(clauseScores[i], -0f);
+        }
+      }
+    }
+  }
+
+  private static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
+    List<T> all = new ArrayList<>(first);
+    all.addAll(second);
+    return all;
+  }
+}

@@ -1,0 +1,49 @@
+package wulan.engine.plan;
+
+import java.io.IOException;
+import java.util.List;
+
+/** A clause whose matches are those of a {@link BooleanFilter} over its children. */
+abstract class CompositeScorer extends ScoringMatcher {
+  private final BooleanFilter filter;
+  private final List<ScoringMatcher> children;
+
+  CompositeScorer(BooleanFilter filter, List<ScoringMatcher> children) {
+    this.filter = filter;
+    this.children = children;
+  }
+
+  @Override
+  final Cost getCost() {
+    return filter.getCost();
+  }
+
+  @Override
+  final void bindShard(PlanContext context) throws IOException {
+    filter.bindShard(context);
+  }
+
+  @Override
+  void retainMatches(PlanContext context, long[] docs) throws IOException {
+    filter.retainMatches(context, docs);
+  }
+
+  @Override
+  final void addMatches(PlanContext context, long[] candidates, long[] result) throws IOException {
+    if (isPureDisjunction()) {
+      filter.addMatches(context, candidates, result);
+    } else {
+      super.addMatches(context, candidates, result);
+    }
+  }
+
+  @Override
+  final void collectLeaves(List<Leaf> leaves) {
+    for (ScoringMatcher child : children) {
+      child.collectLeaves(leaves);
+    }
+  }
+
+  /** Returns whether a document matches exactly if any child does. */
+  abstract boolean isPureDisjunction();
+}

@@ -1,0 +1,61 @@
+package wulan.engine.plan;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** The best clause's score plus a fraction of the others', in Lucene's arithmetic. */
+final class DisjunctionMaxScorer extends CompositeScorer {
+  private final List<ScoringMatcher> clauses;
+  private final float tieBreaker;
+
+  DisjunctionMaxScorer(List<ScoringMatcher> clauses, float tieBreaker) {
+    super(BooleanFilter.matchAny(clauses), clauses);
+    this.clauses = clauses;
+    this.tieBreaker = tieBreaker;
+  }
+
+  @Override
+  boolean isPureDisjunction() {
+    return true;
+  }
+
+  @Override
+  float getMaxScore() {
+    float best = NO_MATCH;
+    double otherSum = 0;
+    for (ScoringMatcher clause : clauses) {
+      float maxScore = clause.getMaxScore();
+      otherSum += Math.max(0, Math.min(best, maxScore));
+      best = Math.max(best, maxScore);
+    }
+    // With a tie breaker, rounding is not monotonic in the clauses' scores.
+    return best == NO_MATCH || tieBreaker == 0
+        ? best
+        : Math.nextUp((float) (best + otherSum * tieBreaker));
+  }
+
+  @Override
+  void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
+    Workspace.ScoreBuffers buffers = context.workspace.borrowScoreBuffers();
+    float[] clauseScores = buffers.scores;
+    double[] otherSums = buffers.sums;
+    Arrays.fill(scores, 0, count, NO_MATCH);
+    Arrays.fill(otherSums, 0, count, 0);
+    for (ScoringMatcher clause : clauses) {
+      if (clause.getMaxScore() == NO_MATCH) {
+        continue;
+      }
+      clause.computeScores(context, docs, count, clauseScores);
+      for (int i = 0; tieBreaker != 0 && i < count; i++) {
+        otherSums[i] += Math.max(0, Math.min(scores[i], clauseScores[i]));
+      }
+      for (int i = 0; i < count; i++) {
+        scores[i] = Math.max(scores[i], clauseScores[i]);
+      }
+    }
+    for (int i = 0; tieBreaker != 0 && i < count; i++) {
+      scores[i] = (float) (scores[i] + otherSums[i] * tieBreaker);
+    }
+    context.workspace.returnScoreBuffers(buffers);
+  }
+}

@@ -1,0 +1,63 @@
+package wulan.engine.plan;
+
+import org.apache.lucene.geo.GeoUtils;
+import org.apache.lucene.util.SloppyMath;
+import wulan.engine.column.ColumnQuery;
+import wulan.engine.column.DistanceBounds;
+
+/** Matches the points in a circle. Only those near its edge need Lucene's exact test. */
+final class DistanceFilter extends ColumnFilter {
+  private final ColumnQuery.Circle circle;
+  private final DistanceBounds bounds;
+  private final double innerLimit;
+  private final double outerLimit;
+
+  /** Lucene's limit on the sort key, found by a binary search when it is first needed. */
+  private double exactLimit = Double.NaN;
+
+  DistanceFilter(ColumnQuery query, ColumnQuery.Circle circle) {
+    super(query);
+    this.circle = circle;
+    this.bounds = new DistanceBounds(circle.latitude(), circle.longitude());
+    this.innerLimit = DistanceBounds.computeInnerLimit(circle.meters());
+    this.outerLimit = DistanceBounds.computeOuterLimit(circle.meters());
+  }
+
+  @Override
+  Cost getCost() {
+    return Cost.DISTANCE;
+  }
+
+  @Override
+  void retainMatchingValues(PlanContext context, long[] values, long[] docs) {
+    for (int i = 0; i < context.wordCount; i++) {
+      long matches = 0;
+      for (long word = docs[i]; word != 0; word &= word - 1) {
+        int bit = Long.numberOfTrailingZeros(word);
+        long point = values[(i << 6) + bit];
+        if (bounds.computeLowerBound(point) <= outerLimit
+            && (bounds.computeUpperBound(point) < innerLimit || isWithinCircle(point))) {
+          matches |= 1L << bit;
+        }
+      }
+      docs[i] = matches;
+    }
+  }
+
+  private boolean isWithinCircle(long point) {
+    double sortKey =
+        SloppyMath.haversinSortKey(
+            DistanceBounds.decodeLatitude(point),
+            DistanceBounds.decodeLongitude(point),
+            circle.latitude(),
+            circle.longitude());
+    // The sort key is twice the haversine.
+    if (sortKey < 2 * innerLimit || sortKey > 2 * outerLimit) {
+      return sortKey < 2 * innerLimit;
+    }
+    if (Double.isNaN(exactLimit)) {
+      exactLimit = GeoUtils.distanceQuerySortKey(circle.meters());
+    }
+    return sortKey <= exactLimit;
+  }
+}

@@ -1,0 +1,171 @@
+package wulan.engine.plan;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.IndexOrDocValuesQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefIterator;
+import wulan.engine.column.ColumnQuery;
+import wulan.engine.store.MetaFields;
+
+/** Converts Lucene queries to matchers. One instance counts the clauses of one plan. */
+final class MatcherFactory {
+  /** A larger query is left to Lucene, since each clause costs a pass over the segment. */
+  private static final int MAX_CLAUSE_COUNT = 512;
+
+  /** A larger {@code terms} query is one Lucene clause, which does not fill the cache. */
+  private static final int MAX_TERM_SET_SIZE = 32;
+
+  private static final int MAX_MINIMUM_MATCH_COUNT = 16;
+
+  private int clauseCount;
+
+  /** Returns whether rewriting {@code query} reads no index and leaves only known clauses. */
+  static boolean isReaderIndependent(Query query) {
+    return switch (query) {
+      case TermQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ -> true;
+      case BoostQuery boosted -> isReaderIndependent(boosted.getQuery());
+      case ConstantScoreQuery constant -> isReaderIndependent(constant.getQuery());
+      case BooleanQuery bool ->
+          bool.clauses().stream().allMatch(clause -> isReaderIndependent(clause.query()));
+      case DisjunctionMaxQuery disjunction ->
+          disjunction.getDisjuncts().stream().allMatch(MatcherFactory::isReaderIndependent);
+      default -> false;
+    };
+  }
+
+  /** Returns the matcher of {@code query}, which need not be rewritten. */
+  Matcher createFilter(Query query) throws IOException {
+    countClause();
+    return switch (query) {
+      case TermQuery term -> new TermFilter(term.getTerm());
+      case ConstantScoreQuery constant -> createFilter(constant.getQuery());
+      case BoostQuery boosted -> createFilter(boosted.getQuery());
+      case ColumnQuery column ->
+          switch (column.getCondition()) {
+            case ColumnQuery.Range range -> new RangeFilter(column, range);
+            case ColumnQuery.Circle circle -> new DistanceFilter(column, circle);
+          };
+      case BooleanQuery bool -> createBooleanFilter(bool);
+      case DisjunctionMaxQuery disjunction ->
+          BooleanFilter.matchAny(createFilters(disjunction.getDisjuncts()));
+      case MatchAllDocsQuery _ -> BooleanFilter.matchAll(List.of());
+      case MatchNoDocsQuery _ -> BooleanFilter.matchAny(List.of());
+      // Candidates are always top-level documents.
+      case FieldExistsQuery exists when exists.getField().equals(MetaFields.PRIMARY_TERM) ->
+          BooleanFilter.matchAll(List.of());
+      case IndexOrDocValuesQuery either when isSmallTermSet(either.getIndexQuery()) ->
+          createFilter(either.getIndexQuery());
+      case TermInSetQuery termSet when isSmallTermSet(termSet) -> createTermSetFilter(termSet);
+      default -> new LuceneMatcher(query, false, 1);
+    };
+  }
+
+  /** Returns the scorer of {@code query}, which has been rewritten. */
+  ScoringMatcher createScorer(Query query, float boost) throws IOException {
+    countClause();
+    return switch (query) {
+      case TermQuery term -> new TermScorer(term, boost);
+      case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
+      case ConstantScoreQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ ->
+          new ConstantScorer(createFilter(query), boost);
+      case BooleanQuery bool ->
+          new BooleanScorer(
+              createScorers(getClauses(bool, Occur.MUST), boost),
+              createFilters(getClauses(bool, Occur.FILTER)),
+              createScorers(getClauses(bool, Occur.SHOULD), boost),
+              getMinimumMatchCount(bool),
+              createFilters(getClauses(bool, Occur.MUST_NOT)));
+      case DisjunctionMaxQuery disjunction ->
+          new DisjunctionMaxScorer(
+              createScorers(disjunction.getDisjuncts(), boost),
+              disjunction.getTieBreakerMultiplier());
+      default -> new LuceneMatcher(query, true, boost);
+    };
+  }
+
+  List<Matcher> createFilters(Collection<Query> queries) throws IOException {
+    List<Matcher> filters = new ArrayList<>(queries.size());
+    for (Query query : queries) {
+      filters.add(createFilter(query));
+    }
+    return filters;
+  }
+
+  /** Returns the clauses in order, with their duplicates. */
+  static List<Query> getClauses(BooleanQuery bool, Occur occur) {
+    List<Query> queries = new ArrayList<>(bool.clauses().size());
+    for (BooleanClause clause : bool.clauses()) {
+      if (clause.occur() == occur) {
+        queries.add(clause.query());
+      }
+    }
+    return queries;
+  }
+
+  private List<ScoringMatcher> createScorers(Collection<Query> queries, float boost)
+      throws IOException {
+    List<ScoringMatcher> scorers = new ArrayList<>(queries.size());
+    for (Query query : queries) {
+      scorers.add(createScorer(query, boost));
+    }
+    return scorers;
+  }
+
+  private Matcher createBooleanFilter(BooleanQuery bool) throws IOException {
+    List<Query> required = getClauses(bool, Occur.FILTER);
+    required.addAll(getClauses(bool, Occur.MUST));
+    int minimumMatchCount = getMinimumMatchCount(bool);
+    return new BooleanFilter(
+        createFilters(required),
+        createFilters(minimumMatchCount == 0 ? List.of() : getClauses(bool, Occur.SHOULD)),
+        minimumMatchCount,
+        createFilters(getClauses(bool, Occur.MUST_NOT)),
+        false);
+  }
+
+  private Matcher createTermSetFilter(TermInSetQuery termSet) throws IOException {
+    List<Matcher> filters = new ArrayList<>();
+    BytesRefIterator terms = termSet.getBytesRefIterator();
+    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+      countClause();
+      filters.add(new TermFilter(new Term(termSet.getField(), term)));
+    }
+    return BooleanFilter.matchAny(filters);
+  }
+
+  /** Without a required clause, Lucene needs one optional clause to match. */
+  private static int getMinimumMatchCount(BooleanQuery bool) {
+    if (bool.getMinimumNumberShouldMatch() > MAX_MINIMUM_MATCH_COUNT) {
+      throw new UnsupportedPlanException();
+    }
+    boolean hasRequiredClause =
+        !bool.getClauses(Occur.MUST).isEmpty() || !bool.getClauses(Occur.FILTER).isEmpty();
+    return Math.max(bool.getMinimumNumberShouldMatch(), hasRequiredClause ? 0 : 1);
+  }
+
+  private static boolean isSmallTermSet(Query query) {
+    return query instanceof TermInSetQuery termSet && termSet.getTermsCount() <= MAX_TERM_SET_SIZE;
+  }
+
+  private void countClause() {
+    if (++clauseCount > MAX_CLAUSE_COUNT) {
+      throw new UnsupportedPlanException();
+    }
+  }
+}

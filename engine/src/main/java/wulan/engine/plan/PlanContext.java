@@ -1,0 +1,50 @@
+package wulan.engine.plan;
+
+import java.util.function.Function;
+import org.apache.lucene.search.IndexSearcher;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.search.ScoreStatistics;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.column.SearchShard;
+import wulan.engine.store.ShardSnapshot;
+
+/** The shard and segment that a plan is evaluating. Used by one thread. */
+@SuppressWarnings("NullAway.Init") // A plan binds a shard and a segment before it uses them.
+final class PlanContext {
+  final Workspace workspace = Workspace.getCurrent();
+
+  /** The statistics to score with, or null for each shard's own. */
+  final @Nullable ScoreStatistics globalStatistics;
+
+  SearchShard shard;
+  SearchSegment segment;
+  int segmentIndex;
+  int wordCount;
+  private final Function<ShardSnapshot, IndexSearcher> searcherFactory;
+  private @Nullable IndexSearcher searcher;
+
+  PlanContext(
+      @Nullable ScoreStatistics globalStatistics,
+      Function<ShardSnapshot, IndexSearcher> searcherFactory) {
+    this.globalStatistics = globalStatistics;
+    this.searcherFactory = searcherFactory;
+  }
+
+  void bindShard(SearchShard newShard) {
+    shard = newShard;
+    searcher = null;
+  }
+
+  void bindSegment(int index) {
+    segmentIndex = index;
+    segment = shard.getSegments()[index];
+    wordCount = segment.getWordCount();
+  }
+
+  IndexSearcher getSearcher() {
+    if (searcher == null) {
+      searcher = searcherFactory.apply(shard.getSnapshot());
+    }
+    return searcher;
+  }
+}

@@ -1,0 +1,12 @@
+package wulan.engine.plan;
+
+import java.io.IOException;
+
+/** Receives scored matches. */
+public interface ScoreCollector {
+  /** Returns the score below which a match is of no interest. It only rises. */
+  float getMinCompetitiveScore();
+
+  /** Receives ascending {@code docs} with their {@code scores}; batches come in no order. */
+  void collectScores(int[] docs, float[] scores, int count) throws IOException;
+}

@@ -1,0 +1,46 @@
+package wulan.engine.plan;
+
+import java.util.List;
+
+/**
+ * A clause that also scores. Its scores are defined for the candidates of the last call of {@link
+ * #retainMatches} or {@link #addMatches}, which a parent makes once on every segment that it
+ * scores.
+ */
+abstract class ScoringMatcher extends Matcher {
+  /** The score of a document that does not match; real scores are not negative. */
+  static final float NO_MATCH = -1;
+
+  /** Sets {@code scores[i]} to the score of the ascending {@code docs[i]}, or {@link #NO_MATCH}. */
+  abstract void computeScores(PlanContext context, int[] docs, int count, float[] scores);
+
+  /**
+   * Returns a bound on the score of the segment's documents that match no exhausted leaf, or {@link
+   * #NO_MATCH} if none of them can match.
+   */
+  abstract float getMaxScore();
+
+  abstract void collectLeaves(List<Leaf> leaves);
+
+  /** A clause without scoring children. */
+  abstract static class Leaf extends ScoringMatcher {
+    /** The highest score in the current segment; {@link #NO_MATCH} once all matches are ranked. */
+    float maxScore;
+
+    /** Sets {@link #maxScore} for the current segment. */
+    abstract void resetMaxScore(PlanContext context);
+
+    /** Removes from {@code docs}, which were candidates, those that do not match. */
+    abstract void retainKnownMatches(PlanContext context, long[] docs);
+
+    @Override
+    final float getMaxScore() {
+      return maxScore;
+    }
+
+    @Override
+    final void collectLeaves(List<Leaf> leaves) {
+      leaves.add(this);
+    }
+  }
+}

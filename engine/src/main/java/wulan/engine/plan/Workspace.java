@@ -1,0 +1,68 @@
+package wulan.engine.plan;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+
+/** The reusable arrays of one search thread, borrowed and returned like a stack. */
+public final class Workspace {
+  /** The most documents that are scored at once. */
+  public static final int BATCH_SIZE = 256;
+
+  private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
+
+  private final ArrayDeque<long[]> freeDocSets = new ArrayDeque<>();
+  private final ArrayDeque<ScoreBuffers> freeScoreBuffers = new ArrayDeque<>();
+  private final int[] batchDocs = new int[BATCH_SIZE];
+
+  /** One element for each document of a batch. */
+  static final class ScoreBuffers {
+    final float[] scores = new float[BATCH_SIZE];
+    final double[] sums = new double[BATCH_SIZE];
+  }
+
+  private Workspace() {}
+
+  public static Workspace getCurrent() {
+    return CURRENT.get();
+  }
+
+  /**
+   * Returns at least {@code wordCount} words with arbitrary content. Returning them is optional.
+   */
+  public long[] borrowDocSet(int wordCount) {
+    long[] words = freeDocSets.poll();
+    return words != null && words.length >= wordCount
+        ? words
+        : new long[ArrayUtil.oversize(wordCount, Long.BYTES)];
+  }
+
+  public long[] borrowCopy(long[] docs, int wordCount) {
+    long[] words = borrowDocSet(wordCount);
+    System.arraycopy(docs, 0, words, 0, wordCount);
+    return words;
+  }
+
+  long[] borrowEmptyDocSet(int wordCount) {
+    long[] words = borrowDocSet(wordCount);
+    Arrays.fill(words, 0, wordCount, 0);
+    return words;
+  }
+
+  public void returnDocSet(long[] words) {
+    freeDocSets.push(words);
+  }
+
+  ScoreBuffers borrowScoreBuffers() {
+    ScoreBuffers buffers = freeScoreBuffers.poll();
+    return buffers != null ? buffers : new ScoreBuffers();
+  }
+
+  void returnScoreBuffers(ScoreBuffers buffers) {
+    freeScoreBuffers.push(buffers);
+  }
+
+  int[] getBatchDocs() {
+    return batchDocs;
+  }
+}

@@ -1,0 +1,90 @@
+package wulan.engine.search;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.FetchOptions;
+import wulan.api.search.Hit;
+import wulan.api.search.SearchBody;
+import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.coordinator.search.SearchJob;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.query.QueryCompiler;
+import wulan.engine.store.ShardSnapshot;
+import wulan.runtime.Json;
+
+/** Fetches the hits of one search in one index. Not thread-safe. */
+final class IndexFetch {
+  private final SearchJob job;
+  private final HitFetcher fetcher;
+  private final Map<String, Query> namedQueries = new LinkedHashMap<>();
+
+  /** The query to explain, or null. */
+  private final @Nullable Query explainedQuery;
+
+  /** {@code shard} is any of the index's shards. */
+  IndexFetch(SearchJob job, Shard shard, IndexSchemas schemas) {
+    SearchBody body = job.body();
+    IndexSchema schema = schemas.getSchema(shard.index());
+    QueryCompiler compiler = new QueryCompiler(schema, job.nowMillis());
+    this.job = job;
+    this.fetcher =
+        new HitFetcher(
+            shard.index().name(),
+            schema,
+            new HitRanker(body.hits(), schema),
+            body.query(),
+            compiler);
+    this.explainedQuery =
+        body.hits().fetch().explain() ? new IndexSearch(job, shard, schemas).getQuery() : null;
+    addNamedQueries(body.query(), compiler);
+    addNamedQueries(body.postFilter(), compiler);
+    if (body.collapse() != null) {
+      fetcher.addDocValueFields(
+          schema, new FetchOptions.FormattedField(body.collapse().field(), null));
+    }
+  }
+
+  Hit fetchHit(Shard shard, Hit hit) throws IOException {
+    ShardSnapshot snapshot = LuceneNodeSearcher.getSnapshot(shard);
+    if (namedQueries.isEmpty() && explainedQuery == null) {
+      return fetcher.fetchHit(snapshot, hit);
+    }
+    IndexSearcher searcher = new StatisticsSearcher(snapshot.getReader(), job.statistics());
+    ObjectNode extras = Json.createObject();
+    for (Map.Entry<String, Query> named : namedQueries.entrySet()) {
+      if (searcher.explain(new ConstantScoreQuery(named.getValue()), hit.doc()).isMatch()) {
+        extras.withArrayProperty("matched_queries").add(named.getKey());
+      }
+    }
+    if (explainedQuery != null) {
+      extras.put("_shard", "[" + shard.index().name() + "][" + shard.id().number() + "]");
+      writeExplanation(
+          searcher.explain(explainedQuery, hit.doc()), extras.putObject("_explanation"));
+    }
+    return fetcher.fetchHit(snapshot, hit, extras);
+  }
+
+  private void addNamedQueries(wulan.api.query.@Nullable Query query, QueryCompiler compiler) {
+    if (query != null && NamedQueries.mayContainName(query)) {
+      namedQueries.putAll(compiler.compileNamedQueries(query));
+    }
+  }
+
+  private static void writeExplanation(Explanation explanation, ObjectNode json) {
+    json.put("value", explanation.getValue().floatValue())
+        .put("description", explanation.getDescription());
+    ArrayNode details = json.putArray("details");
+    for (Explanation detail : explanation.getDetails()) {
+      writeExplanation(detail, details.addObject());
+    }
+  }
+}

@@ -1,0 +1,305 @@
+package wulan.engine.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hit;
+import wulan.api.search.HitComparator;
+import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchAfter;
+import wulan.engine.column.DocBits;
+import wulan.engine.plan.ScoreCollector;
+import wulan.engine.plan.UnsupportedPlanException;
+import wulan.engine.store.ShardSnapshot;
+
+/**
+ * The best hits of all of a node's shards of one index, so that each shard starts with the bound
+ * that the previous ones reached. A <em>rank key</em> is the first sort value as a long, of which
+ * lower is better. Used by one thread.
+ */
+final class TopHits implements ScoreCollector {
+  /** How many more reads of further sort keys than hits are allowed before Lucene is faster. */
+  private static final int EXTRA_SORT_VALUE_READS = 2_000;
+
+  /** {@code tieBreaker} ascends with the sequence number within the shard. */
+  private record Candidate(
+      long rankKey,
+      List<@Nullable Object> furtherValues,
+      int shardOrdinal,
+      long tieBreaker,
+      ShardSnapshot snapshot,
+      LeafReaderContext leaf,
+      int doc) {}
+
+  private final HitsRequest request;
+  private final List<SortColumn> columns;
+  private final int limit;
+  private final @Nullable SearchAfter after;
+  private final List<@Nullable Object> furtherAfterValues = new ArrayList<>();
+
+  /** The lowest rank key that can be on the page. */
+  private final long firstKey;
+
+  /** A binary heap with the worst hit at index 0. */
+  private Candidate[] heap;
+
+  private int size;
+
+  /** The highest rank key that can be on the page. */
+  private long lastKey = Long.MAX_VALUE;
+
+  private long remainingReadCount;
+  private int shardOrdinal;
+  private @Nullable ShardSnapshot snapshot;
+  private @Nullable LeafReaderContext leaf;
+  private boolean inSeqNoOrder;
+
+  TopHits(HitRanker ranker, int limit, @Nullable SearchAfter after) {
+    this.request = ranker.getRequest();
+    this.columns = ranker.getColumns();
+    this.limit = limit;
+    this.after = after;
+    this.heap = new Candidate[Math.min(limit, 128)];
+    this.remainingReadCount = 10L * limit + EXTRA_SORT_VALUE_READS;
+    if (after == null) {
+      firstKey = Long.MIN_VALUE;
+      return;
+    }
+    Object value = after.sortValues().getFirst();
+    firstKey =
+        columns.getFirst() instanceof NumericSortColumn column
+            ? column.toRankKey(column.encodeKey(value, 0))
+            : toRankKey((float) NumericSortColumn.parseDouble(value));
+    for (int i = 1; i < columns.size(); i++) {
+      furtherAfterValues.add(
+          columns.get(i).toHitValue(columns.get(i).toLuceneValue(after.sortValues().get(i), 0), 0));
+    }
+  }
+
+  /** Returns whether this class can rank by the columns of {@code ranker}. */
+  static boolean supportsSort(HitRanker ranker) {
+    List<SortColumn> columns = ranker.getColumns();
+    for (int i = 0; i < columns.size(); i++) {
+      boolean supported =
+          switch (columns.get(i)) {
+            case SortColumn.Score score -> i == 0 && score.descending();
+            case NumericSortColumn numeric ->
+                numeric.encoding() != NumericSortColumn.Encoding.SHARD_DOC
+                    && (i > 0
+                        || numeric.reducer() == null
+                        || numeric.reducer().getVariantCount() == 1);
+            case KeywordSortColumn _ -> i > 0;
+          };
+      if (!supported) {
+        return false;
+      }
+    }
+    return ranker.getRequest().isRankedByScore() || !ranker.getRequest().trackScores();
+  }
+
+  static long toRankKey(float score) {
+    return ~(long) NumericUtils.floatToSortableInt(score);
+  }
+
+  /** Selects the segment of the following offers. Shards come in ascending ordinal order. */
+  void bindSegment(int ordinal, ShardSnapshot newSnapshot, LeafReaderContext newLeaf) {
+    shardOrdinal = ordinal;
+    snapshot = newSnapshot;
+    leaf = newLeaf;
+    inSeqNoOrder = newSnapshot.isInSeqNoOrder();
+  }
+
+  long getFirstKey() {
+    return firstKey;
+  }
+
+  long getLastKey() {
+    return lastKey;
+  }
+
+  /** Returns about how many more hits are needed to fill the page. */
+  int getMissingCount() {
+    return limit - size;
+  }
+
+  @Override
+  public float getMinCompetitiveScore() {
+    return size < limit ? 0 : toScore(lastKey);
+  }
+
+  @Override
+  public void collectScores(int[] docs, float[] scores, int count) throws IOException {
+    float minScore = getMinCompetitiveScore();
+    for (int i = 0; i < count; i++) {
+      if (scores[i] >= minScore && offer(docs[i], toRankKey(scores[i]))) {
+        minScore = getMinCompetitiveScore();
+      }
+    }
+  }
+
+  /** Offers {@code docs}, which all have {@code rankKey}. */
+  void offerAll(long[] docs, int wordCount, long rankKey) throws IOException {
+    // Without further keys, each document of an unsorted index ranks after the previous one.
+    boolean ordered = inSeqNoOrder && columns.size() == 1 && rankKey != firstKey;
+    for (int doc = DocBits.findNext(docs, wordCount, 0);
+        doc != DocIdSetIterator.NO_MORE_DOCS && rankKey >= firstKey && rankKey <= lastKey;
+        doc = DocBits.findNext(docs, wordCount, doc + 1)) {
+      if (!offer(doc, rankKey) && ordered) {
+        return;
+      }
+    }
+  }
+
+  /** Returns whether {@code doc} is among the best hits so far. */
+  boolean offer(int doc, long rankKey) throws IOException {
+    if (rankKey < firstKey || rankKey > lastKey) {
+      return false;
+    }
+    ShardSnapshot currentSnapshot = requireNonNull(snapshot);
+    LeafReaderContext currentLeaf = requireNonNull(leaf);
+    if (size == limit
+        && rankKey == lastKey
+        && columns.size() == 1
+        && (shardOrdinal > heap[0].shardOrdinal
+            || (inSeqNoOrder && currentLeaf.docBase + doc > heap[0].tieBreaker))) {
+      return false;
+    }
+    Candidate candidate =
+        new Candidate(
+            rankKey,
+            readFurtherValues(currentLeaf, doc),
+            shardOrdinal,
+            inSeqNoOrder ? currentLeaf.docBase + doc : currentSnapshot.getSeqNo(currentLeaf, doc),
+            currentSnapshot,
+            currentLeaf,
+            doc);
+    if (after != null && rankKey == firstKey) {
+      int order = compareFurtherValues(candidate.furtherValues, furtherAfterValues);
+      if (order < 0
+          || (order == 0
+              && currentSnapshot.getSeqNo(currentLeaf, doc)
+                  <= after.getLastSkippedSeqNo(shardOrdinal))) {
+        return false;
+      }
+    }
+    if (size < limit) {
+      addCandidate(candidate);
+    } else if (compareCandidates(candidate, heap[0]) < 0) {
+      replaceWorst(candidate);
+    } else {
+      return false;
+    }
+    lastKey = size < limit ? Long.MAX_VALUE : heap[0].rankKey;
+    return true;
+  }
+
+  /** Returns the hits in rank order. Call it once. */
+  Hits toHits(long totalCount) throws IOException {
+    Hit[] hits = new Hit[size];
+    while (size > 0) {
+      Candidate worst = heap[0];
+      hits[--size] = toHit(worst);
+      replaceWorst(heap[size]);
+    }
+    return new Hits(
+        totalCount, hits.length == 0 ? Float.NaN : hits[0].score(), Arrays.asList(hits));
+  }
+
+  private Hit toHit(Candidate candidate) throws IOException {
+    NumericSortColumn numeric =
+        columns.getFirst() instanceof NumericSortColumn column ? column : null;
+    float score = numeric == null ? toScore(candidate.rankKey) : Float.NaN;
+    List<@Nullable Object> values = List.of();
+    if (!request.sort().isEmpty()) {
+      values = new ArrayList<>(columns.size());
+      values.add(
+          numeric == null
+              ? (Object) score
+              : numeric.decodeKey(numeric.toRankKey(candidate.rankKey), candidate.shardOrdinal));
+      values.addAll(candidate.furtherValues);
+    }
+    return new Hit(
+        candidate.shardOrdinal,
+        candidate.snapshot.getSeqNo(candidate.leaf, candidate.doc),
+        candidate.leaf.docBase + candidate.doc,
+        score,
+        values,
+        null,
+        null);
+  }
+
+  private static float toScore(long rankKey) {
+    return NumericUtils.sortableIntToFloat((int) ~rankKey);
+  }
+
+  private List<@Nullable Object> readFurtherValues(LeafReaderContext currentLeaf, int doc)
+      throws IOException {
+    if (columns.size() == 1) {
+      return List.of();
+    } else if (--remainingReadCount < 0) {
+      throw new UnsupportedPlanException();
+    }
+    List<@Nullable Object> values = new ArrayList<>(columns.size() - 1);
+    for (int i = 1; i < columns.size(); i++) {
+      values.add(
+          columns.get(i) instanceof KeywordSortColumn keyword
+              ? keyword.readValue(currentLeaf.reader(), doc)
+              : ((NumericSortColumn) columns.get(i)).readValue(currentLeaf.reader(), doc));
+    }
+    return values;
+  }
+
+  private int compareCandidates(Candidate left, Candidate right) {
+    if (left.rankKey != right.rankKey) {
+      return left.rankKey < right.rankKey ? -1 : 1;
+    }
+    int order = compareFurtherValues(left.furtherValues, right.furtherValues);
+    if (order == 0) {
+      order = Integer.compare(left.shardOrdinal, right.shardOrdinal);
+    }
+    return order != 0 ? order : Long.compare(left.tieBreaker, right.tieBreaker);
+  }
+
+  private int compareFurtherValues(List<@Nullable Object> left, List<@Nullable Object> right) {
+    int order = 0;
+    for (int i = 1; order == 0 && i < columns.size(); i++) {
+      order = HitComparator.compareByKey(request.sort().get(i), left.get(i - 1), right.get(i - 1));
+    }
+    return order;
+  }
+
+  private void addCandidate(Candidate candidate) {
+    heap = ArrayUtil.grow(heap, size + 1);
+    int index = size++;
+    for (;
+        index > 0 && compareCandidates(candidate, heap[(index - 1) / 2]) > 0;
+        index = (index - 1) / 2) {
+      heap[index] = heap[(index - 1) / 2];
+    }
+    heap[index] = candidate;
+  }
+
+  private void replaceWorst(Candidate candidate) {
+    int index = 0;
+    for (int child = 1; child < size; child = 2 * index + 1) {
+      if (child + 1 < size && compareCandidates(heap[child + 1], heap[child]) > 0) {
+        child++;
+      }
+      if (compareCandidates(heap[child], candidate) <= 0) {
+        break;
+      }
+      heap[index] = heap[child];
+      index = child;
+    }
+    heap[index] = candidate;
+  }
+}

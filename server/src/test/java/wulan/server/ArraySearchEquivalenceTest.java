@@ -1,0 +1,240 @@
+package wulan.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import wulan.api.aggregation.AggregationReducer;
+import wulan.api.search.Hit;
+import wulan.api.search.SearchAfter;
+import wulan.api.search.SearchBody;
+import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.coordinator.search.PartialResult;
+import wulan.coordinator.search.ScoreStatistics;
+import wulan.coordinator.search.SearchJob;
+import wulan.engine.column.SegmentCaches;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.search.LuceneNodeSearcher;
+import wulan.engine.store.LuceneStoreProvider;
+import wulan.replication.Operation;
+import wulan.replication.ShardStore;
+import wulan.rest.aggregation.AggregationWriter;
+import wulan.rest.search.SearchBodyParser;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
+import wulan.state.mapping.Mapping;
+
+/**
+ * The array-based search returns exactly what Lucene's collectors return from the same snapshots,
+ * scores bit for bit, while another thread edits, refreshes and commits the shards.
+ */
+class ArraySearchEquivalenceTest {
+  private static final int SHARD_COUNT = 3;
+  private static final int SEARCH_COUNT = 400;
+
+  private final IndexSchemas schemas = new IndexSchemas();
+  private final List<ShardStore> stores = new ArrayList<>();
+  private final long[] nextSeqNos = new long[SHARD_COUNT];
+  private IndexMetadata index;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("wulan.test.seed_count", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void returnsWhatLuceneReturns(int seed, @TempDir Path directory) throws Exception {
+    SplittableRandom random = new SplittableRandom(seed);
+    SortedMap<String, JsonNode> settings = new TreeMap<>();
+    ObjectNode properties = (ObjectNode) Json.parse(RandomSearches.PROPERTIES);
+    boolean sorted = seed % 3 == 2;
+    if (sorted) {
+      settings.put("index.sort.field", new TextNode("price"));
+      properties.putObject("parts").put("type", "object").put("enabled", false);
+    }
+    index =
+        new IndexMetadata(
+            new IndexUuid(1),
+            "listings",
+            SHARD_COUNT,
+            0,
+            new Settings(settings),
+            Mapping.EMPTY.merge(Json.createObject().set("properties", properties)),
+            new TreeMap<>());
+    // The smallest budget leaves room for only some of the columns.
+    long budgetBytes = seed % 6 == 4 ? 150_000 : 64 << 20;
+    SegmentCaches caches = new SegmentCaches(budgetBytes);
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(directory, schemas);
+        ExecutorService editor = Executors.newSingleThreadExecutor()) {
+      RandomSearches documents = new RandomSearches(random.split());
+      SplittableRandom editRandom = random.split();
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        stores.add(provider.openStore(new ShardId(index.uuid(), shard), index));
+        editShard(shard, List.of(4_000, 150, 1_500).get(shard), true, documents, editRandom);
+      }
+      LuceneNodeSearcher arrays = new LuceneNodeSearcher(provider, schemas, caches);
+      LuceneNodeSearcher lucene = new LuceneNodeSearcher(provider, schemas, null);
+      RandomSearches searches = new RandomSearches(random.split());
+      for (int i = 0; i < SEARCH_COUNT; i++) {
+        Future<?> edit =
+            editor.submit(
+                () ->
+                    editShard(
+                        editRandom.nextInt(SHARD_COUNT),
+                        editRandom.nextInt(30),
+                        editRandom.nextInt(40) == 0,
+                        documents,
+                        editRandom));
+        String json = searches.generateBody();
+        compareResults(
+            arrays,
+            lucene,
+            sorted
+                ? json.replace("\"path\":\"parts\"", "\"path\":\"absent\",\"ignore_unmapped\":true")
+                : json,
+            random);
+        edit.get();
+      }
+      assertThat(arrays.getArraySearchCount()).isGreaterThan(SEARCH_COUNT / 2);
+      assertThat(caches.getUsedBytes()).isBetween(1L, budgetBytes + 100_000);
+      for (ShardStore store : stores) {
+        store.close();
+      }
+    }
+    TestCluster.waitUntil(() -> caches.getUsedBytes() == 0);
+  }
+
+  private Unit editShard(
+      int shard,
+      int operationCount,
+      boolean commits,
+      RandomSearches documents,
+      SplittableRandom random)
+      throws IOException {
+    List<Operation> operations = new ArrayList<>();
+    for (int i = 0; i < operationCount; i++) {
+      byte[] source = random.nextInt(10) == 0 ? null : documents.generateDocument().getBytes(UTF_8);
+      long seqNo = nextSeqNos[shard]++;
+      operations.add(
+          new Operation(
+              1,
+              seqNo,
+              "id" + random.nextInt(6_000),
+              null,
+              seqNo + 1,
+              source,
+              index.mapping().version(),
+              0));
+    }
+    ShardStore store = stores.get(shard);
+    store.applyOperations(index, operations);
+    if (commits) {
+      store.commit(new byte[0]);
+    }
+    store.refresh();
+    return Unit.INSTANCE;
+  }
+
+  private void compareResults(
+      LuceneNodeSearcher arrays, LuceneNodeSearcher lucene, String json, SplittableRandom random)
+      throws IOException {
+    SearchBody body = SearchBodyParser.parseBody(Json.parse(json), null, false).body();
+    List<Shard> shards =
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(number -> new ShardId(index.uuid(), number))
+            .map(id -> new Shard(id.number(), id, index, null, arrays.acquireReader(id)))
+            .toList();
+    try {
+      ScoreStatistics statistics =
+          random.nextInt(6) == 0
+              ? lucene.collectStatistics(new SearchJob(body, 0, null), shards)
+              : null;
+      List<Hit> hits = compareJob(arrays, lucene, new SearchJob(body, 0, statistics), shards, json);
+      if (!hits.isEmpty() && body.collapse() == null) {
+        Hit last = hits.get(random.nextInt(hits.size()));
+        SearchAfter after =
+            body.hits().sort().isEmpty() || random.nextBoolean()
+                ? SearchAfter.ofHit(last)
+                : SearchAfter.ofValues(last.sortValues());
+        List<Hit> nextHits =
+            compareJob(
+                arrays,
+                lucene,
+                new SearchJob(body.toNextPage(after), 0, statistics),
+                shards,
+                json + " after " + after);
+        if (after.equals(SearchAfter.ofHit(last))) {
+          List<Hit> remainingHits = hits.subList(hits.indexOf(last) + 1, hits.size());
+          assertThat(nextHits.stream().limit(remainingHits.size()))
+              .as("%s after %s", json, after)
+              .containsExactlyElementsOf(remainingHits);
+        }
+      }
+    } finally {
+      shards.forEach(shard -> shard.reader().release());
+    }
+  }
+
+  private static List<Hit> compareJob(
+      LuceneNodeSearcher arrays,
+      LuceneNodeSearcher lucene,
+      SearchJob job,
+      List<Shard> shards,
+      String description)
+      throws IOException {
+    PartialResult expected = lucene.search(job, shards, () -> {});
+    PartialResult actual = arrays.search(job, shards, () -> {});
+    SearchBody body = job.body();
+    assertThat(actual.hits().hits())
+        .as(description)
+        .containsExactlyElementsOf(expected.hits().hits());
+    assertThat((Object) actual.hits().maxScore())
+        .as(description)
+        .isEqualTo(expected.hits().maxScore());
+    long countLimit = body.totalHitsLimit() + 1L;
+    assertThat(Math.min(actual.hits().totalCount(), countLimit))
+        .as(description)
+        .isEqualTo(Math.min(expected.hits().totalCount(), countLimit));
+    assertThat(formatAggregations(body, actual))
+        .as(description)
+        .isEqualTo(formatAggregations(body, expected));
+    return expected.hits().hits();
+  }
+
+  private static String formatAggregations(SearchBody body, PartialResult result)
+      throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
+      generator.writeStartObject();
+      AggregationWriter.writeAggregations(
+          generator,
+          body.aggregations(),
+          AggregationReducer.finish(body.aggregations(), result.aggregations()),
+          false,
+          false);
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,226 @@
+package wulan.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Generates listings and search bodies, with many ties, missing values and nested clauses. */
+final class RandomSearches {
+  static final String PROPERTIES =
+      """
+      {"title": {"type": "text"}, "body": {"type": "text"}, "plain": {"type": "text", "norms": false},
+       "kind": {"type": "keyword"}, "tags": {"type": "keyword"}, "seller": {"type": "keyword"},
+       "price": {"type": "long"}, "rating": {"type": "float"}, "stock": {"type": "integer"},
+       "sizes": {"type": "integer"}, "time": {"type": "date"}, "sold": {"type": "boolean"},
+       "place": {"type": "geo_point"},
+       "parts": {"type": "nested", "properties": {"name": {"type": "keyword"}}}}""";
+
+  private static final double[][] CENTERS = {
+    {-6.2, 106.8}, {-6.2, 106.8}, {0, 179.99}, {89.9, 10}, {40, -74}
+  };
+
+  private final SplittableRandom random;
+  private final boolean hasNestedDocuments;
+  private int documentCount;
+
+  RandomSearches(SplittableRandom random) {
+    this.random = random;
+    this.hasNestedDocuments = random.nextInt(3) == 0;
+  }
+
+  String generateDocument() {
+    List<String> fields = new ArrayList<>();
+    addField(fields, 97, "title", generateText(6));
+    addField(fields, 80, "body", generateText(60));
+    addField(fields, 30, "plain", generateText(4));
+    addField(fields, 95, "kind", generateKeyword(6));
+    addField(fields, 50, "tags", "[" + generateKeyword(40) + "," + generateKeyword(40) + "]");
+    addField(fields, 99, "seller", generateKeyword(300));
+    addField(fields, 100, "price", generatePrice());
+    addField(fields, 70, "rating", random.nextInt(-10, 50) / 10f);
+    addField(fields, 50, "stock", random.nextInt(-3, 4));
+    addField(fields, 40, "sizes", "[" + random.nextInt(9) + "," + random.nextInt(9) + "]");
+    addField(fields, 100, "time", 1_000L * (documentCount++ / 3));
+    addField(fields, 90, "sold", random.nextInt(5) == 0);
+    addField(fields, 90, "place", generatePoint());
+    addField(
+        fields,
+        hasNestedDocuments ? 30 : 0,
+        "parts",
+        "[{\"name\":" + generateKeyword(4) + "},{\"name\":\"k9\"}]");
+    return "{" + String.join(",", fields) + "}";
+  }
+
+  String generateBody() {
+    List<String> fields = new ArrayList<>();
+    addField(fields, 95, "query", generateQuery(3));
+    addField(fields, 15, "post_filter", generateQuery(1));
+    addField(fields, 70, "size", pick(0, 1, 3, 20, 20, 150));
+    addField(fields, 20, "from", random.nextInt(40));
+    addField(
+        fields,
+        50,
+        "sort",
+        "["
+            + generateSortKey()
+            + (random.nextInt(3) == 0
+                ? "," + pick(generateSortKey(), "\"seller\"", "{\"tags\":\"desc\"}")
+                : "")
+            + "]");
+    addField(fields, 50, "track_total_hits", pick("true", "false", "50"));
+    addField(fields, 8, "collapse", "{\"field\":\"" + pick("seller", "kind", "stock") + "\"}");
+    addField(
+        fields,
+        20,
+        "aggs",
+        """
+        {"kinds": {"terms": {"field": "kind"}, "aggs": {"highest": {"max": {"field": "price"}}}},
+         "tags": {"terms": {"field": "tags", "size": 50}}, "sellers": {"terms": {"field": "seller", "size": 400}},
+         "prices": {"range": {"field": "price", "ranges": [{"to": 10}, {"from": 5, "to": 900}, {"from": 900}]}},
+         "stock": {"stats": {"field": "stock"}}, "sizes": {"terms": {"field": "sizes"}}}""");
+    return "{" + String.join(",", fields) + "}";
+  }
+
+  private String generateQuery(int depth) {
+    return switch (random.nextInt(depth == 0 ? 8 : 0, 26)) {
+      case 0, 1, 2, 3, 4, 5 -> generateBool(depth);
+      case 6 ->
+          "{\"dis_max\":{\"tie_breaker\":%s,\"queries\":%s}}"
+              .formatted(pick(0, 0.3, 1), generateQueries(depth - 1, 1));
+      case 7 ->
+          "{\"constant_score\":{\"boost\":%s,\"filter\":%s}}"
+              .formatted(generateBoost(), generateQuery(depth - 1));
+      case 8, 9, 10 ->
+          "{\"match\":{\"%s\":{\"query\":%s,\"boost\":%s,%s}}}"
+              .formatted(
+                  pick("title", "body", "plain"),
+                  generateText(4),
+                  generateBoost(),
+                  generateOperator());
+      case 11, 12, 13 ->
+          "{\"multi_match\":{\"query\":%s,\"fields\":[\"title^3\",\"body\"],\"type\":\"%s\",\"tie_breaker\":%s,%s}}"
+              .formatted(
+                  generateText(3),
+                  pick("best_fields", "best_fields", "most_fields", "cross_fields"),
+                  pick(0, 0, 0.4),
+                  generateOperator());
+      case 14, 15 ->
+          "{\"term\":{\"%s\":%s}}"
+              .formatted(pick("kind", "kind", "tags", "seller"), generateKeyword(6));
+      case 16 ->
+          "{\"terms\":{\"%s\":[%s,%s]}}"
+              .formatted(pick("kind", "tags"), generateKeyword(7), generateKeyword(40));
+      case 17, 18 ->
+          "{\"range\":{\"price\":{\"%s\":%d,\"%s\":%d}}}"
+              .formatted(
+                  pick("gt", "gte"), generatePrice() / 8, pick("lt", "lte"), generatePrice());
+      case 19 ->
+          "{\"range\":{\"%s\":{\"%s\":%d}}}"
+              .formatted(
+                  pick("rating", "stock", "sizes"), pick("gt", "lte"), random.nextInt(-2, 5));
+      case 20, 21 ->
+          "{\"geo_distance\":{\"distance\":\"%skm\",\"place\":%s}}"
+              .formatted(pick(1, 12.5, 30, 3_000, 19_000), generatePoint());
+      case 22 -> "{\"match_phrase\":{\"body\":%s}}".formatted(generateText(2));
+      case 23 ->
+          "{\"match\":{\"title\":{\"query\":%s,\"fuzziness\":1}}}".formatted(generateText(2));
+      default ->
+          pick(
+              "{\"match_all\":{}}",
+              "{\"match_none\":{}}",
+              "{\"term\":{\"sold\":false}}",
+              "{\"exists\":{\"field\":\"stock\"}}",
+              "{\"prefix\":{\"seller\":\"k1\"}}",
+              "{\"term\":{\"stock\":1}}",
+              "{\"range\":{\"time\":{\"gte\":300000}}}",
+              "{\"nested\":{\"path\":\"parts\",\"query\":{\"term\":{\"parts.name\":\"k1\"}}}}",
+              "{\"function_score\":{\"query\":{\"match\":{\"title\":\"w1 w2\"}},\"field_value_factor\":{\"field\":\"time\",\"modifier\":\"log1p\"}}}");
+    };
+  }
+
+  private String generateBool(int depth) {
+    List<String> fields = new ArrayList<>();
+    addField(fields, 55, "must", generateQueries(depth - 1, 1));
+    addField(fields, 45, "filter", generateQueries(depth - 1, 1));
+    addField(fields, 45, "should", generateQueries(depth - 1, 2));
+    addField(fields, 15, "must_not", generateQuery(0));
+    addField(fields, 12, "minimum_should_match", random.nextInt(3));
+    addField(fields, 15, "boost", generateBoost());
+    return "{\"bool\":{" + String.join(",", fields) + "}}";
+  }
+
+  private String generateQueries(int depth, int minCount) {
+    return Stream.generate(() -> generateQuery(depth))
+        .limit(minCount + random.nextInt(2))
+        .collect(Collectors.joining(",", "[", "]"));
+  }
+
+  private String generateSortKey() {
+    String order = "\"order\":\"" + pick("asc", "desc") + "\"";
+    return switch (random.nextInt(10)) {
+      case 0 -> "{\"_score\":{" + order + "}}";
+      case 1 -> "{\"_doc\":{" + order + "}}";
+      case 2, 3 ->
+          "{\"_geo_distance\":{\"place\":%s,\"unit\":\"%s\",%s}}"
+              .formatted(generatePoint(), pick("m", "km"), order);
+      case 4 ->
+          "{\"%s\":{%s,\"missing\":%s}}"
+              .formatted(pick("rating", "stock"), order, pick("\"_first\"", "1"));
+      case 5 ->
+          "{\"%s\":{%s,\"mode\":\"%s\"}}"
+              .formatted(pick("sizes", "price"), order, pick("max", "avg"));
+      default ->
+          "{\"%s\":{%s}}"
+              .formatted(pick("price", "price", "time", "time", "rating", "stock", "sold"), order);
+    };
+  }
+
+  private String generateOperator() {
+    return pick(
+        "\"operator\":\"or\"",
+        "\"operator\":\"or\"",
+        "\"operator\":\"and\"",
+        "\"minimum_should_match\":2");
+  }
+
+  private double generateBoost() {
+    return pick(1.0, 1.0, 2.0, 0.3, 1.7, 0.0);
+  }
+
+  private long generatePrice() {
+    return Math.round(Math.exp(random.nextDouble(random.nextInt(20) == 0 ? 43 : 12)))
+        * (random.nextInt(30) == 0 ? -1 : 1);
+  }
+
+  private String generatePoint() {
+    double[] center = pick(CENTERS);
+    double longitude = center[1] + random.nextDouble(-0.2, 0.2);
+    return "{\"lat\":%s,\"lon\":%s}"
+        .formatted(
+            Math.min(90, center[0] + random.nextDouble(-0.2, 0.2)),
+            longitude > 180 ? longitude - 360 : longitude);
+  }
+
+  private String generateKeyword(int valueCount) {
+    return "\"k" + random.nextInt(valueCount) + "\"";
+  }
+
+  private String generateText(int maxWordCount) {
+    return Stream.generate(() -> "w" + (int) Math.exp(random.nextDouble(6)))
+        .limit(random.nextInt(1, maxWordCount + 1))
+        .collect(Collectors.joining(" ", "\"", "\""));
+  }
+
+  private void addField(List<String> fields, int percent, String name, Object value) {
+    if (random.nextInt(100) < percent) {
+      fields.add("\"" + name + "\":" + value);
+    }
+  }
+
+  @SafeVarargs
+  private <T> T pick(T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}
