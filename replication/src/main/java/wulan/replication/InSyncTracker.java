@@ -59,7 +59,8 @@ final class InSyncTracker {
         return false;
       }
     }
-    return unverifiedCopies.isEmpty();
+    // Before the first routing, the other copies are not known yet.
+    return unverifiedCopies.isEmpty() && routing.primaryTerm() != 0;
   }
 
   /** Returns the number of in-sync copies, including the primary. */

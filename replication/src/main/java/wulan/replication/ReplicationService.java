@@ -6,6 +6,7 @@ import wulan.runtime.Disk;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.ShardId;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.NodeReport;
@@ -48,6 +49,15 @@ public final class ReplicationService {
           context.scheduler.scheduleRepeating(ReplicationContext.TICK_NANOS, copies::tick);
           context.scheduler.scheduleRepeating(STATUS_INTERVAL_NANOS, this::updateStatus);
         });
+  }
+
+  /**
+   * Returns the last sequence number that is durable in the local copy's log, or -1. Data loop
+   * only.
+   */
+  public long getDurableSeqNo(ShardId shardId) {
+    LocalCopy copy = copies.findCopy(shardId);
+    return copy == null ? -1 : copy.log.getDurableSeqNo();
   }
 
   public ReadLeases getReadLeases() {

@@ -26,6 +26,7 @@ import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.Units;
+import wulan.state.NodeInfo;
 
 /** Serves the requests of coordinators and recovering copies. Data loop only. */
 final class ShardRequestHandlers {
@@ -109,8 +110,15 @@ final class ShardRequestHandlers {
       Failure failure,
       Consumer<WriteResponse.Outcome> done) {
     LocalCopy copy = copies.findCopy(shard.shardId());
+    NodeInfo node = context.clusterView.getState().getNode(context.identity.id());
+    boolean addressedToThisProcess =
+        node != null
+            && node.identity().equals(context.identity)
+            && node.statusVersion() <= request.stateVersion();
     done.accept(
-        copy == null || copy.log.getRequests().findMatches(request.requestId()).isEmpty()
+        addressedToThisProcess
+                && (copy == null
+                    || copy.log.getRequests().findMatches(request.requestId()).isEmpty())
             ? new WriteResponse.NotExecuted(failure)
             : new WriteResponse.Unknown(
                 ShardFailures.createUnknownOutcome(shard.shardId(), failure.reason())));

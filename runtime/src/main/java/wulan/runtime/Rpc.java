@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.MessageTypes;
 
 /**
- * Requests and responses with timeouts over a {@link Network}, on its loop. Nothing is retried, but
- * the network can deliver a request twice. After a transport failure the outcome is unknown.
+ * Requests and responses with timeouts over a {@link Network}, on its loop. Nothing is retried, and
+ * one process handles a call at most once, but a repetition can reach a later process. After a
+ * transport failure the outcome is unknown.
  */
 public final class Rpc {
   public static final String TIMEOUT = "receive_timeout_transport_exception";
@@ -38,6 +39,7 @@ public final class Rpc {
   private final Scheduler scheduler;
   private final Map<Class<?>, Handler<Message, Message>> handlers = new HashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private final RepeatedCallFilter repeatedCalls = new RepeatedCallFilter();
   private long nextCallId;
 
   /** Call IDs start at {@code bootId}, so that a reply to an earlier process matches no call. */
@@ -93,6 +95,9 @@ public final class Rpc {
 
   private void handleCall(NodeIdentity sender, Call call) {
     long callId = call.callId();
+    if (!repeatedCalls.acceptCall(sender.bootId(), callId)) {
+      return;
+    }
     Callback<Message> reply =
         Callback.of(
             result -> network.send(sender.address(), new Reply(callId, result, null)),

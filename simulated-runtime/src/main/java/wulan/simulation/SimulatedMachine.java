@@ -25,6 +25,7 @@ public final class SimulatedMachine {
   private SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
   private @Nullable String haltReason;
+  private boolean poweredOff;
   private double clockRate = 1;
   private long wallOffsetMillis;
 
@@ -89,6 +90,7 @@ public final class SimulatedMachine {
   /** Starts a process, on whose runtime the caller then constructs the components under test. */
   public NodeRuntime start() {
     Invariants.check(process == null, "%s is already running", address);
+    poweredOff = false;
     try {
       BootRecord boot = BootRecord.recordBoot(disk.getRoot(), simulation.getRandom());
       haltReason = null;
@@ -113,8 +115,11 @@ public final class SimulatedMachine {
     stopProcess(true);
   }
 
-  /** Cuts the power: connections go silent, and unsynced writes are lost at random. */
+  /**
+   * Cuts the power: the machine is silent until it starts, and unsynced writes are lost at random.
+   */
   public void losePower() {
+    poweredOff = true;
     stopProcess(false);
     disk.losePower(simulation.getRandom());
   }
@@ -133,6 +138,10 @@ public final class SimulatedMachine {
 
   @Nullable SimulatedProcess getProcess() {
     return process;
+  }
+
+  boolean isPoweredOff() {
+    return poweredOff;
   }
 
   long getWallMillis() {

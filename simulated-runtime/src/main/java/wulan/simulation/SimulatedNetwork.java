@@ -148,7 +148,9 @@ public final class SimulatedNetwork {
     SimulatedProcess receiver = machine == null ? null : machine.getProcess();
     if (receiver == null) {
       link.unreadCount--;
-      sendReset(destination, source);
+      if (machine == null || !machine.isPoweredOff()) {
+        sendReset(destination, source);
+      }
       return;
     }
     SimulatedEndpoint endpoint = receiver.getEndpoint(source.lane);

@@ -67,7 +67,7 @@ final class CheckedCluster {
     cluster = new SimulatedCluster(simulation, shape, checker);
     health = new ClusterHealth(cluster);
     supervisor = new NodeSupervisor(cluster);
-    documents = new DocumentClient(history, simulation.getRandom());
+    documents = new DocumentClient(history, checker, simulation.getRandom());
     admin = new AdminClient(history, simulation.getRandom());
     temporaryIndex = new TemporaryIndexClient(history, admin, checker);
   }

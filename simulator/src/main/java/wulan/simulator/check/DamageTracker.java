@@ -87,7 +87,8 @@ public final class DamageTracker {
     boolean lost = routing.primaryTerm() > 0 && routing.copies().stream().noneMatch(this::isIntact);
     boolean hidesDamage =
         routing.copies().stream()
-            .anyMatch(copy -> !detectabilityByBootId.getOrDefault(copy.inSyncBootId(), true));
+            .anyMatch(
+                copy -> !detectabilityByBootId.getOrDefault(Math.abs(copy.inSyncBootId()), true));
     Long lossNanos = primaryLossNanos.get(shardId);
     if (lost) {
       lostShards.add(shardId);
@@ -104,6 +105,6 @@ public final class DamageTracker {
   }
 
   private boolean isIntact(ShardCopy copy) {
-    return copy.isInSync() && !detectabilityByBootId.containsKey(copy.inSyncBootId());
+    return copy.isInSync() && !detectabilityByBootId.containsKey(Math.abs(copy.inSyncBootId()));
   }
 }

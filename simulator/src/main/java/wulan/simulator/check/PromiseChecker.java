@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
@@ -29,6 +30,7 @@ import wulan.state.StateChange;
  */
 public final class PromiseChecker implements ClusterObserver {
   private final StateChecker states = new StateChecker();
+  private final DurabilityChecker durability = new DurabilityChecker();
   private final DamageTracker damage;
   private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Operation> operationsByToken = new HashMap<>();
@@ -50,6 +52,11 @@ public final class PromiseChecker implements ClusterObserver {
       ClusterState previous, ClusterState current, @Nullable List<StateChange> changes) {
     if (states.checkState(previous, current, changes)) {
       damage.examineState(current);
+      for (StateChange change : Objects.requireNonNullElse(changes, List.<StateChange>of())) {
+        if (change instanceof StateChange.PutShard put) {
+          checkDurability(put.shardId(), -1);
+        }
+      }
     }
   }
 
@@ -57,6 +64,7 @@ public final class PromiseChecker implements ClusterObserver {
   public void onOperationApplied(ShardId shardId, Operation operation) {
     if (!damage.getRolledBackShards().contains(shardId)
         && getHistory(shardId).addOperation(operation)) {
+      checkDurability(shardId, operation.seqNo());
       Operation earlier = operationsByToken.put(requireNonNull(operation.routing()), operation);
       check(
           earlier == null,
@@ -65,6 +73,18 @@ public final class PromiseChecker implements ClusterObserver {
                   + ShardHistory.describeOperation(requireNonNull(earlier))
                   + " and "
                   + ShardHistory.describeOperation(operation));
+    }
+  }
+
+  @Override
+  public void onProcessStarted(NodeProcess process) {
+    durability.addProcess(process);
+  }
+
+  /** Checks that every in-sync copy holds {@code seqNo}, which is known to be committed. */
+  public void checkDurability(ShardId shardId, long seqNo) {
+    if (isChecked(shardId)) {
+      durability.checkCopies(getLatestState(), shardId, seqNo);
     }
   }
 

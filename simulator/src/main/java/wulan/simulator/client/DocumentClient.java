@@ -29,6 +29,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Unit;
 import wulan.simulator.check.Checks;
+import wulan.simulator.check.PromiseChecker;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.history.ClientHistory;
 import wulan.simulator.history.GetCall;
@@ -46,11 +47,13 @@ public final class DocumentClient {
   private static final Logger LOG = LoggerFactory.getLogger(DocumentClient.class);
 
   private final ClientHistory history;
+  private final PromiseChecker checker;
   private final RandomGenerator random;
   private final WriteGenerator generator;
   private int failureCount;
 
-  public DocumentClient(ClientHistory history, RandomGenerator random) {
+  public DocumentClient(ClientHistory history, PromiseChecker checker, RandomGenerator random) {
+    this.checker = checker;
     this.history = history;
     this.random = random;
     this.generator = new WriteGenerator(random);
@@ -207,6 +210,7 @@ public final class DocumentClient {
     switch (result) {
       case WriteResult.Success success -> {
         history.countEvent("write item " + success.kind());
+        checker.checkDurability(call.computeShardId(id), success.seqNo());
         generator.observeDocument(
             call.getIndex(), id, success.seqNo(), success.primaryTerm(), success.version());
         if (refresh != RefreshPolicy.NONE) {
@@ -230,8 +234,10 @@ public final class DocumentClient {
       return;
     }
     StoredDocument document = outcome.document();
-    history.addCall(new GetCall(index, startTick, history.advanceTick(), id, document));
+    GetCall get = new GetCall(index, startTick, history.advanceTick(), id, document);
+    history.addCall(get);
     if (document != null) {
+      checker.checkDurability(get.computeShardId(id), document.seqNo());
       generator.observeDocument(
           index, id, document.seqNo(), document.primaryTerm(), document.version());
     }

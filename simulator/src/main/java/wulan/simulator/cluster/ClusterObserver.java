@@ -9,6 +9,8 @@ import wulan.state.StateChange;
 
 /** Sees what the nodes of a simulated cluster do, so that it can be checked. */
 public interface ClusterObserver {
+  void onProcessStarted(NodeProcess process);
+
   /** Called for each state that any node applies; {@code changes} is null after a snapshot. */
   void onStateApplied(
       ClusterState previous, ClusterState current, @Nullable List<StateChange> changes);

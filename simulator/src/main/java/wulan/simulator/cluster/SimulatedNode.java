@@ -91,6 +91,7 @@ public final class SimulatedNode {
     }
     try {
       process = createProcess(machine.start());
+      cluster.getObserver().onProcessStarted(process);
       LOG.info("started {} as {}", getName(), identities.getLast());
     } catch (SimulatedDisk.PowerLoss _) {
       LOG.info("{} lost power while it started", getName());

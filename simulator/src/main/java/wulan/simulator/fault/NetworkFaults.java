@@ -3,9 +3,11 @@ package wulan.simulator.fault;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedNetwork;
@@ -67,6 +69,7 @@ final class NetworkFaults {
           node.getMachine().resetConnections();
           return () -> {};
         });
+    faults.put("late repetitions", _ -> repeatLate());
     faults.put("unreliable network", _ -> degradeLinks());
     faults.put(
         "loss of one message kind",
@@ -130,6 +133,19 @@ final class NetworkFaults {
             cluster.drawElement(probabilities),
             cluster.drawElement(probabilities)));
     return () -> network.setConditions(SimulatedNetwork.Conditions.RELIABLE);
+  }
+
+  /** Delivers every message twice. The rule sees both deliveries, and holds some second ones. */
+  private Runnable repeatLate() {
+    network.setConditions(new SimulatedNetwork.Conditions(Nanos.ofMillis(1), 0, 1, 0));
+    AtomicLong deliveryCount = new AtomicLong();
+    Cancellable rule =
+        network.addDelayRule(
+            (_, _, _) -> deliveryCount.incrementAndGet() % 2 == 0 ? drawLongDelay() : 0);
+    return () -> {
+      rule.cancel();
+      network.setConditions(SimulatedNetwork.Conditions.RELIABLE);
+    };
   }
 
   private Predicate<Message> drawMessageKind() {
