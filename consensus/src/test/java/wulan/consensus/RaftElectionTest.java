@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import wulan.consensus.RaftGroup.Voter;
 import wulan.runtime.Cancellable;
+import wulan.simulation.SimulatedDisk;
 
 class RaftElectionTest {
   /** Scenario 2. */
@@ -84,6 +85,26 @@ class RaftElectionTest {
     group.runSeconds(5);
     assertThat(leader.isLeader()).isFalse();
     group.commit("entry");
+  }
+
+  @Test
+  void voterMovesToAnotherAddressWithOrWithoutItsDisk() {
+    for (boolean keepsDisk : List.of(true, false)) {
+      RaftGroup group = new RaftGroup(7, 3, 1);
+      Voter retired = group.voters.removeLast();
+      retired.machine.kill();
+      Voter moved = group.new Voter("moved");
+      moved.machine.replaceDisk(keepsDisk ? retired.machine.getDisk().copy() : new SimulatedDisk());
+      group.voters.add(moved);
+      for (Voter voter : group.voters.reversed()) {
+        voter.restartWithDisk(voter.machine.getDisk());
+        group.runSeconds(5);
+      }
+      assertThat(group.awaitLeader().raft.getStatus().voters())
+          .containsExactlyInAnyOrderElementsOf(group.voters.stream().map(Voter::getId).toList());
+      group.voters.getFirst().machine.kill();
+      group.commit("with the moved voter");
+    }
   }
 
   @Test

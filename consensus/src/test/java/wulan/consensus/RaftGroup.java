@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
@@ -237,6 +238,10 @@ final class RaftGroup {
         .isTrue();
   }
 
+  private static Set<NodeId> listVoterIds(Configuration configuration) {
+    return configuration.voters().stream().map(Member::id).collect(Collectors.toSet());
+  }
+
   private void recordCommit(LogEntry entry) {
     if (entry.index() <= committedEntries.size()) {
       assertThat(entry.term())
@@ -248,8 +253,12 @@ final class RaftGroup {
     if (entry.configuration() != null
         && configuration != null
         && !(soleVoterForced && entry.configuration().voters().size() == 1)) {
-      assertThat(Math.abs(entry.configuration().voters().size() - configuration.voters().size()))
-          .isEqualTo(1);
+      Set<NodeId> before = listVoterIds(configuration);
+      Set<NodeId> after = listVoterIds(entry.configuration());
+      assertThat(
+              Stream.concat(before.stream(), after.stream())
+                  .filter(id -> before.contains(id) != after.contains(id)))
+          .hasSizeLessThan(2);
       assertThat(committedEntries.getLast().term())
           .as("a voter change follows an entry of its term")
           .isEqualTo(entry.term());

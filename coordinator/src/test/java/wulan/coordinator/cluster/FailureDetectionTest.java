@@ -130,6 +130,21 @@ class FailureDetectionTest {
     cluster.runSeconds(5);
   }
 
+  @Test
+  void pausedNodeIsNotQuarantinedForTheReportsThatItsPauseCaused() {
+    pauseNodes(List.of(target), 1100);
+    assertNoNewVersion(
+        () ->
+            cluster
+                .dataNodes
+                .subList(0, 3)
+                .forEach(
+                    peer ->
+                        peer.submit(
+                            new ControlPlaneCluster.ReportUnreachable(target.getId()),
+                            MasterClient.Completion.APPLIED_LOCALLY)));
+  }
+
   /** Scenario 10. */
   @Test
   void nodeThatRejoinsDuringItsRemovalStaysOnline() {

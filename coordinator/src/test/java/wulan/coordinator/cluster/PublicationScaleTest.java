@@ -79,6 +79,7 @@ class PublicationScaleTest {
     leader.machine.kill();
     cluster.awaitConvergence();
     assertThat(countSnapshots()).as("snapshots after an election").isEqualTo(snapshotCount);
+    assertLeasesLastWithoutMasters();
     System.out.printf(
         Locale.ROOT,
         "full state %d bytes; 400 joins %d ms; one change %d bytes a node, %d ms%n",
@@ -119,6 +120,14 @@ class PublicationScaleTest {
     assertThat(unreadCount).hasValueLessThan(20);
     frozen.machine.setPaused(false);
     cluster.awaitConvergence();
+  }
+
+  private void assertLeasesLastWithoutMasters() {
+    cluster.masters.forEach(node -> node.machine.kill());
+    for (int step = 0; step < 60; step++) {
+      cluster.simulation.runFor(Nanos.ofMillis(100));
+      assertThat(cluster.dataNodes).allMatch(Node::hasLease);
+    }
   }
 
   private long countSnapshots() {

@@ -38,6 +38,9 @@ final class FailureDetector {
   private static final long STALLED_SYNC_NANOS = Nanos.ofSeconds(5);
   private static final int QUARANTINE_TICKS = 100;
 
+  /** For this long, a pause or an eviction explains why peers could not reach a node. */
+  private static final int PAUSE_MEMORY_TICKS = 50;
+
   /** What is known of one process. */
   private static final class Observation {
     long heartbeatTick;
@@ -56,6 +59,7 @@ final class FailureDetector {
     int evictionCount;
     long evictionTick;
     long quarantineEndTick;
+    long overdueTick;
   }
 
   private final Network network;
@@ -149,9 +153,11 @@ final class FailureDetector {
       } else if (observation.disconnectCount == 1) {
         network.send(nodes.get(i).address(), new Heartbeat.Probe());
       }
-      // Lateness is kept while a node is overdue, so that its timeout does not shrink as it waits.
-      observation.latenessTicks *=
-          tick - observation.heartbeatTick > OVERDUE_TICKS ? 1 : LATENESS_DECAY_PER_TICK;
+      if (tick - observation.heartbeatTick > OVERDUE_TICKS || observation.suspected) {
+        observation.overdueTick = tick;
+      } else {
+        observation.latenessTicks *= LATENESS_DECAY_PER_TICK;
+      }
     }
     checkUnreachablePairs(nodes);
     if (tick % MAX_SILENCE_TICKS == 0) {
@@ -212,7 +218,9 @@ final class FailureDetector {
             dataNodeCount,
             nodeId -> {
               NodeInfo node = state.getNode(nodeId);
-              return node == null || !node.online() || watchNode(node).suspected
+              return node == null
+                      || !node.online()
+                      || tick - watchNode(node).overdueTick < PAUSE_MEMORY_TICKS
                   ? -1
                   : watchNode(node).heartbeatTick;
             });

@@ -53,11 +53,7 @@ final class HeartbeatServer {
             address -> runOnDetector(detector -> detector.handleDisconnect(address)));
     lane.scheduler()
         .execute(
-            () ->
-                lane.scheduler()
-                    .scheduleRepeating(
-                        FailureDetector.TICK_NANOS,
-                        () -> runOnDetector(FailureDetector::handleTick)));
+            () -> lane.scheduler().scheduleRepeating(FailureDetector.TICK_NANOS, this::handleTick));
   }
 
   /**
@@ -96,6 +92,13 @@ final class HeartbeatServer {
         .execute(() -> runOnDetector(detector -> detector.handleUnreachablePeer(reporter, peer)));
   }
 
+  private void handleTick() {
+    if (session != null) {
+      session.detector.handleTick();
+      forwardHeartbeats(session);
+    }
+  }
+
   private void runOnDetector(Consumer<FailureDetector> action) {
     if (session != null) {
       action.accept(session.detector);
@@ -113,7 +116,11 @@ final class HeartbeatServer {
     if (heartbeat.clusterUuid() == state.clusterUuid()) {
       mayJoin = current.detector.handleHeartbeat(sender, heartbeat);
       current.unforwardedHeartbeats.put(sender, heartbeat);
-      forwardHeartbeats(current);
+      // The heartbeat of a node that is up to date waits for the tick, which saves two thread
+      // wakeups.
+      if (heartbeat.appliedVersion() < state.version() || heartbeat.masterTick() == 0) {
+        forwardHeartbeats(current);
+      }
     }
     lane.network()
         .send(

@@ -84,6 +84,7 @@ final class MasterTerm implements MasterContext {
   }
 
   void start(Function<MasterContext, List<MasterComponent>> componentFactory) {
+    dependencies.ledger().limitAcknowledgedVersion(committed.getState().version());
     components =
         new ComponentChain(
             Stream.concat(Stream.of(membership), componentFactory.apply(this).stream()).toList());

@@ -99,6 +99,11 @@ final class ProgressLedger {
     return acknowledgedVersion;
   }
 
+  /** A new leader has every committed version, unless an operator has forced it to lead. */
+  void limitAcknowledgedVersion(long committedVersion) {
+    acknowledgedVersion = acknowledgedVersion > committedVersion ? 0 : acknowledgedVersion;
+  }
+
   void recordAcknowledgedVersion(long version) {
     if (version > acknowledgedVersion) {
       acknowledgedVersion = version;

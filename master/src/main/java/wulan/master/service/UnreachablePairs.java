@@ -36,7 +36,7 @@ final class UnreachablePairs {
   /**
    * Returns the node in the most pairs of live nodes, if that is several, and drops its pairs.
    *
-   * @param lastHeartbeatTick gives a negative value for a node that has failed
+   * @param lastHeartbeatTick gives a negative value for a node that has failed or was paused
    */
   @Nullable NodeId takeCulprit(
       long tick, int dataNodeCount, ToLongFunction<NodeId> lastHeartbeatTick) {
