@@ -36,6 +36,15 @@ public interface NodeSearcher {
   @Nullable ShardReader acquireReader(ShardId shardId);
 
   /**
+   * Returns a reader of the shard's copy, at or past the shard's own reader, that costs little heap
+   * when it is kept for minutes. The caller releases both.
+   */
+  default ShardReader acquireLongLivedReader(Shard shard) throws IOException {
+    shard.reader().retain();
+    return shard.reader();
+  }
+
+  /**
    * Returns the best hits, without content, and the aggregations of {@code shards}. Calls {@code
    * checkDeadline}, which throws once the result is no longer needed, at least once for each shard.
    */

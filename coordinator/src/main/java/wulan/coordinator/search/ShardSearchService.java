@@ -33,6 +33,7 @@ import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterView;
 import wulan.state.IndexState;
@@ -229,8 +230,21 @@ public final class ShardSearchService {
                       sendResult(new StatisticsResult(statistics));
                     },
                     this::fail));
-        case OpenContext open -> openContext(open);
+        case OpenContext open ->
+            queue.submit(
+                this::switchToLongLivedReaders, Callback.of(_ -> openContext(open), this::fail));
       }
+    }
+
+    private Unit switchToLongLivedReaders() throws IOException {
+      for (int i = 0; i < shards.size(); i++) {
+        Shard shard = shards.get(i);
+        NodeSearcher.ShardReader reader = searcher.acquireLongLivedReader(shard);
+        shards.set(
+            i, new Shard(shard.ordinal(), shard.id(), shard.index(), shard.filter(), reader));
+        shard.reader().release();
+      }
+      return Unit.INSTANCE;
     }
 
     private void openContext(OpenContext open) {

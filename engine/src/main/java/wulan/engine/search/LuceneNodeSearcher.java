@@ -86,6 +86,19 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   @Override
+  public ShardReader acquireLongLivedReader(Shard shard) throws IOException {
+    ShardSnapshot snapshot = snapshots.acquireLongLivedSnapshot(shard.id());
+    if (snapshot != null && snapshot.getVisibleSeqNo() >= getSnapshot(shard).getVisibleSeqNo()) {
+      return new SnapshotReader(snapshot);
+    }
+    // The copy was closed, and perhaps reopened at an earlier commit.
+    if (snapshot != null) {
+      snapshot.close();
+    }
+    return NodeSearcher.super.acquireLongLivedReader(shard);
+  }
+
+  @Override
   public PartialResult search(SearchJob job, List<Shard> shards, Runnable checkDeadline)
       throws IOException {
     return convertFailures(

@@ -86,6 +86,13 @@ final class LuceneShardStore implements ShardStore {
     return state.acquireSnapshot();
   }
 
+  /** Like {@link #acquireSnapshot}, but with a private segment file instead of the tail. */
+  @Nullable ShardSnapshot acquireSnapshotWithoutTail() throws IOException {
+    try (StoreSnapshot snapshot = state.acquireSnapshot()) {
+      return snapshot == null ? null : compactor.copyTails(snapshot);
+    }
+  }
+
   @Override
   public @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException {
     try (SegmentList segments = state.acquireSegments()) {

@@ -74,6 +74,16 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   }
 
   @Override
+  public @Nullable ShardSnapshot acquireLongLivedSnapshot(ShardId shardId) throws IOException {
+    LuceneShardStore store = openStores.get(shardId);
+    return store == null
+        ? null
+        : maintenance.isPinningTooMuch()
+            ? store.acquireSnapshotWithoutTail()
+            : store.acquireSnapshot();
+  }
+
+  @Override
   public List<ShardId> listShards() throws IOException {
     List<ShardId> shardIds = new ArrayList<>();
     for (Path path : listDirectory()) {
@@ -120,6 +130,11 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public void deleteStore(ShardId shardId) throws IOException {
     resolveClosedShard(shardId).deleteAll();
+  }
+
+  /** Returns the estimated heap size of the sealed tails that flushes and snapshots still use. */
+  public long getPinnedTailMemoryBytes() {
+    return maintenance.getPinnedBytes();
   }
 
   /** Closes the open stores without committing them. */

@@ -1,12 +1,16 @@
 package wulan.engine.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.CommitLog.SegmentEntry;
 import wulan.engine.store.MergePlanner.Goal;
@@ -126,6 +130,33 @@ final class SegmentCompactor {
     } finally {
       mergingSegments = List.of();
       mergeLock.unlock();
+    }
+  }
+
+  /**
+   * Returns a new snapshot in which a file, deleted with it, replaces the tails of {@code source}.
+   */
+  StoreSnapshot copyTails(StoreSnapshot source) throws IOException {
+    Map<Boolean, List<SegmentView>> viewsByIsTail =
+        source.getViews().stream()
+            .collect(Collectors.partitioningBy(view -> view.segment() instanceof TailSegment));
+    List<SegmentView> views = new ArrayList<>(requireNonNull(viewsByIsTail.get(false)));
+    SegmentWriter.Task task =
+        new SegmentWriter.Task(
+            List.of(), requireNonNull(viewsByIsTail.get(true)), state.getSort(), Long.MAX_VALUE);
+    DiskSegment copy = null;
+    flushLock.lock();
+    try {
+      state.ensureOpen();
+      copy = new SegmentWriter(task, state::ensureOpen).writeSegment(files);
+      if (copy != null) {
+        views.add(copy.createView());
+      }
+      SegmentList segments = new SegmentList(views.stream().map(SegmentView::segment).toList());
+      return new StoreSnapshot(segments, views, source.getVisibleSeqNo(), source.isInSeqNoOrder());
+    } finally {
+      releaseSegment(copy);
+      flushLock.unlock();
     }
   }
 

@@ -20,7 +20,7 @@ final class SegmentWriter {
    * What to merge.
    *
    * @param olderSegments every segment of the store that precedes {@code inputs}
-   * @param inputs segments that receive no more records
+   * @param inputs segments that receive no more records, unless the result is only searched
    * @param expiryMillis tombstones with an earlier wall time can be dropped
    */
   record Task(

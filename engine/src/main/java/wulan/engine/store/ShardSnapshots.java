@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
 
@@ -10,4 +11,10 @@ public interface ShardSnapshots {
    * The caller closes the snapshot, which stays usable after the copy is closed or deleted.
    */
   @Nullable ShardSnapshot acquireSnapshot(ShardId shardId);
+
+  /**
+   * Like {@link #acquireSnapshot}, for a scroll or point in time. A snapshot keeps its tail segment
+   * on the heap, so when old snapshots keep too much, this blocks to copy the tail into a file.
+   */
+  @Nullable ShardSnapshot acquireLongLivedSnapshot(ShardId shardId) throws IOException;
 }

@@ -47,6 +47,7 @@ final class StoreMaintenance implements Closeable {
 
   private final Limits limits;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong pinnedBytes = new AtomicLong();
   private final Set<Shard> shards = ConcurrentHashMap.newKeySet();
 
   // A shard has at most one task in the queue of each pool.
@@ -73,7 +74,7 @@ final class StoreMaintenance implements Closeable {
   }
 
   TailUsage createUsage() {
-    return new TailUsage(usedBytes);
+    return new TailUsage(usedBytes, pinnedBytes);
   }
 
   Shard registerShard(SegmentCompactor compactor, TailUsage usage) {
@@ -84,6 +85,17 @@ final class StoreMaintenance implements Closeable {
 
   long getUsedBytes() {
     return usedBytes.get();
+  }
+
+  long getPinnedBytes() {
+    return pinnedBytes.get();
+  }
+
+  /**
+   * Returns whether sealed tails, which only flushes and old snapshots use, fill half the budget.
+   */
+  boolean isPinningTooMuch() {
+    return pinnedBytes.get() > limits.budgetBytes() / 2;
   }
 
   /** Runs a short task in the background, or on the calling thread after {@link #close}. */

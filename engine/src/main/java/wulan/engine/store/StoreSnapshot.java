@@ -45,6 +45,10 @@ final class StoreSnapshot implements ShardSnapshot {
     }
   }
 
+  List<SegmentView> getViews() {
+    return views;
+  }
+
   boolean tryRetain() {
     return segments.tryRetain();
   }

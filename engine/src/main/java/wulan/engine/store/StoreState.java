@@ -138,11 +138,11 @@ final class StoreState {
   synchronized Checkpoint sealTail(TailUsage usage) throws IOException {
     Checkpoint checkpoint = createCheckpoint();
     if (tail.getRecordCount() > 0) {
+      tail.setReleaseListener(usage.sealTail());
       tail = new TailSegment();
       List<Segment> extended = new ArrayList<>(segments.getSegments());
       extended.add(tail);
       replaceSegmentList(extended);
-      usage.sealTail();
     }
     return checkpoint;
   }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.Field;
@@ -27,6 +28,8 @@ final class TailSegment extends Segment {
   /** A record is put here last, which publishes its array elements to concurrent lookups. */
   private final Map<String, Integer> recordsById = new ConcurrentHashMap<>();
 
+  private final AtomicInteger referenceCount = new AtomicInteger();
+  private volatile Runnable releaseListener = () -> {};
   private volatile Operation[] records = new Operation[0];
   private volatile int[] docsByRecord = new int[0];
   private volatile int[] recordsByDoc = new int[0];
@@ -133,9 +136,20 @@ final class TailSegment extends Segment {
     return recordCount;
   }
 
-  @Override
-  void retain() {}
+  /** Sets what runs when no segment list has this one any more. The caller holds a reference. */
+  void setReleaseListener(Runnable listener) {
+    releaseListener = listener;
+  }
 
   @Override
-  void release() {}
+  void retain() {
+    referenceCount.incrementAndGet();
+  }
+
+  @Override
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      releaseListener.run();
+    }
+  }
 }

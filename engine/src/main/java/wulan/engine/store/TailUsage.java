@@ -8,11 +8,13 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class TailUsage {
   private final AtomicLong nodeBytes;
+  private final AtomicLong nodePinnedBytes;
   private final AtomicLong sealedBytes = new AtomicLong();
   private volatile long activeBytes;
   private volatile int activeDocCount;
 
-  TailUsage(AtomicLong nodeBytes) {
+  TailUsage(AtomicLong nodeBytes, AtomicLong nodePinnedBytes) {
+    this.nodePinnedBytes = nodePinnedBytes;
     this.nodeBytes = nodeBytes;
   }
 
@@ -30,11 +32,17 @@ final class TailUsage {
     activeDocCount = docCount;
   }
 
-  /** Keeps counting the active tail, which is about to be flushed, until {@link #releaseSealed}. */
-  void sealTail() {
-    sealedBytes.addAndGet(activeBytes);
+  /**
+   * Keeps counting the active tail, which is about to be flushed, until {@link #releaseSealed}, and
+   * counts it as pinned until the returned action runs.
+   */
+  Runnable sealTail() {
+    long bytes = activeBytes;
+    sealedBytes.addAndGet(bytes);
+    nodePinnedBytes.addAndGet(bytes);
     activeBytes = 0;
     activeDocCount = 0;
+    return () -> nodePinnedBytes.addAndGet(-bytes);
   }
 
   void releaseSealed() {

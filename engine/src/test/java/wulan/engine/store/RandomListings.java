@@ -23,7 +23,19 @@ final class RandomListings {
       """
       , "offers": {"type": "nested", "properties": {"amount": {"type": "long"}, "note": {"type": "text"}}}""";
   private static final List<String> WORDS =
-      List.of("motor", "mobil", "murah", "the", "rumah", "dijual", "baru", "bekas", "héllo", "日本");
+      List.of(
+          "motor",
+          "mobil",
+          "murah",
+          "the",
+          "rumah",
+          "dijual",
+          "baru",
+          "bekas",
+          "héllo",
+          "perumahanku",
+          "perumahan",
+          "日本");
 
   /** The kinds of index that a store orders differently. */
   enum IndexKind {

@@ -143,6 +143,32 @@ class StoreFaultTest {
   }
 
   @Test
+  void boundsTheHeapThatLongLivedSnapshotsKeep() throws IOException {
+    long budgetBytes = 1 << 19;
+    StoreMaintenance.Limits limits = new StoreMaintenance.Limits(budgetBytes, 100_000, 100_000);
+    try (LuceneStoreProvider provider =
+        new LuceneStoreProvider(directory, schemas, limits, UnaryOperator.identity())) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      List<ShardSnapshot> snapshots = new ArrayList<>();
+      for (int seqNo = 0; seqNo < 20_000; seqNo += 250) {
+        applyOperations(store, seqNo, seqNo + 250);
+        store.refresh();
+        snapshots.add(provider.acquireLongLivedSnapshot(SHARD_ID));
+      }
+      store.commit(new byte[0]);
+      assertThat(provider.getPinnedTailMemoryBytes()).isBetween(1L, 4 * budgetBytes);
+      for (int position = 0; position < snapshots.size(); position++) {
+        try (ShardSnapshot snapshot = snapshots.get(position)) {
+          assertThat(TestIndices.listVisibleIds(snapshot))
+              .isEqualTo(listExpectedIds(250L * position + 249));
+        }
+      }
+      store.close();
+      assertThat(provider.getPinnedTailMemoryBytes()).isZero();
+    }
+  }
+
+  @Test
   void deletesReplacedFilesWhenTheirPinIsClosed() throws IOException {
     Path root = createStore("pinned", 100);
     Path indexPath = findShard(root).getIndexPath();
@@ -179,21 +205,27 @@ class StoreFaultTest {
     try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
       long committedSeqNo = store.getLastCommit().seqNo();
-      List<String> expectedIds = new ArrayList<>();
-      for (long seqNo = Math.max(0, committedSeqNo - ID_COUNT + 1);
-          seqNo <= committedSeqNo;
-          seqNo++) {
-        Operation operation = createOperation(seqNo);
-        assertThat(store.getDocument(operation.id(), false).seqNo()).isEqualTo(seqNo);
-        if (!operation.isDelete()) {
-          expectedIds.add(operation.id());
-        }
+      for (Operation operation : listLatestOperations(committedSeqNo)) {
+        assertThat(store.getDocument(operation.id(), false).seqNo()).isEqualTo(operation.seqNo());
       }
       try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
-        assertThat(TestIndices.listVisibleIds(snapshot)).isEqualTo(expectedIds);
+        assertThat(TestIndices.listVisibleIds(snapshot)).isEqualTo(listExpectedIds(committedSeqNo));
       }
       return committedSeqNo;
     }
+  }
+
+  private List<Operation> listLatestOperations(long lastSeqNo) {
+    return LongStream.rangeClosed(Math.max(0, lastSeqNo - ID_COUNT + 1), lastSeqNo)
+        .mapToObj(this::createOperation)
+        .toList();
+  }
+
+  private List<String> listExpectedIds(long lastSeqNo) {
+    return listLatestOperations(lastSeqNo).stream()
+        .filter(operation -> !operation.isDelete())
+        .map(Operation::id)
+        .toList();
   }
 
   private void applyOperations(ShardStore store, long fromSeqNo, long toSeqNo) throws IOException {

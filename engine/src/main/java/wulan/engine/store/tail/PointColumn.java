@@ -132,7 +132,12 @@ final class PointColumn {
       }
       SortedOrder.Permutation sorted = permutation;
       if (sorted == null) {
-        sorted = order.sortItems(pointCount, this::comparePoints);
+        sorted =
+            order.sortItems(
+                pointCount,
+                index ->
+                    SortedOrder.readPrefix(points, index * pointLength, (index + 1) * pointLength),
+                this::comparePoints);
         permutation = sorted;
       }
       return sorted.getItems()[rank];

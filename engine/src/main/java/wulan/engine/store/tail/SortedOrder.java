@@ -2,6 +2,7 @@ package wulan.engine.store.tail;
 
 import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntToLongFunction;
 import org.apache.lucene.util.IntroSorter;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,11 @@ final class SortedOrder {
 
   private volatile Permutation latest = new Permutation(new int[0]);
 
-  /** Returns the order of the first {@code count} items, the only ones that are compared. */
-  Permutation sortItems(int count, IntBinaryOperator comparator) {
+  /**
+   * Returns the order of the first {@code count} items, the only ones that are compared. Items with
+   * different prefixes are ordered by those, which is several times faster than {@code comparator}.
+   */
+  Permutation sortItems(int count, IntToLongFunction prefixReader, IntBinaryOperator comparator) {
     Permutation known = latest;
     int[] sorted = known.items;
     if (sorted.length == count) {
@@ -53,7 +57,7 @@ final class SortedOrder {
     int[] merged = new int[count];
     int copiedCount = 0;
     int mergedCount = 0;
-    for (int item : sortRange(sorted.length, count, comparator)) {
+    for (int item : sortRange(sorted.length, count, prefixReader, comparator)) {
       int low = copiedCount;
       int high = sorted.length;
       while (low < high) {
@@ -76,19 +80,35 @@ final class SortedOrder {
     return result;
   }
 
-  private static int[] sortRange(int from, int to, IntBinaryOperator comparator) {
+  /** Returns the first 8 bytes of a range, padded with zeros, as a long that sorts as they do. */
+  static long readPrefix(byte[] bytes, int from, int to) {
+    long prefix = 0;
+    for (int index = from; index < from + Long.BYTES; index++) {
+      prefix = prefix << Byte.SIZE | (index < to ? Byte.toUnsignedLong(bytes[index]) : 0);
+    }
+    return prefix ^ Long.MIN_VALUE;
+  }
+
+  private static int[] sortRange(
+      int from, int to, IntToLongFunction prefixReader, IntBinaryOperator comparator) {
     int[] items = new int[to - from];
     Arrays.setAll(items, index -> from + index);
+    long[] prefixes = Arrays.stream(items).mapToLong(prefixReader).toArray();
     new IntroSorter() {
       private int pivot;
+      private long pivotPrefix;
 
       @Override
       protected void setPivot(int index) {
         pivot = items[index];
+        pivotPrefix = prefixes[index];
       }
 
       @Override
       protected int comparePivot(int index) {
+        if (pivotPrefix != prefixes[index]) {
+          return Long.compare(pivotPrefix, prefixes[index]);
+        }
         int order = comparator.applyAsInt(pivot, items[index]);
         return order != 0 ? order : Integer.compare(pivot, items[index]);
       }
@@ -98,6 +118,9 @@ final class SortedOrder {
         int item = items[first];
         items[first] = items[second];
         items[second] = item;
+        long prefix = prefixes[first];
+        prefixes[first] = prefixes[second];
+        prefixes[second] = prefix;
       }
     }.sort(0, items.length);
     return items;

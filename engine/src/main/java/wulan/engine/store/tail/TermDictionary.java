@@ -54,7 +54,10 @@ final class TermDictionary {
       SortedOrder.Permutation result = permutation;
       if (result == null) {
         result =
-            order.sortItems(count, (first, second) -> compareTerms(bytes, offsets, first, second));
+            order.sortItems(
+                count,
+                id -> SortedOrder.readPrefix(bytes, offsets[id], offsets[id + 1]),
+                (first, second) -> compareTerms(bytes, offsets, first, second));
         permutation = result;
       }
       return result;
