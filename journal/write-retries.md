@@ -24,6 +24,8 @@ outcome: a client must be able to trust that a 4xx wrote nothing.
 
 Waiting until an auto-created index is acknowledged by all nodes protects only the request that created
 it. A concurrent write through a node that has applied the index can be acknowledged earlier, and a get
-through a lagging node would then answer 404. So a get that names a missing index first catches up with
-the master, in a round shared by concurrent gets. If no master answers within 1 s, the node uses its own
-state, which the state lease bounds. Deletes and non-realtime gets do not take this step.
+through a lagging node would then answer 404. The first fix made a get of a missing index catch up with
+the master, and use its own state if no master answered within 1 s. The simulator showed that this still
+returned 404 on a partitioned node (about 1 seed in 1,000), and searches and deletes had no such step.
+So the writer waits instead (`NewIndexGate`): a node's first write to an index that it has known for less
+than one state lease waits for the master's acknowledgement, or for the rest of that lease.

@@ -305,7 +305,9 @@ final class ReplicationGroup {
   }
 
   private boolean isHeldUp() {
-    if (!waiters.isEmpty()) {
+    // A file copy starts only once the term is established, so it waits like a request.
+    if (!waiters.isEmpty()
+        || (!established && inSync.getStreams().stream().anyMatch(ReplicaStream::needsFiles))) {
       return true;
     }
     return leaseRoundStamp != 0

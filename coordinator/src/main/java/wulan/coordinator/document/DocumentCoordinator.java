@@ -33,7 +33,7 @@ public final class DocumentCoordinator {
   private final ClusterView clusterView;
   private final DispatchContext context;
   private final IndexAutoCreator autoCreator;
-  private final StateBarrier stateBarrier;
+  private final NewIndexGate newIndexGate;
   private final long maxInFlightBytes;
   private long inFlightBytes;
 
@@ -53,7 +53,7 @@ public final class DocumentCoordinator {
     this.maxInFlightBytes = maxInFlightBytes;
     context = new DispatchContext(lane.scheduler(), lane.rpc(), clusterView, new LinkedHashSet<>());
     autoCreator = new IndexAutoCreator(lane.scheduler(), masterClient);
-    stateBarrier = new StateBarrier(masterClient);
+    newIndexGate = new NewIndexGate(lane.scheduler(), clusterView, masterClient);
     clusterView.addListener(
         (_, _, _) ->
             List.copyOf(context.activeDispatches()).forEach(PrimaryDispatch::handleNewState));
@@ -83,8 +83,11 @@ public final class DocumentCoordinator {
                     writes,
                     deadlineNanos,
                     creationFailures ->
-                        new WriteDispatch(context, deadlineNanos, options, admitted)
-                            .start(writes, creationFailures))));
+                        newIndexGate.awaitKnownIndices(
+                            writes,
+                            () ->
+                                new WriteDispatch(context, deadlineNanos, options, admitted)
+                                    .start(writes, creationFailures)))));
   }
 
   /** Reads the latest acknowledged value of each document. */
@@ -95,17 +98,7 @@ public final class DocumentCoordinator {
       long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
       clusterView.awaitLease(
           READ_TIMEOUT_NANOS,
-          admitted.onResult(
-              state -> {
-                Runnable startReads =
-                    () -> new ReadDispatch(context, deadlineNanos, admitted).start(reads);
-                if (reads.stream()
-                    .anyMatch(read -> IndexAutoCreator.isMissing(state, read.index()))) {
-                  stateBarrier.awaitCurrentState(startReads);
-                } else {
-                  startReads.run();
-                }
-              }));
+          admitted.onResult(_ -> new ReadDispatch(context, deadlineNanos, admitted).start(reads)));
     }
   }
 

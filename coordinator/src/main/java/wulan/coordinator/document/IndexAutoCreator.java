@@ -82,7 +82,7 @@ final class IndexAutoCreator {
   }
 
   /** Returns whether {@code name} is neither an index nor an alias. */
-  static boolean isMissing(ClusterState state, String name) {
+  private static boolean isMissing(ClusterState state, String name) {
     return state.getIndex(name) == null && state.getAliasedIndices(name).isEmpty();
   }
 

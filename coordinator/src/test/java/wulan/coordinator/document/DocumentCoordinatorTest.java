@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
@@ -256,21 +255,17 @@ class DocumentCoordinatorTest {
   }
 
   @Test
-  void catchesUpWithTheMasterBeforeReportingAMissingIndex() {
-    List<ReadOutcome> reads = new ArrayList<>();
-    coordinator.readDocuments(
-        List.of(
-            new DocumentRead("new", "1", null, true), new DocumentRead("absent", "1", null, true)),
-        Callback.of(reads::addAll, failure -> refusals.add(failure.getFailure())));
-    view.applyChange(
-        new StateChange.PutIndex(
-            new IndexMetadata(
-                new IndexUuid(2), "new", 1, 1, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>())));
+  void holdsWritesToANewIndexUntilTheMasterAcknowledgesIt() {
+    IndexMetadata index = view.getState().getIndex(SHARD_ID.index()).metadata();
+    view.applyChange(new StateChange.RemoveIndex(index.uuid()));
+    view.applyChange(new StateChange.PutIndex(index));
+    promoteCopy(0, 1);
+    submitWrite();
+    simulation.runFor(Nanos.ofSeconds(1));
+    assertThat(attempts).isEmpty();
     master.callbacks.getFirst().onSuccess(view.getState());
-    simulation.runUntil(() -> !reads.isEmpty(), Nanos.ofSeconds(20));
-    assertThat(reads)
-        .extracting(read -> read.failure().type())
-        .containsExactly("no_shard_available_action_exception", "index_not_found_exception");
+    awaitAttempt(0).answer(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
   @Test
