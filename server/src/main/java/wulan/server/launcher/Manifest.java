@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -25,9 +27,16 @@ public record Manifest(List<NodeProcess> nodes) {
     return MAPPER.readValue(Files.readAllBytes(getPath(directory)), Manifest.class);
   }
 
+  /** Replaces the file atomically, so that power loss leaves the old or the new content. */
   public void write(Path directory) throws IOException {
+    Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
     Files.write(
-        getPath(directory), MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+        temporaryPath,
+        MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(temporaryPath, getPath(directory), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Lays out the nodes that {@code options} describe, without starting them. */
