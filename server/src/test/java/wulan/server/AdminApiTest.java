@@ -6,12 +6,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.opensearch.client.json.jackson.JacksonJsonpMapper;
+import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch.cluster.health.ClusterHealthLevel;
+import org.opensearch.client.transport.OpenSearchTransport;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 import wulan.runtime.Json;
 
 /** The index and cluster endpoints on a healthy cluster. */
@@ -97,6 +103,91 @@ class AdminApiTest {
         .isTrue();
     cluster.sendOk("PUT", "/blocked/_settings", "{\"blocks.read_only\":false}");
     cluster.sendOk(1, "PUT", "/blocked/_doc/1", "{}");
+  }
+
+  @Test
+  void officialJavaClientParsesTheAdministrativeResponses() throws IOException {
+    try (OpenSearchTransport transport =
+        ApacheHttpClient5TransportBuilder.builder(HttpHost.create(cluster.getUri(1)))
+            .setMapper(new JacksonJsonpMapper())
+            .build()) {
+      OpenSearchClient client = new OpenSearchClient(transport);
+      String index = "typed";
+      client
+          .indices()
+          .create(
+              request -> request.index(index).settings(settings -> settings.numberOfReplicas(2)));
+      client
+          .indices()
+          .updateAliases(
+              request ->
+                  request.actions(
+                      action -> action.add(add -> add.index(index).alias("typed-alias"))));
+      client
+          .indices()
+          .putSettings(
+              request ->
+                  request
+                      .index(index)
+                      .settings(settings -> settings.refreshInterval(time -> time.time("2s"))));
+      client
+          .indices()
+          .putMapping(
+              request ->
+                  request
+                      .index(index)
+                      .properties("city", field -> field.keyword(keyword -> keyword)));
+      assertThat(client.indices().get(request -> request.index(index)).get(index).aliases())
+          .containsKey("typed-alias");
+      assertThat(client.indices().getAlias(request -> request.index(index)).result())
+          .containsKey(index);
+      assertThat(
+              client
+                  .indices()
+                  .getSettings(request -> request.index(index).includeDefaults(true))
+                  .result())
+          .containsKey(index);
+      assertThat(
+              client
+                  .indices()
+                  .getMapping(request -> request.index(index))
+                  .get(index)
+                  .mappings()
+                  .properties())
+          .containsKey("city");
+      assertThat(client.indices().forcemerge(request -> request.index(index)).shards().successful())
+          .isEqualTo(2);
+      assertThat(
+              client
+                  .cluster()
+                  .health(request -> request.index(index).level(ClusterHealthLevel.Shards))
+                  .indices()
+                  .get(index)
+                  .shards())
+          .hasSize(1);
+      assertThat(client.cluster().getSettings().persistent()).isEmpty();
+      assertThat(client.cluster().allocationExplain().index()).isEqualTo(index);
+      assertThat(
+              client
+                  .cluster()
+                  .allocationExplain(
+                      request ->
+                          request
+                              .index(index)
+                              .shard(0)
+                              .primary(true)
+                              .includeDiskInfo(true)
+                              .includeYesDecisions(true))
+                  .currentState())
+          .isEqualTo("started");
+      assertThat(client.nodes().info().nodes()).hasSize(2);
+      assertThat(client.cat().shards(request -> request.index(index)).valueBody()).hasSize(3);
+      assertThat(
+              client.cat().indices(request -> request.index(index)).valueBody().getFirst().health())
+          .isEqualTo("yellow");
+      assertThat(client.cat().nodes().valueBody()).hasSize(2);
+      assertThat(client.indices().delete(request -> request.index(index)).acknowledged()).isTrue();
+    }
   }
 
   @Test

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import wulan.runtime.Invariants;
+import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 
@@ -59,7 +61,11 @@ public final class SettingRegistry {
     settingsByKey.forEach(
         (key, setting) -> {
           if (!key.endsWith(".") && !settings.values().containsKey(key)) {
-            defaults.put(key, TextNode.valueOf(setting.defaultText()));
+            defaults.put(
+                key,
+                setting.get(Settings.EMPTY) instanceof List<?> elements
+                    ? Json.MAPPER.valueToTree(elements)
+                    : TextNode.valueOf(setting.defaultText()));
           }
         });
     return new Settings(defaults);

@@ -1,6 +1,7 @@
 package wulan.master.allocation;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import wulan.master.MasterContext;
 import wulan.runtime.Nanos;
@@ -38,7 +39,10 @@ final class AllocationExplainer {
         shard.findCopy(other -> other.node().getId().equals(request.currentNode()));
     var targetTest = rules.createTargetTest(shard, copy);
     List<NodeDecision> nodes = new ArrayList<>();
-    for (TrackedNode node : tracker.getNodes()) {
+    for (TrackedNode node :
+        tracker.getNodes().stream()
+            .sorted(Comparator.comparingInt(other -> other.copyCount))
+            .toList()) {
       NodeReport report = context.getNodeReport(node.getId());
       if (node.info.dataNode() && node.info.online()) {
         nodes.add(

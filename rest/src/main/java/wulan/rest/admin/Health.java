@@ -8,6 +8,8 @@ import java.util.function.Predicate;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexState;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
 
 /** The copy counts and status of a shard, an index or the cluster. */
 public record Health(
@@ -44,6 +46,12 @@ public record Health(
   }
 
   public static Health ofShard(ClusterState state, IndexState index, int number) {
+    // Health is polled on the data loop, so the usual shard is counted without building its views.
+    ShardRouting routing = index.shards().get(number);
+    int requiredCount = 1 + index.metadata().replicaCount();
+    if (routing.copies().size() == requiredCount && isSettled(state, routing)) {
+      return new Health(Status.GREEN, 1, requiredCount, 0, 0, 0, 0);
+    }
     List<CopyView> copies = CopyView.listCopies(state, index, number);
     int activeCount = countCopies(copies, CopyView::isActive);
     CopyView primary = copies.getFirst();
@@ -83,6 +91,16 @@ public record Health(
   public double getActivePercent() {
     int totalCount = activeCount + initializingCount + unassignedCount;
     return totalCount == 0 ? 100 : 100.0 * activeCount / totalCount;
+  }
+
+  /** Returns whether the shard has its primary, and every copy is active and not relocating. */
+  private static boolean isSettled(ClusterState state, ShardRouting routing) {
+    for (ShardCopy copy : routing.copies()) {
+      if (!copy.isActive(state) || routing.findAllocation(copy.replacedAllocationId()) != null) {
+        return false;
+      }
+    }
+    return routing.findAllocation(routing.primaryAllocationId()) != null;
   }
 
   private static int countCopies(List<CopyView> copies, Predicate<CopyView> condition) {

@@ -49,7 +49,10 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
                       callback,
                       explanation -> {
                         ObjectNode json = renderExplanation(state, view, explanation);
-                        renderNodes(json, state, explanation, includeYes, includeDisks);
+                        renderNodes(json, state, explanation, includeYes);
+                        if (includeDisks) {
+                          renderDisks(json.putObject("cluster_info"), state, explanation);
+                        }
                         callback.onSuccess(RestResponse.ofJson(200, json));
                       }));
         });
@@ -128,14 +131,9 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
   }
 
   private static void renderNodes(
-      ObjectNode json,
-      ClusterState state,
-      AllocationExplanation explanation,
-      boolean includeYes,
-      boolean includeDisks) {
+      ObjectNode json, ClusterState state, AllocationExplanation explanation, boolean includeYes) {
     ArrayNode decisions = json.putArray("node_allocation_decisions");
-    ObjectNode disks =
-        includeDisks ? json.putObject("cluster_info").putObject("nodes") : Json.createObject();
+
     for (AllocationExplanation.NodeDecision decision : explanation.nodes()) {
       NodeInfo node = state.getNode(decision.nodeId());
       if (node == null) {
@@ -160,15 +158,38 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
             .put("decision", "YES")
             .put("explanation", "no rule rejects this node");
       }
+      nodeJson.put("weight_ranking", decisions.size());
+      if (json.path("current_node").path("id").asText().equals(node.id().toString())) {
+        json.withObjectProperty("current_node").put("weight_ranking", decisions.size());
+      }
+    }
+  }
+
+  /** The master knows no paths or shard sizes, but clients require those fields. */
+  private static void renderDisks(
+      ObjectNode json, ClusterState state, AllocationExplanation explanation) {
+    ObjectNode nodes = json.putObject("nodes");
+    json.putObject("shard_sizes");
+    json.putObject("shard_paths");
+    json.putArray("reserved_sizes");
+    for (AllocationExplanation.NodeDecision decision : explanation.nodes()) {
+      NodeInfo node = state.getNode(decision.nodeId());
       Disk.Usage usage = decision.diskUsage();
-      if (usage != null) {
-        disks
+      if (node != null && usage != null) {
+        double freePercent = 100.0 * usage.freeBytes() / Math.max(1, usage.totalBytes());
+        ObjectNode disk =
+            Json.createObject()
+                .put("path", "")
+                .put("total_bytes", usage.totalBytes())
+                .put("used_bytes", usage.totalBytes() - usage.freeBytes())
+                .put("free_bytes", usage.freeBytes())
+                .put("free_disk_percent", freePercent)
+                .put("used_disk_percent", 100 - freePercent);
+        nodes
             .putObject(node.id().toString())
             .put("node_name", node.name())
-            .putObject("least_available")
-            .put("total_bytes", usage.totalBytes())
-            .put("used_bytes", usage.totalBytes() - usage.freeBytes())
-            .put("free_bytes", usage.freeBytes());
+            .<ObjectNode>set("least_available", disk)
+            .set("most_available", disk);
       }
     }
   }

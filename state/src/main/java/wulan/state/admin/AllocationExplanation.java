@@ -12,6 +12,7 @@ import wulan.runtime.NodeId;
  * @param decision for a missing copy: yes, no, throttled, allocation_delayed or no_valid_shard_copy
  * @param lastChangeMillis when this master last saw the shard's routing change, in epoch millis
  * @param evictionReason why the copy cannot remain on its node, or null
+ * @param nodes the online data nodes, those with the fewest copies first
  */
 public record AllocationExplanation(
     String decision,
