@@ -10,10 +10,22 @@ import wulan.runtime.Callback;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
-/** Runs the tasks of one loop iteration as one pool task, which saves thread hand-offs. */
+/**
+ * Runs the tasks of one loop iteration as one pool task, which saves thread hand-offs. The hand-off
+ * to the pool and back costs more than a lookup in memory, so a small batch can run on the loop
+ * itself, for as long as tasks turn out to be quick.
+ */
 final class BatchingExecutor implements BlockingExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(BatchingExecutor.class);
   private static final int MAX_BATCH_SIZE = 32;
+
+  /** A task this slow has read from the disk or handled a large document. */
+  private static final long SLOW_TASK_NANOS = 500_000;
+
+  /** Each slow task sends this many later ones to the pool, up to the maximum. */
+  private static final int SLOW_TASK_PENALTY = 16;
+
+  private static final int MAX_PENALTY = 256;
 
   private record Job<T>(Task<T> task, Callback<T> callback) {
     /** Runs the task, and returns the call of its callback. */
@@ -30,13 +42,19 @@ final class BatchingExecutor implements BlockingExecutor {
     }
   }
 
+  private record Outcome(List<Runnable> completions, long elapsedNanos) {}
+
   private final Scheduler scheduler;
   private final BlockingExecutor pool;
+  private final int maxInlineBatchSize;
   private List<Job<?>> jobs = new ArrayList<>();
+  private int penalty;
 
-  BatchingExecutor(Scheduler scheduler, BlockingExecutor pool) {
+  /** With a {@code maxInlineBatchSize} of 0, every batch runs in {@code pool}. */
+  BatchingExecutor(Scheduler scheduler, BlockingExecutor pool, int maxInlineBatchSize) {
     this.scheduler = scheduler;
     this.pool = pool;
+    this.maxInlineBatchSize = maxInlineBatchSize;
   }
 
   @Override
@@ -55,16 +73,29 @@ final class BatchingExecutor implements BlockingExecutor {
       return;
     }
     jobs = new ArrayList<>();
-    pool.submit(
-        () -> {
-          List<Runnable> completions = new ArrayList<>(batch.size());
-          for (Job<?> job : batch) {
-            completions.add(job.run());
-          }
-          return completions;
-        },
-        Callback.of(
-            completions -> completions.forEach(Runnable::run),
-            failure -> batch.forEach(job -> job.callback.onFailure(failure))));
+    if (batch.size() <= maxInlineBatchSize && penalty == 0) {
+      complete(runBatch(batch));
+    } else {
+      pool.submit(
+          () -> runBatch(batch),
+          Callback.of(
+              this::complete, failure -> batch.forEach(job -> job.callback.onFailure(failure))));
+    }
+  }
+
+  private Outcome runBatch(List<Job<?>> batch) {
+    long startNanos = scheduler.getNanos();
+    List<Runnable> completions = new ArrayList<>(batch.size());
+    for (Job<?> job : batch) {
+      completions.add(job.run());
+    }
+    return new Outcome(completions, scheduler.getNanos() - startNanos);
+  }
+
+  private void complete(Outcome outcome) {
+    int taskCount = outcome.completions.size();
+    boolean slow = outcome.elapsedNanos > SLOW_TASK_NANOS * taskCount;
+    penalty = Math.clamp(penalty + (slow ? SLOW_TASK_PENALTY : -1L) * taskCount, 0, MAX_PENALTY);
+    outcome.completions.forEach(Runnable::run);
   }
 }

@@ -73,6 +73,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
       }
     }
     context.throttle.applySettings(state);
+    context.pacer.applySettings(state);
     listCopies().forEach(LocalCopy::reconcile);
   }
 
@@ -93,6 +94,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
     }
     trimWal();
     context.throttle.tick();
+    context.pacer.tick();
   }
 
   @Override

@@ -111,7 +111,7 @@ final class Primary {
     long seqNo = latestSeqNo;
     store.runTask(
         request.ids().size() <= MAX_SHARED_TASK_IDS
-            ? context.batchingExecutor
+            ? context.lookupExecutor
             : context.writeExecutor,
         shardStore -> lookUpDocuments(shardStore, request, unapplied),
         Callback.of(

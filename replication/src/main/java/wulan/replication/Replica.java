@@ -118,9 +118,16 @@ final class Replica {
       missing = append.firstSeqNo() > nextSeqNo;
     }
     List<LogEntry> entries = append.entries();
+    if (!entries.isEmpty()
+        && context.nodeLog.getWal().getPendingBytes() > context.options.maxBacklogBytes()) {
+      return; // The disk is behind. The primary finds these missing, and sends them again.
+    }
     if (append.firstSeqNo() <= nextSeqNo && append.firstSeqNo() + entries.size() > nextSeqNo) {
       int knownCount = (int) (nextSeqNo - append.firstSeqNo());
-      log.append(entries.subList(knownCount, entries.size()), this::handleDurable);
+      log.append(
+          entries.subList(knownCount, entries.size()),
+          context.pacer.getIntervalNanos(),
+          this::handleDurable);
     } else if (append.stamp() != 0) {
       scheduleAck();
     }

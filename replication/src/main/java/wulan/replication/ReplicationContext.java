@@ -17,6 +17,8 @@ final class ReplicationContext {
   /** The period of the one timer that drives retransmissions and timeouts of all copies. */
   static final long TICK_NANOS = Nanos.ofMillis(100);
 
+  private static final int MAX_INLINE_LOOKUPS = 8;
+
   final NodeIdentity identity;
   final Scheduler scheduler;
   final Network network;
@@ -33,7 +35,12 @@ final class ReplicationContext {
   /** Runs the short tasks of all shards together in the write pool. */
   final BlockingExecutor batchingExecutor;
 
-  final AlignedTimer timer;
+  /** Like {@link #batchingExecutor}, for lookups, of which a few can run on the loop. */
+  final BlockingExecutor lookupExecutor;
+
+  final WritePacer pacer;
+  final AlignedTimer commitNoticeTimer;
+  final AlignedTimer refreshTimer;
   final RecoveryThrottle throttle;
 
   long inFlightWriteBytes;
@@ -60,8 +67,11 @@ final class ReplicationContext {
     this.nodeLog = new NodeLog(runtime, options.segmentBytes());
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
-    this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor);
-    this.timer = new AlignedTimer(scheduler);
+    this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor, 0);
+    this.lookupExecutor = new BatchingExecutor(scheduler, writeExecutor, MAX_INLINE_LOOKUPS);
+    this.pacer = new WritePacer(scheduler);
+    this.commitNoticeTimer = new AlignedTimer(scheduler);
+    this.refreshTimer = new AlignedTimer(scheduler);
     this.throttle = new RecoveryThrottle(scheduler);
   }
 

@@ -153,8 +153,9 @@ final class ReplicationGroup {
 
   /** Writes entries to the local log and sends them to the other copies, in parallel. */
   void append(List<LogEntry> entries) {
-    log.append(entries, this::update);
+    log.append(entries, 0, this::update);
     inSync.getStreams().forEach(ReplicaStream::sendEntries);
+    context.commitNoticeTimer.runBatch(MIN_COMMIT_NOTICE_NANOS); // They share these frames.
   }
 
   /**
@@ -273,7 +274,7 @@ final class ReplicationGroup {
     }
     commitNoticeScheduled = true;
     long intervalNanos = store.getRefreshIntervalNanos();
-    context.timer.scheduleWithin(
+    context.commitNoticeTimer.scheduleWithin(
         intervalNanos >= 0 && intervalNanos < 5 * MAX_COMMIT_NOTICE_NANOS
             ? MIN_COMMIT_NOTICE_NANOS
             : MAX_COMMIT_NOTICE_NANOS,

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,13 +29,18 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.Units;
 import wulan.state.NodeInfo;
+import wulan.runtime.WulanException;
 
 /** Serves the requests of coordinators and recovering copies. Data loop only. */
 final class ShardRequestHandlers {
+  private static final int MAX_QUEUED_MERGES = 10_000;
   private static final ShardStore.Stats NO_STATS = new ShardStore.Stats(0, 0, 0);
 
   private final ReplicationContext context;
   private final LocalCopies copies;
+
+  /** The running force merge, followed by the waiting ones. */
+  private final Deque<Runnable> merges = new ArrayDeque<>();
 
   ShardRequestHandlers(ReplicationContext context, LocalCopies copies) {
     this.context = context;
@@ -162,7 +169,7 @@ final class ShardRequestHandlers {
         outcomes -> reply.onSuccess(new MaintenanceResponse(outcomes)));
   }
 
-  private static void maintainCopy(
+  private void maintainCopy(
       LocalCopy copy,
       MaintenanceRequest.Action action,
       long deadlineNanos,
@@ -178,7 +185,40 @@ final class ShardRequestHandlers {
       case MaintenanceRequest.ForceMerge(int maxSegmentCount) ->
           copy.awaitStore(
               deadlineNanos,
-              callback.onResult(store -> store.forceMerge(Math.max(1, maxSegmentCount), oneCopy)));
+              callback.onResult(store -> queueMerge(store, Math.max(1, maxSegmentCount), oneCopy)));
+    }
+  }
+
+  /** Merges run one at a time, so that flushes and file copies keep their background threads. */
+  private void queueMerge(StoreDriver store, int maxSegmentCount, Callback<Unit> callback) {
+    if (merges.size() >= MAX_QUEUED_MERGES) {
+      callback.onFailure(
+          WulanException.rejected(
+              "this node already has " + MAX_QUEUED_MERGES + " force merges queued"));
+      return;
+    }
+    merges.add(
+        () ->
+            store.forceMerge(
+                maxSegmentCount,
+                Callback.of(
+                    _ -> {
+                      finishMerge();
+                      callback.onSuccess(Unit.INSTANCE);
+                    },
+                    failure -> {
+                      finishMerge();
+                      callback.onFailure(failure);
+                    })));
+    if (merges.size() == 1) {
+      merges.getFirst().run();
+    }
+  }
+
+  private void finishMerge() {
+    merges.removeFirst();
+    if (!merges.isEmpty()) {
+      context.scheduler.execute(merges.getFirst());
     }
   }
 

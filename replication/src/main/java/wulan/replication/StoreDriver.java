@@ -257,7 +257,7 @@ final class StoreDriver {
           };
       if (refreshIntervalNanos <= MAX_ALIGNED_INTERVAL_NANOS) {
         refreshTimer = () -> {};
-        context.timer.scheduleWithin(refreshIntervalNanos, refresh);
+        context.refreshTimer.scheduleWithin(refreshIntervalNanos, refresh);
       } else {
         refreshTimer = context.scheduler.schedule(refreshIntervalNanos, refresh);
       }

@@ -42,6 +42,7 @@ final class WritePipeline {
 
   private final Map<String, Operation> unappliedById = new HashMap<>();
   private long inFlightBytes;
+  private boolean batchScheduled;
   private boolean resolving;
   private boolean awaitingCapacity;
   private boolean paused;
@@ -77,8 +78,13 @@ final class WritePipeline {
       return;
     }
     addInFlightBytes(write.bytes);
+    context.pacer.addInFlight(1);
     queue.add(write);
-    resolveNextBatch();
+    if (write.bytes > MAX_SHARED_TASK_BYTES) {
+      resolveNextBatch();
+    } else {
+      scheduleNextBatch();
+    }
   }
 
   /** Returns the latest operation on {@code id}, committed or not, unless the store has it. */
@@ -126,6 +132,17 @@ final class WritePipeline {
             .noneMatch(stream -> stream.counted && stream.isCongested());
   }
 
+  private void scheduleNextBatch() {
+    if (!batchScheduled) {
+      batchScheduled = true;
+      context.pacer.schedule(
+          () -> {
+            batchScheduled = false;
+            resolveNextBatch();
+          });
+    }
+  }
+
   private void resolveNextBatch() {
     if (resolving || awaitingCapacity || paused || queue.isEmpty() || group.isClosed()) {
       return;
@@ -158,7 +175,7 @@ final class WritePipeline {
             context.scheduler.getWallMillis(),
             unapplied);
     store.runTask(
-        bytes <= MAX_SHARED_TASK_BYTES ? context.batchingExecutor : context.writeExecutor,
+        bytes <= MAX_SHARED_TASK_BYTES ? context.lookupExecutor : context.writeExecutor,
         shardStore -> {
           List<WriteResolver.Resolution> resolutions = new ArrayList<>(batch.size());
           for (PendingWrite write : batch) {
@@ -255,7 +272,9 @@ final class WritePipeline {
       }
     }
     resolving = false;
-    resolveNextBatch();
+    if (!batchScheduled || (!queue.isEmpty() && queue.getFirst().bytes > MAX_SHARED_TASK_BYTES)) {
+      resolveNextBatch();
+    }
   }
 
   private void updateMapping(
@@ -365,6 +384,7 @@ final class WritePipeline {
 
   private void complete(PendingWrite write, WriteResponse.Outcome outcome) {
     addInFlightBytes(-write.bytes);
+    context.pacer.addInFlight(-1);
     write.complete(outcome);
   }
 

@@ -16,10 +16,13 @@ import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.ShardFixture.Reply;
+import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.MaintenanceResponse;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
+import wulan.runtime.Nanos;
 
 /** Versions, conditions, partial updates, dynamic mappings and limits on a healthy shard. */
 final class WriteSemanticsTest {
@@ -133,6 +136,32 @@ final class WriteSemanticsTest {
       assertThat(primary.search("a")).isEqualTo(policy.name());
       assertThat(replica.search("a")).isEqualTo(policy.name());
     }
+  }
+
+  @Test
+  void queuedForceMergesAllComplete() {
+    fixture.put("a", "1");
+    List<Reply<MaintenanceResponse.Outcome>> merges =
+        Stream.generate(
+                () -> fixture.startMaintenance(primary, new MaintenanceRequest.ForceMerge(1)))
+            .limit(3)
+            .toList();
+
+    assertThat(merges.stream().map(fixture::await))
+        .containsOnly(new MaintenanceResponse.Outcome(1, null));
+    assertThat(primary.getStore().getLastCommit().seqNo()).isZero();
+  }
+
+  @Test
+  void concurrentWritesShareFsyncs() {
+    for (int i = 0; i < 2000; i++) {
+      fixture.startWrite(primary, createIndexItem("id-" + i, "1"));
+      fixture.simulation.runFor(Nanos.ofMillis(1) / 2);
+    }
+    fixture.runForMillis(1100);
+
+    assertThat(primary.service.getStats().writtenOperationCount()).isEqualTo(2000);
+    assertThat(primary.service.getStats().walSyncCount()).isLessThan(300);
   }
 
   @Test

@@ -59,6 +59,11 @@ public final class ClusterSettings {
   public static final Setting<Integer> NODE_CONCURRENT_RECOVERIES =
       REGISTRY.register(ofInt("cluster.routing.allocation.node_concurrent_recoveries", 4, 1));
 
+  // Writes.
+  /** The longest time that a small write waits for others to share its fsync; at most 100 ms. */
+  public static final Setting<Long> MAX_WRITE_BATCH_DELAY =
+      REGISTRY.register(Setting.ofNanos("cluster.write.max_batch_delay", "10ms"));
+
   // Recovery.
   /** The ceiling of the recovery throttle on each node; 0 is no ceiling. */
   public static final Setting<Long> RECOVERY_MAX_BYTES_PER_SECOND =

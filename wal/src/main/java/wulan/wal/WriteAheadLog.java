@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.DiskFile;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
@@ -29,6 +30,7 @@ public final class WriteAheadLog {
   public static final int DEFAULT_SEGMENT_BYTES = 16 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+  private static final int MAX_DELAYED_BYTES = 64 << 10;
   private static final long WRITE_RETRY_NANOS = Nanos.ofMillis(200);
 
   /** Receives the log's content at startup, in order. */
@@ -58,6 +60,9 @@ public final class WriteAheadLog {
   private long lastRecordPosition;
   private @Nullable Group openGroup;
   private @Nullable Group writingGroup;
+  private @Nullable Cancellable sealTimer;
+  private boolean sealDue;
+  private long lastSealNanos;
   private long firstRetainedSegment;
   private boolean recycling;
   private boolean recyclingRequested;
@@ -84,13 +89,30 @@ public final class WriteAheadLog {
 
   /** Adds a record, starts making it durable, and returns its position. Positions only grow. */
   public long append(byte[] record) {
+    return append(record, 0);
+  }
+
+  /** Adds a record whose fsync may wait for others, until {@code syncDelayNanos} after the last. */
+  public long append(byte[] record, long syncDelayNanos) {
     if (openGroup == null) {
       openGroup = new Group(nextGroupPosition, sealedEndPosition);
-      if (writingGroup == null) {
-        scheduler.execute(this::sealOpenGroup);
-      }
     }
     lastRecordPosition = openGroup.addRecord(record);
+    if (!sealDue) {
+      long delayNanos = lastSealNanos + syncDelayNanos - scheduler.getNanos();
+      if (delayNanos <= 0 || openGroup.getLength() > MAX_DELAYED_BYTES) {
+        sealDue = true;
+        scheduler.execute(this::sealOpenGroup);
+      } else if (sealTimer == null) {
+        sealTimer =
+            scheduler.schedule(
+                delayNanos,
+                () -> {
+                  sealDue = true;
+                  sealOpenGroup();
+                });
+      }
+    }
     return lastRecordPosition;
   }
 
@@ -208,9 +230,15 @@ public final class WriteAheadLog {
 
   private void sealOpenGroup() {
     Group group = openGroup;
-    if (group == null || writingGroup != null) {
+    if (group == null || writingGroup != null || !sealDue) {
       return;
     }
+    if (sealTimer != null) {
+      sealTimer.cancel();
+      sealTimer = null;
+    }
+    sealDue = false;
+    lastSealNanos = scheduler.getNanos();
     openGroup = null;
     writingGroup = group;
     sealedEndPosition = group.getEndPosition();
@@ -218,7 +246,7 @@ public final class WriteAheadLog {
         Positions.getOffset(sealedEndPosition) < segmentBytes
             ? sealedEndPosition
             : Positions.of(Positions.getSegment(sealedEndPosition) + 1, 0);
-    syncStartNanos = scheduler.getNanos();
+    syncStartNanos = lastSealNanos;
     writeGroup(group);
   }
 

@@ -80,10 +80,14 @@ public final class NodeLog {
   }
 
   long appendRecord(WalRecord record) {
+    return appendRecord(record, 0);
+  }
+
+  long appendRecord(WalRecord record, long syncDelayNanos) {
     writer.truncate(0);
     writer.writeLong(FORMAT_VERSION);
     RECORD_CODEC.write(writer, record);
-    long position = wal.append(writer.toByteArray());
+    long position = wal.append(writer.toByteArray(), syncDelayNanos);
     if (writer.getSize() > MAX_RETAINED_WRITER_BYTES) {
       writer = new BinaryWriter();
     }

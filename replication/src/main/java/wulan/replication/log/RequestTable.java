@@ -13,7 +13,7 @@ public final class RequestTable {
   static final int MIN_SIZE = 256;
   static final int MAX_SIZE = 16_384;
   private static final long RETENTION_NANOS = Nanos.ofSeconds(60);
-  private static final int BUCKET_BITS = 8;
+  private static final int MIN_BUCKET_COUNT = 16;
 
   /** An operation that a request has already caused. */
   public record Match(long seqNo, int itemIndex, boolean existed, long version) {}
@@ -26,7 +26,7 @@ public final class RequestTable {
   /** Hash chains: each operation names the previous one of its bucket. */
   private final LongWindow previousSeqNos = new LongWindow();
 
-  private final long[] latestSeqNos = new long[1 << BUCKET_BITS];
+  private long[] latestSeqNos = new long[MIN_BUCKET_COUNT];
   private final List<LongWindow> columns =
       List.of(requestIds, items, versions, arrivalNanos, previousSeqNos);
   private long horizonNanos;
@@ -60,13 +60,22 @@ public final class RequestTable {
   }
 
   void add(LogEntry entry, long nowNanos) {
-    int bucket = computeBucket(entry.requestId());
-    previousSeqNos.add(latestSeqNos[bucket]);
-    latestSeqNos[bucket] = entry.operation().seqNo();
+    previousSeqNos.add(-1);
     requestIds.add(entry.requestId());
     items.add(((long) entry.itemIndex() << 1) | (entry.existed() ? 1 : 0));
     versions.add(entry.operation().version());
     arrivalNanos.add(nowNanos);
+    long firstUnlinked = entry.operation().seqNo();
+    if (requestIds.getEnd() - requestIds.getStart() > 2L * latestSeqNos.length) {
+      latestSeqNos = new long[latestSeqNos.length * 2];
+      Arrays.fill(latestSeqNos, -1);
+      firstUnlinked = requestIds.getStart();
+    }
+    for (long seqNo = firstUnlinked; seqNo < requestIds.getEnd(); seqNo++) {
+      int bucket = computeBucket(requestIds.get(seqNo));
+      previousSeqNos.set(seqNo, latestSeqNos[bucket]);
+      latestSeqNos[bucket] = seqNo;
+    }
   }
 
   void evictExpired(long nowNanos) {
@@ -98,7 +107,7 @@ public final class RequestTable {
     horizonNanos = nowNanos;
   }
 
-  private static int computeBucket(long requestId) {
-    return (int) ((requestId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - BUCKET_BITS));
+  private int computeBucket(long requestId) {
+    return (int) ((requestId * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & (latestSeqNos.length - 1);
   }
 }

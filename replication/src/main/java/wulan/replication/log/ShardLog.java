@@ -99,8 +99,11 @@ public final class ShardLog {
     index.flushedSeqNo = Math.max(index.flushedSeqNo, seqNo);
   }
 
-  /** Appends the next entries, and runs {@code onDurable} after their fsync. */
-  public void append(List<LogEntry> entries, Runnable onDurable) {
+  /**
+   * Appends the next entries, and runs {@code onDurable} after their fsync, which waits up to
+   * {@code syncDelayNanos} for other records.
+   */
+  public void append(List<LogEntry> entries, long syncDelayNanos, Runnable onDurable) {
     long firstSeqNo = entries.getFirst().operation().seqNo();
     Invariants.check(
         firstSeqNo == getLastSeqNo() + 1 && !index.damaged,
@@ -111,7 +114,9 @@ public final class ShardLog {
         index.damaged);
     for (int start = 0; start < entries.size(); ) {
       List<LogEntry> batch = cutBatch(entries.subList(start, entries.size()));
-      long position = nodeLog.appendRecord(new WalRecord.Entries(shardId, getCommitPoint(), batch));
+      long position =
+          nodeLog.appendRecord(
+              new WalRecord.Entries(shardId, getCommitPoint(), batch), syncDelayNanos);
       index.addEntries(batch, position, nodeLog.getNanos());
       start += batch.size();
     }
