@@ -94,7 +94,6 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
     }
     trimWal();
     context.throttle.tick();
-    context.pacer.tick();
   }
 
   @Override

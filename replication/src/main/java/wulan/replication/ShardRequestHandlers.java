@@ -28,8 +28,8 @@ import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.Units;
-import wulan.state.NodeInfo;
 import wulan.runtime.WulanException;
+import wulan.state.NodeInfo;
 
 /** Serves the requests of coordinators and recovering copies. Data loop only. */
 final class ShardRequestHandlers {

@@ -2,28 +2,44 @@ package wulan.replication;
 
 import java.util.ArrayList;
 import java.util.List;
-import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 
 /**
- * Starts the small writes of all shards of a node together, so that they share fsyncs, frames and
- * thread wake-ups. The interval grows with the number of concurrent writes, so a client that sends
- * one write at a time never waits. See journal/write-path-cpu.md. Data loop only.
+ * Starts the small writes of all shards of a node together, once per interval, so that they share
+ * fsyncs, frames and thread wake-ups. See journal/write-path-cpu.md. Data loop only.
+ *
+ * <p>Pacing would throttle clients that send a write only after the previous answer. To tell them
+ * from an independent stream of writes, each cycle begins with a short probe at half the interval,
+ * and pacing is on only while the arrival rate does not depend on the delay. Cycles follow the wall
+ * clock, so that the nodes of a cluster probe together; a wrong clock costs only speed.
  */
 final class WritePacer {
-  private static final long INTERVAL_PER_WRITE_NANOS = 500_000;
-  private static final long PEAK_WINDOW_NANOS = Nanos.ofSeconds(1);
+  private static final long CYCLE_MILLIS = 2000;
+  private static final long PROBE_MILLIS = 150;
+
+  /** Below this many writes in a cycle, too few would share an interval. */
+  private static final int MIN_CYCLE_WRITE_COUNT = 60;
+
+  private static final double MIN_RELATIVE_DIFFERENCE = 0.15;
+  private static final double MIN_STANDARD_DEVIATIONS = 2.5;
 
   private final Scheduler scheduler;
   private List<Runnable> tasks = new ArrayList<>();
   private long maxIntervalNanos;
   private long lastStartNanos;
   private int inFlightCount;
-  private int peakCount;
-  private int previousPeakCount;
-  private long windowEndNanos;
+  private boolean pacing;
+
+  // The measurements of the current cycle.
+  private long cycle;
+  private int probeWriteCount;
+  private int otherWriteCount;
+  private boolean concurrent;
+
+  /** Whether the previous cycle had enough concurrent writes for a probe. */
+  private boolean probing;
 
   WritePacer(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -35,17 +51,25 @@ final class WritePacer {
             ClusterSettings.MAX_WRITE_BATCH_DELAY.get(state), 0, ReplicationContext.TICK_NANOS);
   }
 
-  /** Counts a write that arrives (1) or is acknowledged or refused (-1). */
-  void addInFlight(int delta) {
-    inFlightCount += delta;
-    peakCount = Math.max(peakCount, inFlightCount);
+  void recordArrival() {
+    if (advanceCycle()) {
+      probeWriteCount++;
+    } else {
+      otherWriteCount++;
+    }
+    concurrent |= inFlightCount > 0;
+    inFlightCount++;
+  }
+
+  void recordCompletion() {
+    inFlightCount--;
   }
 
   long getIntervalNanos() {
-    return Math.clamp(
-        (Math.max(peakCount, previousPeakCount) - 1) * INTERVAL_PER_WRITE_NANOS,
-        0,
-        maxIntervalNanos);
+    if (advanceCycle() && probing) {
+      return maxIntervalNanos / 2;
+    }
+    return pacing ? maxIntervalNanos : 0;
   }
 
   /** Runs {@code task} with the next batch, which starts one interval after the previous one. */
@@ -61,13 +85,33 @@ final class WritePacer {
     }
   }
 
-  void tick() {
-    long nowNanos = scheduler.getNanos();
-    if (nowNanos >= windowEndNanos) {
-      windowEndNanos = nowNanos + PEAK_WINDOW_NANOS;
-      previousPeakCount = peakCount;
-      peakCount = inFlightCount;
+  /** Evaluates a cycle that has ended; returns whether the current one is in its probe. */
+  private boolean advanceCycle() {
+    long wallMillis = scheduler.getWallMillis();
+    long currentCycle = Math.floorDiv(wallMillis, CYCLE_MILLIS);
+    if (currentCycle != cycle) {
+      boolean busy =
+          currentCycle == cycle + 1
+              && concurrent
+              && probeWriteCount + otherWriteCount >= MIN_CYCLE_WRITE_COUNT;
+      pacing = busy && probing && !isRateDelayed();
+      probing = busy;
+      cycle = currentCycle;
+      probeWriteCount = 0;
+      otherWriteCount = 0;
+      concurrent = false;
     }
+    return Math.floorMod(wallMillis, CYCLE_MILLIS) < PROBE_MILLIS;
+  }
+
+  /** Returns whether significantly more writes arrived while the interval was shorter. */
+  private boolean isRateDelayed() {
+    double expectedCount = (double) otherWriteCount * PROBE_MILLIS / (CYCLE_MILLIS - PROBE_MILLIS);
+    double gain = pacing ? probeWriteCount - expectedCount : expectedCount - probeWriteCount;
+    return gain
+        > Math.max(
+            MIN_RELATIVE_DIFFERENCE * expectedCount,
+            MIN_STANDARD_DEVIATIONS * Math.sqrt(expectedCount));
   }
 
   private void startBatch() {

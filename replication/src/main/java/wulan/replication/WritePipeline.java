@@ -78,7 +78,7 @@ final class WritePipeline {
       return;
     }
     addInFlightBytes(write.bytes);
-    context.pacer.addInFlight(1);
+    context.pacer.recordArrival();
     queue.add(write);
     if (write.bytes > MAX_SHARED_TASK_BYTES) {
       resolveNextBatch();
@@ -384,7 +384,7 @@ final class WritePipeline {
 
   private void complete(PendingWrite write, WriteResponse.Outcome outcome) {
     addInFlightBytes(-write.bytes);
-    context.pacer.addInFlight(-1);
+    context.pacer.recordCompletion();
     write.complete(outcome);
   }
 

@@ -22,7 +22,6 @@ import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
-import wulan.runtime.Nanos;
 
 /** Versions, conditions, partial updates, dynamic mappings and limits on a healthy shard. */
 final class WriteSemanticsTest {
@@ -150,18 +149,6 @@ final class WriteSemanticsTest {
     assertThat(merges.stream().map(fixture::await))
         .containsOnly(new MaintenanceResponse.Outcome(1, null));
     assertThat(primary.getStore().getLastCommit().seqNo()).isZero();
-  }
-
-  @Test
-  void concurrentWritesShareFsyncs() {
-    for (int i = 0; i < 2000; i++) {
-      fixture.startWrite(primary, createIndexItem("id-" + i, "1"));
-      fixture.simulation.runFor(Nanos.ofMillis(1) / 2);
-    }
-    fixture.runForMillis(1100);
-
-    assertThat(primary.service.getStats().writtenOperationCount()).isEqualTo(2000);
-    assertThat(primary.service.getStats().walSyncCount()).isLessThan(300);
   }
 
   @Test

@@ -1,0 +1,68 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.replication.ShardFixture.createIndexItem;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Nanos;
+import wulan.state.Settings;
+import wulan.state.StateChange;
+
+/** Pacing saves fsyncs under independent writes, and spares clients that wait for each answer. */
+final class WritePacerTest {
+  private final ShardFixture fixture = new ShardFixture(5, 2);
+  private final DataNode primary = fixture.nodes.getFirst();
+
+  @Test
+  void independentWritesShareFsyncs() {
+    sendIndependentWrites(8);
+    ReplicationStats before = primary.service.getStats();
+
+    sendIndependentWrites(10);
+
+    ReplicationStats after = primary.service.getStats();
+    assertThat(after.walSyncCount() - before.walSyncCount())
+        .isLessThan((after.writtenOperationCount() - before.writtenOperationCount()) / 5);
+  }
+
+  @Test
+  void sequentialClientsKeepMostOfTheirThroughput() {
+    sendIndependentWrites(8);
+    countSequentialWrites(5);
+    int adaptiveCount = countSequentialWrites(4);
+    Settings settings =
+        new Settings(new TreeMap<>(Map.of("cluster.write.max_batch_delay", TextNode.valueOf("0"))));
+    fixture.master.commit(
+        builder -> builder.apply(new StateChange.PutSettings(settings, Settings.EMPTY)));
+
+    assertThat(adaptiveCount).isGreaterThan(countSequentialWrites(4) * 85 / 100);
+  }
+
+  private void sendIndependentWrites(int seconds) {
+    for (int i = 0; i < seconds * 1000; i++) {
+      fixture.startWrite(primary, createIndexItem("id-" + i % 10, "1"));
+      fixture.simulation.runFor((long) (fixture.simulation.getRandom().nextExponential() * 1e6));
+    }
+  }
+
+  /** Keeps four writes in flight, and returns how many complete. */
+  private int countSequentialWrites(int seconds) {
+    long endNanos = fixture.simulation.getNanos() + Nanos.ofSeconds(seconds);
+    List<ShardFixture.Reply<WriteResponse.Outcome>> replies = new ArrayList<>();
+    int count = 0;
+    while (fixture.simulation.getNanos() < endNanos) {
+      for (; replies.size() < 4; count++) {
+        replies.add(fixture.startWrite(primary, createIndexItem("id-" + count % 10, "1")));
+      }
+      fixture.waitUntil(() -> replies.stream().anyMatch(reply -> reply.done));
+      replies.removeIf(reply -> reply.done);
+    }
+    return count;
+  }
+}
