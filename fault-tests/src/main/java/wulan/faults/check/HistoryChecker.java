@@ -1,0 +1,44 @@
+package wulan.faults.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import wulan.faults.check.Violation.Rule;
+import wulan.faults.history.Event;
+import wulan.faults.history.Event.MetadataChange;
+import wulan.faults.history.Event.Recovery;
+import wulan.faults.history.History;
+
+/** Checks a recorded history against the promises of docs/guarantees.md. */
+public final class HistoryChecker {
+  private static final Set<Integer> OVERLOAD_AND_OUTAGE_STATUSES = Set.of(429, 503, 504);
+
+  private HistoryChecker() {}
+
+  public static List<Violation> findViolations(History history) {
+    List<Violation> violations = new ArrayList<>();
+    new DocumentCheck(history, violations).checkDocuments();
+    StateCheck.checkVersions(history, violations);
+    StateCheck.checkMetadata(history, violations);
+    for (Event event : history.events()) {
+      if (event instanceof Recovery recovery && !recovery.succeeded()) {
+        violations.add(Violation.of(Rule.NO_RECOVERY, recovery.problem()));
+      } else if (isUnexpectedError(event)) {
+        violations.add(
+            Violation.of(
+                Rule.UNEXPECTED_ERROR,
+                "a valid request received status " + event.call().status(),
+                event));
+      }
+    }
+    return violations;
+  }
+
+  /** A repeated metadata change may find that an earlier attempt took effect, which is a 4xx. */
+  private static boolean isUnexpectedError(Event event) {
+    int status = event.call().status();
+    return !event.succeeded()
+        && status >= (event instanceof MetadataChange ? 500 : 400)
+        && !OVERLOAD_AND_OUTAGE_STATUSES.contains(status);
+  }
+}

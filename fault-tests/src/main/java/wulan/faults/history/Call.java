@@ -1,0 +1,31 @@
+package wulan.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+
+/**
+ * One HTTP request and the status of its response. Times are microseconds since the recording
+ * began.
+ *
+ * @param node the base URL that the request was sent to
+ * @param scheduledMicros when the open loop intended to send it; latency counts from here
+ * @param status the HTTP status, {@link #NOT_SENT} or {@link #NO_RESPONSE}
+ * @param error the error's type and reason; empty if there is none
+ */
+public record Call(
+    String node, long scheduledMicros, long startMicros, long endMicros, int status, String error) {
+  /** No connection was established, so the node never received the request. */
+  public static final int NOT_SENT = -1;
+
+  /** The connection broke or the client's timeout expired. */
+  public static final int NO_RESPONSE = 0;
+
+  @JsonIgnore
+  public long getLatencyMicros() {
+    return endMicros - scheduledMicros;
+  }
+
+  /** Returns the call of one item of a bulk or multi-get request. */
+  public Call withStatus(int itemStatus, String itemError) {
+    return new Call(node, scheduledMicros, startMicros, endMicros, itemStatus, itemError);
+  }
+}

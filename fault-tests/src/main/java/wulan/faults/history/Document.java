@@ -1,0 +1,9 @@
+package wulan.faults.history;
+
+/**
+ * A document as a get or a search returned it.
+ *
+ * @param writeId the unique number of the last write
+ * @param baseWriteId the unique number of the last write that was not a partial update
+ */
+public record Document(Key key, Revision revision, long writeId, long baseWriteId) {}

@@ -1,0 +1,149 @@
+package wulan.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A request and its response. Each item of a bulk or multi-get request is one event. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Event.Write.class),
+  @JsonSubTypes.Type(Event.Get.class),
+  @JsonSubTypes.Type(Event.Search.class),
+  @JsonSubTypes.Type(Event.Refresh.class),
+  @JsonSubTypes.Type(Event.CopyScan.class),
+  @JsonSubTypes.Type(Event.StatePoll.class),
+  @JsonSubTypes.Type(Event.MetadataChange.class),
+  @JsonSubTypes.Type(Event.MetadataRead.class),
+  @JsonSubTypes.Type(Event.Recovery.class)
+})
+public sealed interface Event {
+  Call call();
+
+  /** Returns whether the request received a complete and definite answer. */
+  boolean succeeded();
+
+  /** The operation of a {@link Write}. */
+  enum WriteKind {
+    INDEX,
+    CREATE,
+    UPDATE,
+    DELETE,
+    COMPARE_AND_SET,
+    /** An index operation at external version 1. */
+    PUBLISH,
+    /** A delete at external version 2. */
+    SELL,
+    /** An index operation at external version 1, sent after the sale was acknowledged. */
+    REPUBLISH;
+
+    public boolean isDelete() {
+      return this == DELETE || this == SELL;
+    }
+  }
+
+  /** What the response says of a {@link Write}. */
+  enum Outcome {
+    /** Applied to an absent document: {@code created} or {@code not_found}. */
+    APPLIED_TO_ABSENT,
+    /** Applied to an existing document: {@code updated} or {@code deleted}. */
+    APPLIED_TO_EXISTING,
+    CONFLICT,
+    /** An update found no document. */
+    MISSING,
+    /** Reported as definitely not applied. */
+    FAILED,
+    UNKNOWN
+  }
+
+  /**
+   * A write of one document.
+   *
+   * @param expectedVersion the version whose sequence number a compare-and-set names, otherwise 0
+   * @param refreshed whether the request had {@code refresh} and no copy was reported as failed
+   * @param revision non-null if the write was acknowledged
+   */
+  record Write(
+      Call call,
+      Key key,
+      long writeId,
+      WriteKind kind,
+      long expectedVersion,
+      Outcome outcome,
+      boolean refreshed,
+      @Nullable Revision revision)
+      implements Event {
+    @Override
+    public boolean succeeded() {
+      return outcome != Outcome.FAILED && outcome != Outcome.UNKNOWN;
+    }
+  }
+
+  /** A realtime get; {@code document} is null if it failed or found nothing. */
+  record Get(Call call, Key key, boolean succeeded, @Nullable Document document) implements Event {}
+
+  /** The {@code _shards} object, and the shard count that the index was created with. */
+  record ShardCounts(int expectedTotal, int total, int successful, int failed, int reasonCount) {}
+
+  /** A search for all documents of {@code group}. */
+  record Search(
+      Call call,
+      int group,
+      ShardCounts shards,
+      boolean timedOut,
+      long totalHits,
+      List<Document> hits)
+      implements Event {
+    @Override
+    public boolean succeeded() {
+      return call.status() == 200 && shards.failed() == 0 && !timedOut;
+    }
+  }
+
+  /** An explicit refresh; it succeeded if no shard was reported as failed. */
+  record Refresh(Call call, boolean succeeded) implements Event {}
+
+  /** All documents of one shard copy, read after the final refresh. */
+  record CopyScan(Call call, int shardNumber, String nodeName, List<Document> documents)
+      implements Event {
+    @Override
+    public boolean succeeded() {
+      return true;
+    }
+  }
+
+  /** A read of the state that a node has applied. Polls of one node never overlap. */
+  record StatePoll(Call call, String clusterUuid, long version, String hash, String masterId)
+      implements Event {
+    @Override
+    public boolean succeeded() {
+      return call.status() == 200;
+    }
+  }
+
+  /**
+   * The creation or deletion of an index, or the addition of a field.
+   *
+   * @param name {@code INDEX} or {@code INDEX/FIELD}
+   */
+  record MetadataChange(Call call, String name, boolean deletion, boolean succeeded)
+      implements Event {}
+
+  /** The indices and fields that a node reported, named as in {@link MetadataChange}. */
+  record MetadataRead(Call call, Set<String> names) implements Event {
+    @Override
+    public boolean succeeded() {
+      return call.status() == 200;
+    }
+  }
+
+  /** The wait for green and the final reads; {@code problem} is empty if they finished in time. */
+  record Recovery(Call call, String problem) implements Event {
+    @Override
+    public boolean succeeded() {
+      return problem.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package wulan.faults.history;
+
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The events of a recording, sorted by start time. The file format is one JSON object a line. */
+public record History(List<Event> events) {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  public History {
+    events =
+        events.stream()
+            .sorted(Comparator.comparingLong(event -> event.call().startMicros()))
+            .toList();
+  }
+
+  public static History read(Path file) throws IOException {
+    try (MappingIterator<Event> iterator =
+        MAPPER.readerFor(Event.class).readValues(file.toFile())) {
+      return new History(iterator.readAll());
+    }
+  }
+
+  public void write(Path file) throws IOException {
+    try (SequenceWriter writer =
+        MAPPER.writerFor(Event.class).withRootValueSeparator("\n").writeValues(file.toFile())) {
+      writer.writeAll(events);
+    }
+  }
+
+  public <T extends Event> List<T> select(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Returns the events whose call matches {@code predicate}. */
+  public History filter(Predicate<Call> predicate) {
+    return new History(events.stream().filter(event -> predicate.test(event.call())).toList());
+  }
+
+  /** Returns the events that started in {@code [fromMicros, toMicros)}. */
+  public History slice(long fromMicros, long toMicros) {
+    return filter(call -> call.startMicros() >= fromMicros && call.startMicros() < toMicros);
+  }
+}

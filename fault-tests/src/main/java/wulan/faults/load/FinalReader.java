@@ -1,0 +1,82 @@
+package wulan.faults.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import wulan.faults.history.Event.CopyScan;
+import wulan.faults.history.Event.Get;
+import wulan.faults.history.Event.Write;
+import wulan.faults.history.Key;
+import wulan.faults.load.HttpSession.Response;
+import wulan.faults.load.IndexClient.Edit;
+
+/** Reads every key and every copy once the load has stopped, repeating the requests that fail. */
+final class FinalReader {
+  private static final int BATCH_SIZE = 500;
+
+  /** A write whose client timed out can still apply between the scans of two copies. */
+  private static final int MAX_SCAN_COUNT = 3;
+
+  private final HttpSession session;
+  private final WorkloadOptions options;
+  private final IndexClient client;
+  private final Deadline deadline;
+
+  FinalReader(HttpSession session, WorkloadOptions options, Deadline deadline) {
+    this.session = session;
+    this.options = options;
+    this.client = new IndexClient(session, options);
+    this.deadline = deadline;
+  }
+
+  void readAll(List<Edit> finalEdits) throws TimeoutException {
+    Stream<Key> keys =
+        session.recording.getHistory().select(Write.class).stream().map(Write::key).distinct();
+    for (List<Key> batch : keys.gather(Gatherers.windowFixed(BATCH_SIZE)).toList()) {
+      deadline.waitUntil(
+          () -> client.sendMultiGet(batch).stream().allMatch(Get::succeeded),
+          () -> "the final gets");
+    }
+    finalEdits.stream().gather(Gatherers.windowFixed(BATCH_SIZE)).forEach(client::sendBulk);
+    List<CopyScan> scans = new ArrayList<>();
+    int scanCount = 0;
+    do {
+      deadline.waitUntil(
+          () -> client.sendRefresh().succeeded() && scanCopies(scans),
+          () -> "the final refresh and the scan of every copy");
+    } while (++scanCount < MAX_SCAN_COUNT && !areCopiesEqual(scans));
+    scans.forEach(session.recording::addEvent);
+  }
+
+  /** Replaces the content of {@code scans}, and returns whether every copy was read. */
+  private boolean scanCopies(List<CopyScan> scans) {
+    scans.clear();
+    Response response =
+        session.sendGet("/_cat/shards/" + options.indexName + "?format=json&h=shard,state,node");
+    for (JsonNode copy : response.json()) {
+      if (List.of("STARTED", "RELOCATING").contains(copy.path("state").asText())) {
+        // A relocating copy's node is followed by its target.
+        CopyScan scan =
+            client.scanCopy(
+                copy.path("shard").asInt(), copy.path("node").asText().split(" -> ")[0]);
+        if (scan == null) {
+          return false;
+        }
+        scans.add(scan);
+      }
+    }
+    return scans.size() >= options.shardCount * (options.replicaCount + 1);
+  }
+
+  private boolean areCopiesEqual(List<CopyScan> scans) {
+    return scans.stream()
+            .map(scan -> Map.entry(scan.shardNumber(), scan.documents()))
+            .distinct()
+            .count()
+        == options.shardCount;
+  }
+}

@@ -1,0 +1,286 @@
+package wulan.faults.load;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import wulan.faults.history.Call;
+import wulan.faults.history.Document;
+import wulan.faults.history.Event.CopyScan;
+import wulan.faults.history.Event.Get;
+import wulan.faults.history.Event.Outcome;
+import wulan.faults.history.Event.Refresh;
+import wulan.faults.history.Event.Search;
+import wulan.faults.history.Event.ShardCounts;
+import wulan.faults.history.Event.Write;
+import wulan.faults.history.Event.WriteKind;
+import wulan.faults.history.Key;
+import wulan.faults.history.Revision;
+import wulan.faults.load.HttpSession.Response;
+
+/** Sends document requests for the workload's index and records them. Confined to one thread. */
+final class IndexClient {
+  /**
+   * A write that has not been sent yet.
+   *
+   * @param expected the revision that a compare-and-set names
+   */
+  record Edit(Key key, long writeId, WriteKind kind, @Nullable Revision expected) {}
+
+  static final String MAPPINGS =
+      """
+      {"properties": {"key": {"type": "keyword"}, "group": {"type": "keyword"}, "title": {"type": "text"},
+        "write_id": {"type": "long"}, "base_write_id": {"type": "long"}}}""";
+
+  private static final String TIMEOUT_PARAMETER = "timeout=30s";
+  private static final int SCAN_PAGE_SIZE = 5000;
+
+  private final HttpSession session;
+  private final String indexPath;
+  private final int shardCount;
+
+  IndexClient(HttpSession session, WorkloadOptions options) {
+    this.session = session;
+    this.indexPath = "/" + options.indexName;
+    this.shardCount = options.shardCount;
+  }
+
+  /** Sends one write; {@code refresh} is the value of that parameter. */
+  Write sendWrite(Edit edit, String refresh) {
+    String endpoint =
+        switch (edit.kind) {
+          case CREATE -> "/_create/";
+          case UPDATE -> "/_update/";
+          default -> "/_doc/";
+        };
+    StringBuilder path =
+        new StringBuilder(
+            indexPath + endpoint + edit.key + "?" + TIMEOUT_PARAMETER + "&refresh=" + refresh);
+    createConditions(edit)
+        .forEach((name, value) -> path.append('&').append(name).append('=').append(value));
+    Response response =
+        session.sendRequest(
+            edit.kind.isDelete() ? "DELETE" : "POST", path.toString(), createBody(edit));
+    return recordWrite(edit, response.call(), response.json(), !refresh.equals("false"));
+  }
+
+  List<Write> sendBulk(List<Edit> edits) {
+    StringBuilder body = new StringBuilder();
+    for (Edit edit : edits) {
+      body.append("{\"")
+          .append(getBulkAction(edit))
+          .append("\":{\"_id\":\"")
+          .append(edit.key)
+          .append('"');
+      createConditions(edit)
+          .forEach(
+              (name, value) ->
+                  body.append(",\"").append(name).append("\":\"").append(value).append('"'));
+      body.append("}}\n").append(createBody(edit));
+    }
+    Response response =
+        session.sendRequest("POST", indexPath + "/_bulk?" + TIMEOUT_PARAMETER, body.toString());
+    List<Write> writes = new ArrayList<>();
+    for (Edit edit : edits) {
+      JsonNode item = response.json().path("items").path(writes.size()).path(getBulkAction(edit));
+      Call call =
+          response.isOk()
+              ? response
+                  .call()
+                  .withStatus(item.path("status").asInt(500), HttpSession.describeError(item))
+              : response.call();
+      writes.add(recordWrite(edit, call, item, false));
+    }
+    return writes;
+  }
+
+  Get sendGet(Key key) {
+    Response response = session.sendGet(indexPath + "/_doc/" + key);
+    return recordGet(key, response.call(), response.json());
+  }
+
+  List<Get> sendMultiGet(List<Key> keys) {
+    Response response =
+        session.sendRequest(
+            "POST",
+            indexPath + "/_mget",
+            keys.stream()
+                .map(key -> "\"" + key + "\"")
+                .collect(Collectors.joining(",", "{\"ids\":[", "]}")));
+    List<Get> gets = new ArrayList<>();
+    for (Key key : keys) {
+      JsonNode item = response.json().path("docs").path(gets.size());
+      gets.add(
+          recordGet(
+              key,
+              response.isOk()
+                  ? response.call().withStatus(200, HttpSession.describeError(item))
+                  : response.call(),
+              item));
+    }
+    return gets;
+  }
+
+  /**
+   * Searches for all documents of {@code group}; {@code clauses} are further members of the body.
+   */
+  void sendSearch(int group, String clauses) {
+    Response response =
+        session.sendRequest(
+            "POST",
+            indexPath + "/_search",
+            """
+        {"size": 100, "version": true, "seq_no_primary_term": true, "query": {"term": {"group": "%d"}}%s}"""
+                .formatted(group, clauses));
+    JsonNode shards = response.json().path("_shards");
+    session.recording.addEvent(
+        new Search(
+            response.call(),
+            group,
+            new ShardCounts(
+                shardCount,
+                shards.path("total").asInt(),
+                shards.path("successful").asInt(),
+                shards.path("failed").asInt(),
+                shards.path("failures").size()),
+            response.json().path("timed_out").asBoolean(),
+            response.json().at("/hits/total/value").asLong(),
+            parseHits(response)));
+  }
+
+  Refresh sendRefresh() {
+    Response response = session.sendRequest("POST", indexPath + "/_refresh", "");
+    return session.recording.addEvent(
+        new Refresh(response.call(), response.isOk() && hasNoShardFailure(response.json())));
+  }
+
+  /** Reads one copy without recording it. Returns null if a request fails. */
+  @Nullable CopyScan scanCopy(int shardNumber, String nodeName) {
+    List<Document> documents = new ArrayList<>();
+    while (true) {
+      Response response =
+          session.sendRequest(
+              "POST",
+              indexPath
+                  + "/_search?preference=_shards:"
+                  + shardNumber
+                  + "%7C_only_nodes:"
+                  + nodeName,
+              """
+          {"size": %d, "version": true, "seq_no_primary_term": true, "sort": ["key"], "search_after": ["%s"]}"""
+                  .formatted(SCAN_PAGE_SIZE, documents.isEmpty() ? "" : documents.getLast().key()));
+      if (!response.isOk() || !hasNoShardFailure(response.json())) {
+        return null;
+      }
+      List<Document> page = parseHits(response);
+      documents.addAll(page);
+      if (page.size() < SCAN_PAGE_SIZE) {
+        return new CopyScan(response.call(), shardNumber, nodeName, documents);
+      }
+    }
+  }
+
+  private static String getBulkAction(Edit edit) {
+    return switch (edit.kind) {
+      case CREATE -> "create";
+      case UPDATE -> "update";
+      default -> edit.kind.isDelete() ? "delete" : "index";
+    };
+  }
+
+  private static Map<String, Object> createConditions(Edit edit) {
+    return switch (edit.kind) {
+      case COMPARE_AND_SET ->
+          Map.of(
+              "if_seq_no",
+              requireNonNull(edit.expected).seqNo(),
+              "if_primary_term",
+              edit.expected.primaryTerm());
+      case PUBLISH, REPUBLISH -> Map.of("version_type", "external", "version", 1);
+      case SELL -> Map.of("version_type", "external", "version", 2);
+      default -> Map.of();
+    };
+  }
+
+  private static String createBody(Edit edit) {
+    if (edit.kind.isDelete()) {
+      return "";
+    } else if (edit.kind == WriteKind.UPDATE) {
+      return "{\"doc\": {\"write_id\": " + edit.writeId + "}}\n";
+    }
+    return """
+        {"key": "%s", "group": "%d", "title": "sepeda motor bekas %d", "write_id": %d, "base_write_id": %d}
+        """
+        .formatted(edit.key, edit.key.group(), edit.writeId, edit.writeId, edit.writeId);
+  }
+
+  private Write recordWrite(Edit edit, Call call, JsonNode json, boolean refresh) {
+    Outcome outcome =
+        switch (json.path("result").asText()) {
+          case "created", "not_found" -> Outcome.APPLIED_TO_ABSENT;
+          case "updated", "deleted" -> Outcome.APPLIED_TO_EXISTING;
+          default -> classifyError(call);
+        };
+    Revision revision = json.has("result") ? parseRevision(json) : null;
+    return session.recording.addEvent(
+        new Write(
+            call,
+            edit.key,
+            edit.writeId,
+            edit.kind,
+            edit.expected == null ? 0 : edit.expected.version(),
+            outcome,
+            refresh && revision != null && hasNoShardFailure(json),
+            revision));
+  }
+
+  /** Follows the table of failed writes in docs/documents.md. */
+  private static Outcome classifyError(Call call) {
+    if (call.error().startsWith("version_conflict_engine_exception")) {
+      return Outcome.CONFLICT;
+    } else if (call.error().startsWith("document_missing_exception")) {
+      return Outcome.MISSING;
+    }
+    return call.status() == Call.NOT_SENT
+            || call.status() / 100 == 4
+            || call.error().startsWith("unavailable_shards_exception")
+        ? Outcome.FAILED
+        : Outcome.UNKNOWN;
+  }
+
+  private Get recordGet(Key key, Call call, JsonNode json) {
+    return session.recording.addEvent(
+        new Get(
+            call,
+            key,
+            json.has("found"),
+            json.path("found").asBoolean() ? parseDocument(json) : null));
+  }
+
+  private static boolean hasNoShardFailure(JsonNode json) {
+    return json.at("/_shards/failed").asInt() == 0;
+  }
+
+  private static List<Document> parseHits(Response response) {
+    return response.json().at("/hits/hits").valueStream().map(IndexClient::parseDocument).toList();
+  }
+
+  private static Document parseDocument(JsonNode json) {
+    return new Document(
+        Key.parse(json.path("_id").asText()),
+        parseRevision(json),
+        json.at("/_source/write_id").asLong(),
+        json.at("/_source/base_write_id").asLong());
+  }
+
+  private static Revision parseRevision(JsonNode json) {
+    return new Revision(
+        json.path("_version").asLong(),
+        json.path("_seq_no").asLong(),
+        json.path("_primary_term").asLong());
+  }
+}

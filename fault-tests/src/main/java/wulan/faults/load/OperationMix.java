@@ -1,0 +1,147 @@
+package wulan.faults.load;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import wulan.faults.history.Document;
+import wulan.faults.history.Event.Write;
+import wulan.faults.history.Event.WriteKind;
+import wulan.faults.history.Key;
+import wulan.faults.load.IndexClient.Edit;
+
+/**
+ * Chooses operations and keys. Thread-safe. A few contended keys receive every kind of write; new
+ * keys are written once, so that a lost write is not overwritten; listings are published, sold, and
+ * then published again with an older external version.
+ */
+final class OperationMix {
+  private static final int CONTENDED_GROUP_COUNT = 8;
+  private static final int GROUP_SIZE = 16;
+  private static final int FIRST_LISTING_GROUP = 1_000_000_000;
+  private static final int BULK_SIZE = 8;
+  private static final List<WriteKind> CONTENDED_KINDS =
+      List.of(
+          WriteKind.INDEX,
+          WriteKind.INDEX,
+          WriteKind.INDEX,
+          WriteKind.UPDATE,
+          WriteKind.UPDATE,
+          WriteKind.UPDATE,
+          WriteKind.CREATE,
+          WriteKind.DELETE);
+
+  private final AtomicLong lastWriteId = new AtomicLong();
+  private final AtomicInteger keyCount = new AtomicInteger(CONTENDED_GROUP_COUNT * GROUP_SIZE);
+  private final AtomicInteger listingCount = new AtomicInteger();
+  private final List<Key> soldKeys = Collections.synchronizedList(new ArrayList<>());
+
+  /**
+   * Runs one operation. Dependent requests go through {@code otherClient}, which is usually another
+   * node.
+   */
+  void runOperation(RandomGenerator random, IndexClient client, IndexClient otherClient) {
+    int percentile = random.nextInt(100);
+    if (percentile < 25) {
+      client.sendWrite(chooseEdit(random), "false");
+    } else if (percentile < 31) {
+      client.sendBulk(Stream.generate(() -> chooseEdit(random)).limit(BULK_SIZE).toList());
+    } else if (percentile < 43) {
+      Document document = client.sendGet(chooseContendedKey(random)).document();
+      if (document != null) {
+        Edit edit =
+            new Edit(
+                document.key(),
+                lastWriteId.incrementAndGet(),
+                WriteKind.COMPARE_AND_SET,
+                document.revision());
+        if (random.nextBoolean()) {
+          otherClient.sendWrite(edit, "false");
+        } else {
+          otherClient.sendBulk(List.of(edit));
+        }
+      }
+    } else if (percentile < 46) {
+      sellListing(client, otherClient);
+    } else if (percentile < 49) {
+      if (!soldKeys.isEmpty()) {
+        client.sendWrite(
+            createEdit(soldKeys.get(random.nextInt(soldKeys.size())), WriteKind.REPUBLISH),
+            "false");
+      }
+    } else if (percentile < 51) {
+      Write write =
+          client.sendWrite(chooseEdit(random), random.nextBoolean() ? "true" : "wait_for");
+      otherClient.sendSearch(write.key().group(), "");
+    } else if (percentile < 53) {
+      client.sendRefresh();
+      otherClient.sendSearch(chooseReadKey(random).group(), "");
+    } else if (percentile < 73) {
+      client.sendGet(chooseReadKey(random));
+    } else if (percentile < 75) {
+      client.sendMultiGet(Stream.generate(() -> chooseReadKey(random)).limit(BULK_SIZE).toList());
+    } else {
+      client.sendSearch(
+          chooseReadKey(random).group(),
+          random.nextBoolean() ? "" : ", \"sort\": [{\"write_id\": \"desc\"}]");
+    }
+  }
+
+  /**
+   * Returns writes that reveal what gets cannot: the version of a deleted contended key, and
+   * whether each sold listing still has its tombstone.
+   */
+  List<Edit> createFinalEdits() {
+    return Stream.concat(
+            IntStream.range(0, CONTENDED_GROUP_COUNT * GROUP_SIZE)
+                .mapToObj(number -> createEdit(createKey(0, number), WriteKind.CREATE)),
+            List.copyOf(soldKeys).stream().map(key -> createEdit(key, WriteKind.REPUBLISH)))
+        .toList();
+  }
+
+  private void sellListing(IndexClient client, IndexClient otherClient) {
+    Key key = createKey(FIRST_LISTING_GROUP, listingCount.getAndIncrement());
+    if (client.sendWrite(createEdit(key, WriteKind.PUBLISH), "false").succeeded()
+        && otherClient.sendWrite(createEdit(key, WriteKind.SELL), "false").succeeded()) {
+      soldKeys.add(key);
+      client.sendGet(key);
+    }
+  }
+
+  private Edit chooseEdit(RandomGenerator random) {
+    return random.nextInt(3) == 0
+        ? createEdit(createKey(0, keyCount.getAndIncrement()), WriteKind.CREATE)
+        : createEdit(
+            chooseContendedKey(random),
+            CONTENDED_KINDS.get(random.nextInt(CONTENDED_KINDS.size())));
+  }
+
+  private Key chooseReadKey(RandomGenerator random) {
+    return switch (random.nextInt(8)) {
+      case 0 -> createKey(FIRST_LISTING_GROUP, chooseRecentNumber(random, listingCount.get() + 1));
+      case 1, 2 -> createKey(0, chooseRecentNumber(random, keyCount.get()));
+      default -> chooseContendedKey(random);
+    };
+  }
+
+  private static Key chooseContendedKey(RandomGenerator random) {
+    return createKey(0, chooseRecentNumber(random, CONTENDED_GROUP_COUNT * GROUP_SIZE));
+  }
+
+  /** Returns a number below {@code count}, skewed toward the highest. */
+  private static int chooseRecentNumber(RandomGenerator random, int count) {
+    return count - 1 - (int) (count * Math.pow(random.nextDouble(), 3));
+  }
+
+  private static Key createKey(int firstGroup, int number) {
+    return new Key(firstGroup + number / GROUP_SIZE, number % GROUP_SIZE);
+  }
+
+  private Edit createEdit(Key key, WriteKind kind) {
+    return new Edit(key, lastWriteId.incrementAndGet(), kind, null);
+  }
+}

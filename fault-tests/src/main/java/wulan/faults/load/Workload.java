@@ -1,0 +1,209 @@
+package wulan.faults.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import wulan.faults.history.Call;
+import wulan.faults.history.Event.Recovery;
+import wulan.faults.history.History;
+import wulan.faults.load.HttpSession.Response;
+
+/**
+ * Sends an open-loop load to every node, whatever its state, and records the history. Each
+ * operation runs on its own virtual thread. The public methods are called by one thread.
+ */
+public final class Workload implements AutoCloseable {
+  private static final int METADATA_CHANGES_PER_SECOND = 4;
+  private static final int METADATA_READS_PER_SECOND = 8;
+  private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final List<String> nodes;
+  private final WorkloadOptions options;
+  private final Recording recording = new Recording();
+  private final OperationMix mix = new OperationMix();
+  private final MetadataClient metadataClient;
+  private final ExecutorService executor =
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofVirtual()
+              .uncaughtExceptionHandler((_, exception) -> this.clientFailure = exception)
+              .factory());
+  private final List<Thread> generators = new ArrayList<>();
+  private volatile boolean stopped;
+  private volatile @Nullable Throwable clientFailure;
+
+  /** {@code nodes} are base URLs. */
+  public Workload(List<String> nodes, WorkloadOptions options) {
+    this.nodes = nodes;
+    this.options = options;
+    this.metadataClient = new MetadataClient(options);
+  }
+
+  public Recording getRecording() {
+    return recording;
+  }
+
+  /** Creates the index, waits until every node reports green, and starts the load. */
+  public void startLoad() throws TimeoutException {
+    createIndex();
+    waitUntilGreen(createDeadline());
+    SplittableRandom random = new SplittableRandom(options.seed);
+    startGenerator(
+        options.operationsPerSecond,
+        random.split(),
+        (session, operationRandom) ->
+            mix.runOperation(
+                operationRandom,
+                new IndexClient(session, options),
+                new IndexClient(new HttpSession(recording, chooseNode(operationRandom)), options)));
+    startGenerator(
+        METADATA_CHANGES_PER_SECOND,
+        random.split(),
+        (session, _) -> metadataClient.changeMetadata(session));
+    startGenerator(
+        METADATA_READS_PER_SECOND,
+        random.split(),
+        (session, _) -> metadataClient.readMetadata(session));
+    for (String node : nodes) {
+      executor.execute(
+          () -> {
+            while (!stopped) {
+              MetadataClient.pollState(new HttpSession(recording, node));
+              LockSupport.parkNanos(STATE_POLL_INTERVAL.toNanos());
+            }
+          });
+    }
+  }
+
+  /** Waits until every node reports green and counts all of {@code nodes}. */
+  public void waitUntilGreen() throws TimeoutException {
+    waitUntilGreen(createDeadline());
+  }
+
+  /** Stops the load, waits for its responses and for green, and reads every key and copy. */
+  public History finishHistory() throws InterruptedException {
+    stopGenerators();
+    executor.close();
+    if (clientFailure != null) {
+      throw new IllegalStateException(
+          "a client thread failed, so the history is incomplete", clientFailure);
+    }
+    long startMicros = recording.getTimeMicros();
+    String problem = "";
+    try {
+      Deadline deadline = createDeadline();
+      waitUntilGreen(deadline);
+      new FinalReader(new HttpSession(recording, nodes.getLast()), options, deadline)
+          .readAll(mix.createFinalEdits());
+      for (String node : nodes) {
+        deadline.waitUntil(
+            () -> metadataClient.readMetadata(new HttpSession(recording, node)).succeeded(),
+            () -> "the mappings of " + node);
+      }
+    } catch (TimeoutException exception) {
+      problem = exception.toString();
+    }
+    recording.addEvent(
+        new Recovery(
+            new Call(nodes.getLast(), startMicros, startMicros, recording.getTimeMicros(), 200, ""),
+            problem));
+    return recording.getHistory();
+  }
+
+  /** Deletes the indices that this workload created. */
+  public void deleteIndices() {
+    new HttpSession(recording, nodes.getLast())
+        .sendRequest("DELETE", "/" + options.indexName + "," + options.indexName + "-*", "");
+  }
+
+  @Override
+  public void close() {
+    stopped = true;
+    executor.shutdownNow();
+    recording.close();
+  }
+
+  private void createIndex() throws TimeoutException {
+    HttpSession session = new HttpSession(recording, nodes.getLast());
+    createDeadline()
+        .waitUntil(
+            () ->
+                session.sendGet("/_cluster/health").json().path("number_of_nodes").asInt()
+                    >= nodes.size(),
+            () -> nodes.size() + " nodes to join: " + session.sendGet("/_cluster/health"));
+    Response response =
+        session.sendRequest(
+            "PUT",
+            "/" + options.indexName,
+            """
+        {"settings": {"number_of_shards": %d, "number_of_replicas": %d}, "mappings": %s}"""
+                .formatted(options.shardCount, options.replicaCount, IndexClient.MAPPINGS));
+    if (!response.json().path("acknowledged").asBoolean()) {
+      throw new IllegalStateException(
+          "could not create index " + options.indexName + ": " + response);
+    }
+  }
+
+  private void waitUntilGreen(Deadline deadline) throws TimeoutException {
+    for (String node : nodes) {
+      HttpSession session = new HttpSession(recording, node);
+      deadline.waitUntil(
+          () -> isGreen(session.sendGet("/_cluster/health").json()),
+          () ->
+              "green: "
+                  + session.sendGet("/_cluster/health")
+                  + ", "
+                  + session.sendGet("/_cluster/allocation/explain").json());
+    }
+  }
+
+  private boolean isGreen(JsonNode health) {
+    return health.path("status").asText().equals("green")
+        && health.path("discovered_cluster_manager").asBoolean()
+        && health.path("number_of_nodes").asInt() >= nodes.size();
+  }
+
+  private void startGenerator(
+      int operationsPerSecond,
+      SplittableRandom random,
+      BiConsumer<HttpSession, RandomGenerator> operation) {
+    generators.add(
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  long startMicros = recording.getTimeMicros();
+                  for (long count = 0; !stopped; count++) {
+                    long scheduledMicros = startMicros + count * 1_000_000 / operationsPerSecond;
+                    LockSupport.parkNanos((scheduledMicros - recording.getTimeMicros()) * 1000);
+                    HttpSession session =
+                        new HttpSession(recording, chooseNode(random), scheduledMicros);
+                    RandomGenerator operationRandom = random.split();
+                    executor.execute(() -> operation.accept(session, operationRandom));
+                  }
+                }));
+  }
+
+  private void stopGenerators() throws InterruptedException {
+    stopped = true;
+    for (Thread generator : generators) {
+      generator.join();
+    }
+  }
+
+  private String chooseNode(RandomGenerator random) {
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  private Deadline createDeadline() {
+    return new Deadline(Duration.ofSeconds(options.recoveryTimeoutSeconds));
+  }
+}
