@@ -8,6 +8,9 @@ interface BucketCollector {
   /** The ordinal of a parent bucket without documents. */
   int EMPTY_BUCKET = Integer.MAX_VALUE;
 
+  /** The ordinal of a histogram's bucket without documents, under which no term is listed. */
+  int GAP_BUCKET = Integer.MAX_VALUE - 1;
+
   void beginSegment(Segment segment) throws IOException;
 
   /** Takes a non-empty batch, which it does not change. */

@@ -45,12 +45,13 @@ abstract class FixedBucketsCollector implements BucketCollector {
 
   final List<Bucket> buildBuckets(int parent) throws IOException {
     List<Bucket> buckets = new ArrayList<>(bucketsPerParent);
+    int emptyOrdinal = parent == GAP_BUCKET ? GAP_BUCKET : EMPTY_BUCKET;
     for (long index = 0; index < bucketsPerParent; index++) {
       long ordinal = (long) parent * bucketsPerParent + index;
       long count = ordinal < counts.length ? counts[(int) ordinal] : 0;
       buckets.add(
           context.createBucket(
-              index, count, 0, children.buildResults(count == 0 ? EMPTY_BUCKET : (int) ordinal)));
+              index, count, 0, children.buildResults(count == 0 ? emptyOrdinal : (int) ordinal)));
     }
     return buckets;
   }

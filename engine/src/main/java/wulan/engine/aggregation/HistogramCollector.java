@@ -44,14 +44,18 @@ final class HistogramCollector implements BucketCollector {
             "histogram",
             isDate ? ValueReader.Usage.DATES : ValueReader.Usage.NUMBERS);
     table = new BucketTable(context);
-    minBound = reader.parseNumber(type.extendedBounds().min(), Double.POSITIVE_INFINITY);
-    maxBound = reader.parseNumber(type.extendedBounds().max(), Double.NEGATIVE_INFINITY);
+    double min = reader.parseNumber(type.extendedBounds().min(), Double.POSITIVE_INFINITY);
+    double max = reader.parseNumber(type.extendedBounds().max(), Double.NEGATIVE_INFINITY);
+    // OpenSearch rounds the extended bounds of dates first, and adds the offset afterwards.
+    double offset = rounding instanceof Rounding.Date date ? (double) date.offsetMillis() : 0;
+    minBound = min + offset;
+    maxBound = max + offset;
     double hardMin = reader.parseNumber(type.hardBounds().min(), Double.NEGATIVE_INFINITY);
     double hardMax = reader.parseNumber(type.hardBounds().max(), Double.POSITIVE_INFINITY);
-    if (hardMin > hardMax || (Double.isFinite(minBound + maxBound) && minBound > maxBound)) {
+    if (hardMin > hardMax || (Double.isFinite(min + max) && min > max)) {
       throw WulanException.illegalArgument(
           "the [min] of a histogram's bounds must not exceed their [max]");
-    } else if (minBound < hardMin || maxBound > hardMax) {
+    } else if (min < hardMin || max > hardMax) {
       throw WulanException.illegalArgument("[extended_bounds] must be inside [hard_bounds]");
     }
     // OpenSearch rounds the hard bounds of dates, and excludes the upper one.
@@ -94,7 +98,7 @@ final class HistogramCollector implements BucketCollector {
     }
     buckets.sort(Comparator.comparingDouble(bucket -> (Double) bucket.key()));
     return new AggregationResult.HistogramBuckets(
-        reader.format, buckets, children.buildResults(EMPTY_BUCKET), minBound, maxBound);
+        reader.format, buckets, children.buildResults(GAP_BUCKET), minBound, maxBound);
   }
 
   private double computeKey(double value) {

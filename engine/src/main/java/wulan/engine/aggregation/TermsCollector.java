@@ -73,7 +73,7 @@ final class TermsCollector implements BucketCollector {
       selection.offer(
           new Candidate(reader.toKey(table.getKey(ordinal)), table.getCount(ordinal), ordinal));
     }
-    if (allValues != null) {
+    if (allValues != null && parent != GAP_BUCKET) {
       for (int ordinal : allValues.listOrdinals(0)) {
         long value = allValues.getKey(ordinal);
         if (!table.containsBucket(parent, value) && (filter == null || filter.test(value))) {

@@ -3,17 +3,17 @@ package wulan.engine.highlight;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.text.BreakIterator;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.join.ToParentBlockJoinQuery;
-import org.apache.lucene.search.uhighlight.CustomSeparatorBreakIterator;
-import org.apache.lucene.search.uhighlight.FieldHighlighter;
+import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
+import org.apache.lucene.search.uhighlight.OffsetsEnum;
 import org.apache.lucene.search.uhighlight.Passage;
+import org.apache.lucene.search.uhighlight.PassageScorer;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Highlight;
@@ -37,7 +37,8 @@ final class FieldHighlighting extends UnifiedHighlighter {
   private final SchemaField field;
   private final Highlight.Field options;
   private final FragmentFormatter formatter;
-  private final FieldHighlighter fieldHighlighter;
+  private final FragmentScanner scanner;
+  private final FieldOffsetStrategy offsetStrategy;
 
   FieldHighlighting(IndexSchema schema, SchemaField field, Highlight.Field options, Query query) {
     super(createBuilder(schema.getIndexAnalyzer(), field, options));
@@ -52,10 +53,13 @@ final class FieldHighlighting extends UnifiedHighlighter {
         sourcePaths.add(other.path());
       }
     }
-    int passageCount =
-        options.fragmentCount() == 0 ? 10_000 : Math.min(options.fragmentCount(), 10_000);
-    fieldHighlighter =
-        getFieldHighlighter(field.getPath(), query, extractTerms(query), passageCount);
+    scanner =
+        new FragmentScanner(
+            options, options.fragmentCount() == 0 || field.getType() == FieldType.KEYWORD);
+    offsetStrategy =
+        getOffsetStrategy(
+            OffsetSource.ANALYSIS,
+            getHighlightComponents(field.getPath(), query, extractTerms(query)));
   }
 
   List<String> findFragments(JsonNode source) {
@@ -70,9 +74,12 @@ final class FieldHighlighting extends UnifiedHighlighter {
               + MAX_ANALYZED_LENGTH
               + "], the maximum for highlighting; set [max_analyzer_offset]");
     }
+    if (content.isEmpty()) {
+      return List.of();
+    }
     try {
-      Passage[] passages = (Passage[]) fieldHighlighter.highlightFieldForDoc(null, 0, content);
-      return passages == null
+      List<Passage> passages = selectPassages(content);
+      return passages.isEmpty()
           ? formatter.formatLeadingText(content)
           : formatter.formatPassages(passages, content);
     } catch (IOException exception) {
@@ -82,9 +89,31 @@ final class FieldHighlighting extends UnifiedHighlighter {
     }
   }
 
-  @Override
-  protected OffsetSource getOffsetSource(String path) {
-    return OffsetSource.ANALYSIS;
+  /** Returns the best passages, in the order of the response. */
+  private List<Passage> selectPassages(String content) throws IOException {
+    List<Passage> passages = new ArrayList<>();
+    scanner.setContent(content);
+    try (OffsetsEnum matches = offsetStrategy.getOffsetsEnum(null, 0, content)) {
+      while (matches.nextPosition() && matches.startOffset() < content.length()) {
+        if (passages.isEmpty() || matches.startOffset() >= passages.getLast().getEndOffset()) {
+          passages.add(scanner.createPassage(matches.startOffset()));
+        }
+        passages
+            .getLast()
+            .addMatch(
+                matches.startOffset(), matches.endOffset(), matches.getTerm(), matches.freq());
+      }
+    }
+    PassageScorer scorer = getScorer(field.getPath());
+    passages.forEach(passage -> passage.setScore(scorer.score(passage, content.length())));
+    passages.sort(Comparator.comparingDouble(passage -> -passage.getScore()));
+    if (options.fragmentCount() > 0 && passages.size() > options.fragmentCount()) {
+      passages.subList(options.fragmentCount(), passages.size()).clear();
+    }
+    if (!options.ordersByScore()) {
+      passages.sort(Comparator.comparingInt(Passage::getStartOffset));
+    }
+    return passages;
   }
 
   @Override
@@ -103,23 +132,7 @@ final class FieldHighlighting extends UnifiedHighlighter {
     return builderWithoutSearcher(
             maxOffset == null ? analyzer : new OffsetLimitAnalyzer(analyzer, maxOffset))
         .withFieldMatcher(options.requiresFieldMatch() ? field.getPath()::equals : _ -> true)
-        .withWeightMatches(false)
-        .withPassageRelevancyOverSpeed(false)
-        .withMaxNoHighlightPassages(0)
-        .withFormatter(FragmentFormatter.PASSAGE_COLLECTOR)
-        .withBreakIterator(() -> createBreakIterator(field, options));
-  }
-
-  private static BreakIterator createBreakIterator(SchemaField field, Highlight.Field options) {
-    Locale locale = Locale.forLanguageTag(options.boundaryLocale());
-    if (options.fragmentCount() == 0 || field.getType() == FieldType.KEYWORD) {
-      return new CustomSeparatorBreakIterator(VALUE_SEPARATOR);
-    } else if (options.boundaryScanner() == Highlight.BoundaryScanner.WORD) {
-      return BreakIterator.getWordInstance(locale);
-    }
-    return options.fragmentSize() == 0
-        ? BreakIterator.getSentenceInstance(locale)
-        : new BoundedSentenceIterator(locale, options.fragmentSize());
+        .withWeightMatches(false);
   }
 
   /** Adds the scalars at a dotted path, whether the source nests objects or uses dotted keys. */

@@ -1,42 +1,22 @@
 package wulan.engine.highlight;
 
 import java.text.BreakIterator;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.Passage;
-import org.apache.lucene.search.uhighlight.PassageFormatter;
 import wulan.api.query.Highlight;
 
 /** Turns passages into tagged and, if requested, HTML-encoded fragments. */
 final class FragmentFormatter {
-  /** Makes Lucene return the passages themselves. */
-  static final PassageFormatter PASSAGE_COLLECTOR =
-      new PassageFormatter() {
-        @Override
-        public Object format(Passage[] passages, String content) {
-          return passages;
-        }
-      };
-
   private final Highlight.Field options;
 
   FragmentFormatter(Highlight.Field options) {
     this.options = options;
   }
 
-  List<String> formatPassages(Passage[] passages, String content) {
-    if (options.ordersByScore()) {
-      Arrays.sort(passages, Comparator.comparingDouble(passage -> -passage.getScore()));
-    }
-    List<String> fragments = new ArrayList<>(passages.length);
-    for (Passage passage : passages) {
-      fragments.add(formatPassage(passage, content));
-    }
-    return fragments;
+  List<String> formatPassages(List<Passage> passages, String content) {
+    return passages.stream().map(passage -> formatPassage(passage, content)).toList();
   }
 
   /** Returns the fragment for a field without matches: about {@code no_match_size} characters. */

@@ -31,6 +31,7 @@ class FieldMatch extends QueryBuilder {
   private final MatchOptions options;
   private final boolean lenient;
   private boolean lastPhraseTermIsPrefix;
+  private boolean isGraph;
   private @Nullable Term lastTerm;
   private @Nullable Query lastTermQuery;
 
@@ -74,7 +75,7 @@ class FieldMatch extends QueryBuilder {
     Occur operator = options.requiresAllTerms() ? Occur.MUST : Occur.SHOULD;
     if (type == MatchType.BOOLEAN || type == MatchType.BOOL_PREFIX) {
       Query query = createFieldQuery(analyzer, operator, path, text, false, 0);
-      return type == MatchType.BOOL_PREFIX && query != null && endsWithToken(text)
+      return type == MatchType.BOOL_PREFIX && query != null && (isGraph || endsWithToken(text))
           ? replaceLastTermWithPrefix(query)
           : query;
     }
@@ -149,6 +150,13 @@ class FieldMatch extends QueryBuilder {
     return slop > 0 && !lastPhraseTermIsPrefix
         ? super.analyzeGraphPhrase(stream, path, slop)
         : Phrases.createGraphQuery(field, stream, slop, getPrefixExpansionCount());
+  }
+
+  @Override
+  protected final Query analyzeGraphBoolean(String path, TokenStream stream, Occur operator)
+      throws IOException {
+    isGraph = true;
+    return super.analyzeGraphBoolean(path, stream, operator);
   }
 
   private int getPrefixExpansionCount() {

@@ -10,8 +10,10 @@ import org.apache.lucene.document.IntPoint;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 import wulan.api.query.Query.Range;
@@ -77,7 +79,9 @@ public final class NumericQueries {
       for (long value = Math.max(0, min); value <= Math.min(1, max); value++) {
         terms.add(field.toTerm(Boolean.toString(value == 1)));
       }
-      return new TermInSetQuery(path, terms);
+      return terms.size() == 1
+          ? new TermQuery(new Term(path, terms.getFirst()))
+          : new TermInSetQuery(path, terms);
     } else if (hasLongPoints(field)) {
       return field.hasDocValues()
           ? LongField.newRangeQuery(path, min, max)

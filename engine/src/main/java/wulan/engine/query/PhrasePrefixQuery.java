@@ -84,6 +84,9 @@ public final class PhrasePrefixQuery extends Query {
   @Override
   public void visit(QueryVisitor visitor) {
     if (visitor.acceptField(getField())) {
+      for (List<Term> terms : termsByPosition.headMap(termsByPosition.lastKey()).values()) {
+        visitor.consumeTerms(this, terms.toArray(Term[]::new));
+      }
       visitor.visitLeaf(this);
     }
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.lucene.analysis.TokenStream;
@@ -63,11 +64,13 @@ final class Phrases {
     List<SpanQuery> sections = new ArrayList<>();
     for (int i = 0; i <= cutPoints.length; i++) {
       boolean isLast = i == cutPoints.length;
-      Iterator<TokenStream> paths =
-          graph.getFiniteStrings(i == 0 ? 0 : cutPoints[i - 1], isLast ? -1 : cutPoints[i]);
+      int start = i == 0 ? 0 : cutPoints[i - 1];
+      Iterator<TokenStream> paths = graph.getFiniteStrings(start, isLast ? -1 : cutPoints[i]);
       List<SpanQuery> alternatives = new ArrayList<>();
       while (paths.hasNext()) {
-        alternatives.add(createPathQuery(field, paths.next(), isLast ? expansionCount : 0));
+        alternatives.add(
+            createPathQuery(
+                field, paths.next(), graph.hasSidePath(start), isLast ? expansionCount : 0));
         checkTermCount(alternatives.size() + sections.size());
       }
       if (!alternatives.isEmpty()) {
@@ -80,20 +83,35 @@ final class Phrases {
     return joinInOrder(sections, slop);
   }
 
-  private static SpanQuery createPathQuery(SchemaField field, TokenStream path, int expansionCount)
+  private static SpanQuery createPathQuery(
+      SchemaField field, TokenStream path, boolean keepsGaps, int expansionCount)
       throws IOException {
-    List<SpanQuery> clauses = new ArrayList<>();
-    List<Term> terms = readTerms(field, path).values().stream().flatMap(List::stream).toList();
-    terms.forEach(term -> clauses.add(new SpanTermQuery(term)));
-    if (expansionCount > 0) {
-      PatternQueries.checkLength(terms.getLast().bytes().length);
-      var prefix = new SpanMultiTermQueryWrapper<>(new PrefixQuery(terms.getLast()));
-      prefix.setRewriteMethod(
-          new SpanMultiTermQueryWrapper.TopTermsSpanBooleanQueryRewrite(
-              Math.min(expansionCount, IndexSearcher.getMaxClauseCount())));
-      clauses.set(clauses.size() - 1, prefix);
+    NavigableMap<Integer, List<Term>> termsByPosition = readTerms(field, path);
+    SpanNearQuery.Builder phrase = SpanNearQuery.newOrderedNearQuery(field.getPath());
+    int nextPosition = 0;
+    for (Map.Entry<Integer, List<Term>> entry : termsByPosition.entrySet()) {
+      Term term = entry.getValue().getFirst();
+      boolean isPrefix = expansionCount > 0 && entry.getKey().equals(termsByPosition.lastKey());
+      SpanQuery clause =
+          isPrefix ? createPrefixSpan(term, expansionCount) : new SpanTermQuery(term);
+      if (termsByPosition.size() == 1) {
+        return clause;
+      } else if (keepsGaps && entry.getKey() > nextPosition) {
+        phrase.addGap(entry.getKey() - nextPosition);
+      }
+      phrase.addClause(clause);
+      nextPosition = entry.getKey() + 1;
     }
-    return joinInOrder(clauses, 0);
+    return phrase.build();
+  }
+
+  private static SpanQuery createPrefixSpan(Term prefix, int expansionCount) {
+    PatternQueries.checkLength(prefix.bytes().length);
+    var query = new SpanMultiTermQueryWrapper<>(new PrefixQuery(prefix));
+    query.setRewriteMethod(
+        new SpanMultiTermQueryWrapper.TopTermsSpanBooleanQueryRewrite(
+            Math.min(expansionCount, IndexSearcher.getMaxClauseCount())));
+    return query;
   }
 
   private static SpanQuery joinInOrder(List<SpanQuery> clauses, int slop) {

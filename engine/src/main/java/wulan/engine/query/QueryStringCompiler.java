@@ -12,6 +12,7 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Fuzziness;
 import wulan.api.query.MatchOptions;
+import wulan.api.query.Query.MultiMatch;
 import wulan.api.query.Query.MultiMatchType;
 import wulan.api.query.Query.QueryString;
 import wulan.api.query.Query.Range;
@@ -30,13 +31,19 @@ final class QueryStringCompiler extends QueryParser {
   private final QueryString query;
   private final MatchOptions options;
   private final MultiFieldMatch match;
+  private final float tieBreaker;
 
   QueryStringCompiler(Compilation compilation, QueryString query) {
     super(DEFAULT_FIELD, compilation.schema.getSearchAnalyzer());
     this.compilation = compilation;
     this.query = query;
     options = query.match().options();
-    match = new MultiFieldMatch(compilation, query.match());
+    MultiMatch request = query.match();
+    tieBreaker = Objects.requireNonNullElse(request.tieBreaker(), request.type().defaultTieBreaker);
+    match =
+        new MultiFieldMatch(
+            compilation,
+            new MultiMatch(request.fields(), request.text(), request.type(), tieBreaker, options));
     setDefaultOperator(options.requiresAllTerms() ? Operator.AND : Operator.OR);
     setSplitOnWhitespace(false);
     setPhraseSlop(options.slop());
@@ -220,9 +227,6 @@ final class QueryStringCompiler extends QueryParser {
   private @Nullable Query createPerField(
       String field, Function<SchemaField, @Nullable Query> factory) {
     List<BoostedField> fields = resolveFields(field, null);
-    float tieBreaker =
-        Objects.requireNonNullElse(
-            query.match().tieBreaker(), query.match().type().defaultTieBreaker);
     return fields.isEmpty()
         ? Compilation.MATCH_NONE
         : match.createPerField(fields, tieBreaker, factory);

@@ -2,6 +2,7 @@ package wulan.engine.query;
 
 import java.net.InetAddress;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.apache.lucene.document.InetAddressPoint;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.SortedSetDocValuesField;
@@ -43,10 +44,6 @@ final class ValueQueries {
     String text = value.toString();
     return switch (field.getType()) {
       case TEXT, KEYWORD -> createTermQuery(field, field.toTerm(text));
-      case BOOLEAN ->
-          field.isIndexed()
-              ? new TermQuery(new Term(field.getPath(), field.toTerm(text)))
-              : createTermsQuery(field, List.of(value));
       case DATE -> createRangeQuery(field, new Range("", value, value, true, true, null, null));
       case IP -> createAddressQuery(field, text);
       default -> createTermsQuery(field, List.of(value));
@@ -70,12 +67,15 @@ final class ValueQueries {
     String path = field.getPath();
     List<String> texts = values.stream().map(Object::toString).toList();
     return switch (field.getType()) {
-      case TEXT, KEYWORD, BOOLEAN -> {
+      case BOOLEAN -> {
+        LongSummaryStatistics flags =
+            texts.stream().mapToLong(field::toSortableLong).summaryStatistics();
+        yield NumericQueries.createRangeQuery(field, flags.getMin(), flags.getMax());
+      }
+      case TEXT, KEYWORD -> {
         List<BytesRef> terms = texts.stream().map(field::toTerm).toList();
         if (!field.isIndexed()) {
-          yield field.getType() == FieldType.BOOLEAN
-              ? NumericQueries.createSetQuery(field, texts)
-              : SortedSetDocValuesField.newSlowSetQuery(path, terms);
+          yield SortedSetDocValuesField.newSlowSetQuery(path, terms);
         }
         yield field.getType() == FieldType.KEYWORD && field.hasDocValues()
             ? KeywordField.newSetQuery(path, terms)

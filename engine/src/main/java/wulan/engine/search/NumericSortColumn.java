@@ -59,7 +59,7 @@ record NumericSortColumn(
 
     static Encoding of(FieldType type) {
       return switch (type) {
-        case INTEGER, SHORT, BYTE -> INT;
+        case INTEGER, SHORT, BYTE, BOOLEAN -> INT;
         case FLOAT, HALF_FLOAT -> FLOAT;
         case DOUBLE -> DOUBLE;
         default -> LONG;

@@ -27,8 +27,8 @@ import wulan.server.TestCluster;
 class DifferentialTest {
   private static final long SEED = Long.getLong("wulan.differential.seed", 1);
   private static final int REQUEST_COUNT = Integer.getInteger("wulan.differential.count", 1000);
-  private static final String SINGLE_INDEX = "wulan-test-single";
-  private static final String SHARDED_INDEX = "wulan-test-sharded";
+  private static final String SINGLE_INDEX = "wulan-test-single-" + SEED;
+  private static final String SHARDED_INDEX = "wulan-test-sharded-" + SEED;
 
   private static TestCluster cluster;
   private static SearchServer actualServer;

@@ -9,7 +9,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import wulan.runtime.Json;
 
-/** Generates documents, queries, sorts and aggregations for one mapping from a seed. */
+/**
+ * Generates documents, queries, sorts and aggregations for one mapping from a seed. It avoids the
+ * cases in which OpenSearch contradicts itself, which docs/queries.md lists.
+ */
 final class RandomRequests {
   private static final String INDEX_DEFINITION =
       """
@@ -228,7 +231,7 @@ final class RandomRequests {
               "query",
               pick("", createText(2) + " ") + word.substring(0, 2),
               "slop",
-              maybe(1));
+              field.equals("title") ? null : maybe(1));
       case 4 ->
           createLeaf(
               "match_bool_prefix",
@@ -302,7 +305,7 @@ final class RandomRequests {
         String suffix = type.equals("wildcard") ? "?*" : type.equals("regexp") ? "[a-m].*" : "";
         yield createLeaf(
             type,
-            pick(field, pick(KEYWORD_FIELDS)),
+            pick(field, pick("city", "city.folded", "tags")),
             "value",
             type.equals("term") ? text : text.substring(0, 2) + suffix,
             "case_insensitive",
@@ -435,7 +438,7 @@ final class RandomRequests {
     ObjectNode aggregation =
         switch (choice) {
           case 0 -> {
-            String metricField = pick(number, number, "posted", "sold", "absent");
+            String metricField = pick(number, number, "posted");
             yield createObject(
                 pick("min", "max", "sum", "avg", "stats"),
                 createObject(
@@ -465,13 +468,13 @@ final class RandomRequests {
                   "terms",
                   createObject(
                       "field",
-                      random.nextInt(12) > 0 ? field : "absent",
+                      field.equals("rating") ? "weight" : field,
                       "size",
                       maybe(3),
                       "shard_size",
                       1000,
                       "min_doc_count",
-                      maybe(pick(0, 3)),
+                      maybe(depth == 2 ? pick(0, 3) : 3),
                       "missing",
                       maybe(createValue(field)),
                       "order",
@@ -507,7 +510,7 @@ final class RandomRequests {
                       maybe(2),
                       "keyed",
                       maybe(true),
-                      pick("extended_bounds", "hard_bounds"),
+                      "extended_bounds",
                       maybe(createObject("min", pick(-3, 1) * scale, "max", pick(4, 12) * scale))));
           case 8 -> {
             boolean isCalendar = random.nextBoolean();
@@ -528,13 +531,15 @@ final class RandomRequests {
                     maybe(1),
                     "format",
                     maybe("yyyy-MM-dd"),
-                    pick("extended_bounds", "hard_bounds"),
-                    maybe(
-                        createObject(
-                            "min",
-                            pick("2024-11-05", "2025-02-10"),
-                            "max",
-                            pick("2025-08-01", "2026-03-02")))));
+                    "extended_bounds",
+                    depth < 2
+                        ? null
+                        : maybe(
+                            createObject(
+                                "min",
+                                pick("2024-11-05", "2025-02-10"),
+                                "max",
+                                pick("2025-08-01", "2026-03-02")))));
           }
           case 9 ->
               pick(

@@ -3,6 +3,7 @@ package wulan.server.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
@@ -16,6 +17,9 @@ import wulan.runtime.Json;
 record SearchServer(URI uri) {
   /** Names an OpenSearch 3.5 node, on which tests recreate the indices {@code wulan-test-*}. */
   static final String PEER_PROPERTY = "wulan.peer.url";
+
+  /** Accepts duplicate keys, which keyed buckets have if their format is ambiguous. */
+  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -59,6 +63,8 @@ record SearchServer(URI uri) {
     summary.set("total", response.at("/hits/total/value"));
     summary.set("failed", response.at("/_shards/failed"));
     if (response.has("aggregations")) {
+      // OpenSearch adds an empty "meta" object to some filter aggregations.
+      response.findParents("meta").forEach(parent -> ((ObjectNode) parent).remove("meta"));
       summary.set("aggregations", response.get("aggregations"));
     }
     for (JsonNode hit : response.at("/hits/hits")) {
@@ -92,7 +98,7 @@ record SearchServer(URI uri) {
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     try {
-      return Json.parse(CLIENT.send(request, HttpResponse.BodyHandlers.ofString()).body());
+      return MAPPER.readTree(CLIENT.send(request, HttpResponse.BodyHandlers.ofString()).body());
     } catch (IOException | InterruptedException exception) {
       throw new IllegalStateException(method + " " + path + " failed on " + uri, exception);
     }
