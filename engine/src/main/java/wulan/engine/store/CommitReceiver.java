@@ -20,9 +20,6 @@ import wulan.runtime.CorruptDataException;
 final class CommitReceiver implements ShardStoreProvider.FileReceiver {
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
-  /** Bounds the dirty pages, whose writeback would otherwise delay the WAL's fsync in one burst. */
-  private static final long SYNC_INTERVAL_BYTES = 8 << 20;
-
   private final ShardDirectory directory;
   private final CopyIo io;
   private final Map<StoreFile, FileVerifier> verifiers = new ConcurrentHashMap<>();
@@ -57,7 +54,8 @@ final class CommitReceiver implements ShardStoreProvider.FileReceiver {
       Files.delete(incoming);
       throw new CorruptDataException("received file does not match its checksum: " + file);
     }
-    if (end == file.length() || offset / SYNC_INTERVAL_BYTES != end / SYNC_INTERVAL_BYTES) {
+    if (end == file.length()
+        || offset / SegmentFiles.SYNC_INTERVAL_BYTES != end / SegmentFiles.SYNC_INTERVAL_BYTES) {
       syncOrDelete(incoming);
     }
     verifiers.put(file, verifier);

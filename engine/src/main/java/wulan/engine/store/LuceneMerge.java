@@ -2,7 +2,6 @@ package wulan.engine.store;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,8 +25,6 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NoLockFactory;
-import org.apache.lucene.store.RateLimitedIndexOutput;
-import org.apache.lucene.store.RateLimiter;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -125,34 +122,19 @@ final class LuceneMerge implements Closeable {
     }
   }
 
-  /** Skips fsync, and checks for an abort through the hook that Lucene has for rate limits. */
+  /** Skips fsync, and checks for an abort while it writes. */
   private static final class TemporaryDirectory extends FilterDirectory {
-    private final RateLimiter abortHook;
+    private final IORunnable abortCheck;
 
     TemporaryDirectory(Path path, IORunnable abortCheck) throws IOException {
       super(new MMapDirectory(path, NoLockFactory.INSTANCE));
-      abortHook =
-          new RateLimiter.SimpleRateLimiter(1) {
-            @Override
-            public long getMinPauseCheckBytes() {
-              return ABORT_CHECK_BYTES;
-            }
-
-            @Override
-            public long pause(long bytes) {
-              try {
-                abortCheck.run();
-              } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-              }
-              return 0;
-            }
-          };
+      this.abortCheck = abortCheck;
     }
 
     @Override
     public IndexOutput createOutput(String name, IOContext context) throws IOException {
-      return new RateLimitedIndexOutput(abortHook, in.createOutput(name, context));
+      return WriteProgress.observeOutput(
+          in.createOutput(name, context), ABORT_CHECK_BYTES, abortCheck);
     }
 
     @Override

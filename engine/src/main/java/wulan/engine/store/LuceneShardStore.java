@@ -22,7 +22,7 @@ import wulan.state.IndexSettings;
 /**
  * A shard store of sealed segment files and a mutable tail segment. Operations are indexed into the
  * tail, so a refresh only publishes its length and the deletions. {@link StoreMaintenance} decides
- * when the tail is flushed and segments are merged; only {@link #commit} calls fsync.
+ * when the tail is flushed and segments are merged; only {@link #commit} makes them durable.
  */
 final class LuceneShardStore implements ShardStore {
   /** Bounds how far a tail overshoots its limits, and how long the state's monitor is held. */

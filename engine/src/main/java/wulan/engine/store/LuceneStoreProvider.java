@@ -3,10 +3,8 @@ package wulan.engine.store;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,8 +16,6 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.lucene.index.CorruptIndexException;
-import org.apache.lucene.index.IndexNotFoundException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NoLockFactory;
@@ -113,12 +109,10 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
               files, index, schemas, maintenance, closed -> openStores.remove(shardId, closed));
       openStores.put(shardId, store);
       return store;
-    } catch (CorruptIndexException
-        | IndexNotFoundException
-        | NoSuchFileException
-        | EOFException exception) {
-      // A format that is too old or too new is not corruption: another release can read it.
-      throw new CorruptDataException("the store of shard " + shardId + " is corrupt: " + exception);
+    } catch (IOException exception) {
+      throw StoreState.isCorruption(exception)
+          ? new CorruptDataException("the store of shard " + shardId + " is corrupt: " + exception)
+          : exception;
     }
   }
 

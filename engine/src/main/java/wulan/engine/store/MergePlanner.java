@@ -89,7 +89,7 @@ final class MergePlanner {
     return (long) view.getLiveDocCount() + view.content().tombstoneCount() / TOMBSTONES_PER_DOC;
   }
 
-  private static long estimateLiveBytes(SegmentView view) {
+  static long estimateLiveBytes(SegmentView view) {
     int docCount = view.content().docCount();
     long sizeBytes = view.content().sizeBytes();
     return docCount == 0 ? sizeBytes : sizeBytes / docCount * view.getLiveDocCount();

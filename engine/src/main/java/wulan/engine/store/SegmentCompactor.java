@@ -93,6 +93,9 @@ final class SegmentCompactor {
       entries.forEach(entry -> files.retainFile(entry.name()));
       releaseSegment(flushed);
       return new FlushedFiles(checkpoint.seqNo(), checkpoint.wallMillis(), entries);
+    } catch (IOException exception) {
+      // The sealed tail can be neither dropped nor committed.
+      throw state.fail(exception);
     } finally {
       usage.releaseSealed();
       flushLock.unlock();
@@ -123,6 +126,7 @@ final class SegmentCompactor {
       }
       try (checkpoint) {
         if (range != null) {
+          checkDiskSpace(checkpoint.views().subList(range.from(), range.to()));
           releaseSegment(mergeRange(checkpoint, range));
         }
         return range != null;
@@ -160,6 +164,10 @@ final class SegmentCompactor {
     }
   }
 
+  boolean isClosed() {
+    return state.isClosed();
+  }
+
   /** Returns when no file is being written. Called after the state is closed, which aborts them. */
   @SuppressWarnings("LockNotBeforeTry")
   void awaitTermination() {
@@ -169,7 +177,21 @@ final class SegmentCompactor {
     }
   }
 
-  /** Returns the installed result with a reference for the caller. A failure closes the state. */
+  /** Keeps a merge from filling the disk that the WAL needs. Lucene's files are written twice. */
+  private void checkDiskSpace(List<SegmentView> inputs) throws IOException {
+    long requiredBytes = 2 * inputs.stream().mapToLong(MergePlanner::estimateLiveBytes).sum();
+    long usableBytes = files.getUsableBytes();
+    if (usableBytes < requiredBytes) {
+      throw new IOException(
+          "a merge in %s needs %d bytes, but %d are free"
+              .formatted(files.getPath(), requiredBytes, usableBytes));
+    }
+  }
+
+  /**
+   * Returns the installed result with a reference for the caller. Corrupt input fails the store; a
+   * failure to write leaves it unchanged.
+   */
   private @Nullable DiskSegment mergeRange(Checkpoint checkpoint, Range range) throws IOException {
     List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
     SegmentWriter.Task task =
@@ -185,6 +207,11 @@ final class SegmentCompactor {
       return merged;
     } catch (IOException | RuntimeException exception) {
       releaseSegment(merged);
+      if (merged == null
+          && exception instanceof IOException ioException
+          && !StoreState.isCorruption(ioException)) {
+        throw ioException;
+      }
       throw state.fail(exception);
     }
   }

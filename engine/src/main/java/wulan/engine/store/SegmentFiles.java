@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * commit refers to it any more. Thread-safe.
  */
 final class SegmentFiles implements Closeable {
+  /** Bounds the dirty pages of a large file, whose writeback can delay the WAL's fsync. */
+  static final long SYNC_INTERVAL_BYTES = 8 << 20;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
 
   private final Path path;
@@ -49,6 +52,10 @@ final class SegmentFiles implements Closeable {
 
   IndexInput openInput(String name) throws IOException {
     return directory.openInput(name, IOContext.DEFAULT);
+  }
+
+  long getUsableBytes() {
+    return path.toFile().getUsableSpace();
   }
 
   synchronized void retainFile(String name) {

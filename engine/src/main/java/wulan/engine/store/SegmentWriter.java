@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.search.Sort;
+import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.FixedBitSet;
@@ -29,6 +30,8 @@ final class SegmentWriter {
       @Nullable Sort sort,
       long expiryMillis) {}
 
+  private static final long MIN_SYNCED_INPUT_BYTES = 48 << 20;
+
   private final Task task;
   private final IORunnable abortCheck;
   private final List<FixedBitSet> keptRecords = new ArrayList<>();
@@ -42,7 +45,7 @@ final class SegmentWriter {
     this.abortCheck = abortCheck;
   }
 
-  /** Returns the open segment, which is not fsynced, or null if no record is kept. */
+  /** Returns the open segment, which is not yet durable, or null if no record is kept. */
   @Nullable DiskSegment writeSegment(SegmentFiles files) throws IOException {
     long inputBytes = 0;
     for (int index = 0; index < task.inputs().size(); index++) {
@@ -57,7 +60,7 @@ final class SegmentWriter {
       try (LuceneMerge merge =
               new LuceneMerge(
                   files.getPath().resolve("temporary-" + name), inputBytes, abortCheck);
-          IndexOutput output = files.getDirectory().createOutput(name, IOContext.DEFAULT)) {
+          IndexOutput output = createOutput(files, name, inputBytes)) {
         merge.mergeSegments(task.inputs(), task.sort());
         writeFile(output, merge);
       }
@@ -66,6 +69,20 @@ final class SegmentWriter {
       IOUtils.deleteFilesIgnoringExceptions(files.getDirectory(), name);
       throw exception;
     }
+  }
+
+  /**
+   * A large file outlives the page cache's writeback delay anyway. Syncing it in steps keeps that
+   * writeback, or the next commit, from delaying the WAL's fsync by the whole file at once.
+   */
+  private static IndexOutput createOutput(SegmentFiles files, String name, long inputBytes)
+      throws IOException {
+    Directory directory = files.getDirectory();
+    IndexOutput output = directory.createOutput(name, IOContext.DEFAULT);
+    return inputBytes < MIN_SYNCED_INPUT_BYTES
+        ? output
+        : WriteProgress.observeOutput(
+            output, SegmentFiles.SYNC_INTERVAL_BYTES, () -> directory.sync(List.of(name)));
   }
 
   private FixedBitSet selectRecords(int inputIndex) throws IOException {

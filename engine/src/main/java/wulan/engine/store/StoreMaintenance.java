@@ -15,7 +15,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.MergePlanner.Goal;
@@ -43,6 +42,7 @@ final class StoreMaintenance implements Closeable {
   private static final long MAX_TAIL_BYTES = 32 << 20;
   private static final long TICK_MILLIS = 500;
   private static final int WRITE_IDLE_TICK_COUNT = 4;
+  private static final int MERGE_RETRY_TICK_COUNT = 120;
   private static final int SEARCH_IDLE_TICK_COUNT = 20;
 
   private final Limits limits;
@@ -152,6 +152,7 @@ final class StoreMaintenance implements Closeable {
     private final TailUsage usage;
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
+    private volatile long mergeRetryTick;
     private volatile long lastSearchTick;
     private volatile long lastWriteTick = tick;
     private volatile boolean idleCheckPending = true;
@@ -191,17 +192,8 @@ final class StoreMaintenance implements Closeable {
     }
 
     void scheduleMerge() {
-      if (mergeScheduled.compareAndSet(false, true)) {
-        mergePool.execute(
-            () ->
-                runTask(
-                    () -> {
-                      mergeScheduled.set(false);
-                      if (compactor.mergeSegments(
-                          views -> MergePlanner.selectMerge(views, getGoal()))) {
-                        scheduleMerge();
-                      }
-                    }));
+      if (tick >= mergeRetryTick && mergeScheduled.compareAndSet(false, true)) {
+        mergePool.execute(this::runMerge);
       }
     }
 
@@ -230,6 +222,8 @@ final class StoreMaintenance implements Closeable {
       if (idleCheckPending && isIdle()) {
         idleCheckPending = false;
         scheduleCompaction(limits.idleDocCount());
+      } else if (tick == mergeRetryTick) {
+        scheduleMerge();
       }
     }
 
@@ -244,25 +238,33 @@ final class StoreMaintenance implements Closeable {
     private void scheduleFlush() {
       if (flushScheduled.compareAndSet(false, true)) {
         long scheduledBytes = usage.getActiveBytes();
-        flushPool.execute(
-            () ->
-                runTask(
-                    () -> {
-                      // A smaller tail means that a commit or a writer has flushed meanwhile.
-                      compactor.flushTail(
-                          getGoal(), () -> usage.getActiveBytes() >= scheduledBytes);
-                      flushScheduled.set(false);
-                      scheduleMerge();
-                    }));
+        flushPool.execute(() -> runFlush(scheduledBytes));
       }
     }
 
-    /** A failed task has failed its store, whose next caller receives the exception. */
-    private void runTask(IORunnable task) {
+    private void runFlush(long scheduledBytes) {
       try {
-        task.run();
+        // A smaller tail means that a commit or a writer has flushed meanwhile.
+        compactor.flushTail(getGoal(), () -> usage.getActiveBytes() >= scheduledBytes);
+        flushScheduled.set(false);
+        scheduleMerge();
       } catch (IOException exception) {
-        LOGGER.debug("a flush or merge has stopped: {}", exception.getMessage());
+        // The store is closed or has failed, and its next caller receives the exception.
+        LOGGER.debug("a flush has stopped: {}", exception.getMessage());
+      }
+    }
+
+    private void runMerge() {
+      mergeScheduled.set(false);
+      try {
+        if (compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()))) {
+          scheduleMerge();
+        }
+      } catch (IOException exception) {
+        mergeRetryTick = tick + MERGE_RETRY_TICK_COUNT;
+        if (!compactor.isClosed()) {
+          LOGGER.warn("a merge has failed and will be retried: {}", exception.toString());
+        }
       }
     }
   }

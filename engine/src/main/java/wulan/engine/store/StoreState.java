@@ -2,12 +2,16 @@ package wulan.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.IndexNotFoundException;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.util.FixedBitSet;
@@ -16,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
 import wulan.replication.Operation;
+import wulan.runtime.CorruptDataException;
 
 /**
  * The segments of an open store and the snapshot that searches see. Thread-safe: changes hold the
@@ -211,6 +216,19 @@ final class StoreState {
       close();
     }
     return createClosedException();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** A format that is too old or too new is not corruption: another release can read it. */
+  static boolean isCorruption(IOException exception) {
+    return exception instanceof CorruptDataException
+        || exception instanceof CorruptIndexException
+        || exception instanceof IndexNotFoundException
+        || exception instanceof NoSuchFileException
+        || exception instanceof EOFException;
   }
 
   IOException createClosedException() {

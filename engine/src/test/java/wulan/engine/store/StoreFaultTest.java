@@ -11,11 +11,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +124,41 @@ class StoreFaultTest {
       assertThatThrownBy(store::refresh).hasMessageContaining("the store has failed");
       assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
     }
+  }
+
+  @Test
+  void keepsServingWhenAMergeCannotWriteButNotWhenAFlushCannot() throws IOException {
+    Path root = createStore("full", 100);
+    AtomicBoolean diskFull = new AtomicBoolean(true);
+    UnaryOperator<Directory> wrapper =
+        files ->
+            new FilterDirectory(files) {
+              @Override
+              public IndexOutput createOutput(String name, IOContext context) throws IOException {
+                return WriteProgress.observeOutput(
+                    in.createOutput(name, context),
+                    100,
+                    () -> {
+                      if (diskFull.get()) {
+                        throw new IOException("No space left on device");
+                      }
+                    });
+              }
+            };
+    try (LuceneStoreProvider provider =
+        new LuceneStoreProvider(root, schemas, StoreMaintenance.Limits.createDefault(), wrapper)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      assertThatThrownBy(() -> store.forceMerge(1)).hasMessageContaining("No space left");
+      assertThat(listFiles(findShard(root).getIndexPath())).hasSize(2);
+      diskFull.set(false);
+      applyOperations(store, 100, 200);
+      store.commit(new byte[0]);
+      diskFull.set(true);
+      applyOperations(store, 200, 300);
+      assertThatThrownBy(() -> store.commit(new byte[0])).hasMessageContaining("No space left");
+      assertThatThrownBy(store::refresh).hasMessageContaining("the store has failed");
+    }
+    assertThat(verifyStore(root)).isEqualTo(199);
   }
 
   @Test
