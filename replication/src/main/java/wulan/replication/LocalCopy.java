@@ -70,6 +70,9 @@ final class LocalCopy implements StoreDriver.Listener {
   /** The allocation under which the store last failed, or 0. */
   private long failedAllocationId;
 
+  /** The allocation under which this process last was the primary, or 0. */
+  private long servedAllocationId;
+
   private boolean failing;
 
   /** Whether the last attempt to open the store found its files corrupt. */
@@ -119,6 +122,7 @@ final class LocalCopy implements StoreDriver.Listener {
       assumeRole(state, copy, store);
     } else if (isReplaceable(state, copy)) {
       failedAllocationId = 0;
+      corrupt = false;
       deleteStore(this::reconcile);
     } else if (!awaitsVerdict(state, copy)) {
       openStore(index.metadata());
@@ -346,6 +350,7 @@ final class LocalCopy implements StoreDriver.Listener {
       log.repair();
     }
     if (primary == null && isAssignedPrimary()) {
+      servedAllocationId = copy.allocationId();
       primary =
           new Primary(
               context,
@@ -413,11 +418,18 @@ final class LocalCopy implements StoreDriver.Listener {
    * if it is corrupt and an operator has accepted the loss.
    */
   private boolean isReplaceable(ClusterState state, ShardCopy copy) {
+    if (copy.isInSync()) {
+      // The new history is empty until this process, which the operator chose, has been its
+      // primary.
+      return corrupt
+          && routing.historyId() == routing.primaryTerm()
+          && servedAllocationId != copy.allocationId()
+          && copy.allocationId() == routing.primaryAllocationId()
+          && copy.isInSyncSince(context.identity.bootId());
+    }
     return failedAllocationId != 0
         && failedAllocationId != copy.allocationId()
-        && (copy.isInSync()
-            ? corrupt && routing.historyId() == routing.primaryTerm()
-            : routing.findActivePrimary(state) != null);
+        && routing.findActivePrimary(state) != null;
   }
 
   private void openStore(IndexMetadata index) {

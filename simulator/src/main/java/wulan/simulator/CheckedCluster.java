@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import wulan.api.document.WriteOptions;
 import wulan.coordinator.search.Preference;
 import wulan.replication.ReplicationService;
+import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.simulation.Simulation;
@@ -160,7 +161,7 @@ final class CheckedCluster {
     Map<ShardId, String> idsByShard = findIdsByShard(index);
     idsByShard.keySet().removeIf(shardId -> !checker.isChecked(shardId));
     List<String> ids = List.copyOf(idsByShard.values());
-    int failureCount = documents.getFailureCount();
+    documents.takeFailures();
     cluster
         .listProcesses()
         .forEach(process -> documents.indexDocuments(process, index, ids, WriteOptions.DEFAULT));
@@ -179,9 +180,10 @@ final class CheckedCluster {
       }
     }
     waitUntilAnswered();
+    List<Failure> failures = documents.takeFailures();
     check(
-        documents.getFailureCount() == failureCount,
-        () -> "liveness: a green cluster failed a request to index " + index.name());
+        failures.isEmpty(),
+        () -> "liveness: a green cluster failed a request: " + failures.getFirst());
   }
 
   private void checkConvergence(ShardId shardId) {

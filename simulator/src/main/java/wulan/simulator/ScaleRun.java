@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.document.WriteOptions;
 import wulan.master.protocol.Publication;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.simulation.SimulatedDisk;
@@ -61,13 +62,14 @@ final class ScaleRun {
     runPhase("start all nodes", () -> startNodes(cluster.listNodes()));
     runPhase("create all indices", this::createIndices);
     runPhase("write to every shard", this::writeToAllShards);
+    runPhase("replace one disk", this::replaceDisk);
     runPhase("idle for 5 s", () -> checked.simulation.runFor(Nanos.ofSeconds(5)));
     runPhase(
         "add one field",
         () -> checked.admin.addField(drawDataProcess(), indices.getFirst().uuid(), () -> {}));
     runPhase("kill the master in a publication", this::killMasterInPublication);
     runPhase("restart that master", () -> startNodes(cluster.listMasters()));
-    runPhase("replace one disk", this::replaceDisk);
+
     runPhase("lose a zone, write to every shard", this::loseZone);
     runPhase("restart that zone", () -> startNodes(cluster.listNodes()));
     runPhase(
@@ -78,9 +80,6 @@ final class ScaleRun {
         });
     runPhase("refresh and read every shard", this::readAllShards);
     checked.checker.checkHistory(checked.history);
-    check(
-        checked.documents.getFailureCount() == 0,
-        () -> checked.documents.getFailureCount() + " requests failed");
   }
 
   private void runPhase(String name, Runnable action) {
@@ -90,6 +89,10 @@ final class ScaleRun {
     action.run();
     waitUntilSolved(checked.history::findUnansweredRequest);
     waitUntilSolved(checked.health::findNodeProblem);
+    List<Failure> failures = checked.documents.takeFailures();
+    check(
+        failures.isEmpty(),
+        () -> "a request failed in the phase \"" + name + "\": " + failures.getFirst());
     ClusterState after = checked.checker.getLatestState();
     listener.accept(
         new Phase(

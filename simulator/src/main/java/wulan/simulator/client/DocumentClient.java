@@ -50,7 +50,7 @@ public final class DocumentClient {
   private final PromiseChecker checker;
   private final RandomGenerator random;
   private final WriteGenerator generator;
-  private int failureCount;
+  private final List<Failure> failures = new ArrayList<>();
 
   public DocumentClient(ClientHistory history, PromiseChecker checker, RandomGenerator random) {
     this.checker = checker;
@@ -59,9 +59,14 @@ public final class DocumentClient {
     this.generator = new WriteGenerator(random);
   }
 
-  /** Returns how many requests or items have ended without an answer about the document. */
-  public int getFailureCount() {
-    return failureCount;
+  /**
+   * Returns the failures of requests, items and shards since the previous call, except refusals of
+   * a document.
+   */
+  public List<Failure> takeFailures() {
+    List<Failure> taken = List.copyOf(failures);
+    failures.clear();
+    return taken;
   }
 
   /** Writes a new source for each of {@code ids} in one request. */
@@ -244,7 +249,7 @@ public final class DocumentClient {
   }
 
   private void recordFailure(Failure failure) {
-    failureCount++;
+    failures.add(failure);
     LOG.info("the client receives {}", failure);
     for (Failure cause = failure; cause != null; cause = cause.cause()) {
       String type = cause.type();
