@@ -42,7 +42,7 @@ final class RandomSearches {
     addField(fields, 70, "rating", random.nextInt(-10, 50) / 10f);
     addField(fields, 50, "stock", random.nextInt(-3, 4));
     addField(fields, 40, "sizes", "[" + random.nextInt(9) + "," + random.nextInt(9) + "]");
-    addField(fields, 100, "time", 1_000L * (documentCount++ / 3));
+    addField(fields, 100, "time", 100_000 + 1_000L * (documentCount++ / 3));
     addField(fields, 90, "sold", random.nextInt(5) == 0);
     addField(fields, 90, "place", generatePoint());
     addField(

@@ -2,6 +2,7 @@ package wulan.api.search;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.Codec;
 
 /**
  * One ranked document.
@@ -21,6 +22,8 @@ public record Hit(
     List<@Nullable Object> sortValues,
     @Nullable Object collapseKey,
     @Nullable HitContent content) {
+  public static final Codec<Hit> CODEC = new HitCodec();
+
   public Hit withContent(HitContent newContent) {
     return new Hit(shardOrdinal, seqNo, doc, score, sortValues, collapseKey, newContent);
   }

@@ -69,4 +69,20 @@ public record SearchBody(
   public Hits mergeHits(List<Hits> parts) {
     return Hits.merge(parts, hits.sort(), hits.getLimit(), collapse != null);
   }
+
+  /** Returns the same search for the best {@code limit} hits. */
+  public SearchBody withHitLimit(int limit) {
+    HitsRequest limitedHits =
+        new HitsRequest(0, limit, hits.sort(), hits.trackScores(), hits.fetch());
+    return new SearchBody(
+        query,
+        postFilter,
+        minScore,
+        limitedHits,
+        searchAfter,
+        collapse,
+        totalHitsLimit,
+        terminateAfter,
+        aggregations);
+  }
 }

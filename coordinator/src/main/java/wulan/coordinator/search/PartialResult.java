@@ -1,6 +1,5 @@
 package wulan.coordinator.search;
 
-import java.util.ArrayList;
 import java.util.List;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
@@ -16,18 +15,22 @@ public record PartialResult(
     if (parts.size() == 1) {
       return parts.getFirst();
     }
-    List<Hits> hits = new ArrayList<>(parts.size());
+    return combine(body, body.mergeHits(parts.stream().map(PartialResult::hits).toList()), parts);
+  }
+
+  /** Returns {@code mergedHits} with the merged aggregations of {@code parts}. */
+  static PartialResult combine(SearchBody body, Hits mergedHits, List<PartialResult> parts) {
     List<AggregationResult> aggregations = List.of();
     boolean terminatedEarly = false;
     for (PartialResult part : parts) {
-      hits.add(part.hits);
+
       aggregations =
           aggregations.isEmpty()
               ? part.aggregations
               : AggregationReducer.merge(body.aggregations(), aggregations, part.aggregations);
       terminatedEarly |= part.terminatedEarly;
     }
-    return new PartialResult(body.mergeHits(hits), aggregations, terminatedEarly);
+    return new PartialResult(mergedHits, aggregations, terminatedEarly);
   }
 
   PartialResult withHits(List<Hit> newHits) {

@@ -1,24 +1,21 @@
 package wulan.coordinator.search;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
-import wulan.api.query.Query;
-import wulan.api.search.Collapse;
 import wulan.api.search.Hit;
+import wulan.api.search.HitComparator;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
@@ -36,27 +33,24 @@ import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 
 /**
- * One search from scatter to response: statistics if requested, the query, the hits that the query
- * round did not fetch, and the rounds that make terms aggregations exact. Data loop only.
+ * One search from scatter to response: statistics if requested, the query, what its {@link
+ * HitQuota} left out, the rounds that make terms aggregations exact, and inner hits. Data loop
+ * only.
  */
 final class SearchExecution {
-  /** How far past its expected share of the page a node fetches, in standard deviations. */
-  private static final double FETCH_MARGIN = 2;
-
   /** A fetch that takes longer is replaced by a new search of its shards. */
   private static final long FETCH_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   /** One node's result, whose hits gain their content as they are fetched. */
   private static final class NodeResult {
     final ScatterRound.Part part;
-    final long fetchId;
+    final QueryResult answer;
     PartialResult result;
 
     NodeResult(ScatterRound.Part part) {
-      QueryResult queryResult = (QueryResult) part.result();
       this.part = part;
-      this.fetchId = queryResult.fetchId();
-      this.result = queryResult.result();
+      this.answer = (QueryResult) part.result();
+      this.result = answer.result();
     }
   }
 
@@ -69,7 +63,10 @@ final class SearchExecution {
   private final List<NodeResult> nodeResults = new ArrayList<>();
   private final List<ShardFailure> failures = new ArrayList<>();
   private SearchJob job;
-  private int pendingFetchCount;
+
+  /** The fetches and repeated searches that the next merge waits for. */
+  private int pendingRequestCount;
+
   private boolean completed;
 
   SearchExecution(
@@ -93,7 +90,7 @@ final class SearchExecution {
       runQuery(targets.shards());
       return;
     }
-    CollectStatistics operation = new CollectStatistics(job);
+    CollectStatistics operation = new CollectStatistics(SharedJob.of(job));
     scatter(
         targets.shards(),
         null,
@@ -110,62 +107,108 @@ final class SearchExecution {
   }
 
   private void runQuery(List<SearchTargets.Shard> shards) {
+    SharedJob sharedJob = SharedJob.of(job);
+    pendingRequestCount = 1;
     scatter(
         shards,
         null,
-        shardCount -> createQuery((double) shardCount / shards.size()),
-        parts -> {
-          parts.forEach(part -> nodeResults.add(new NodeResult(part)));
-          mergeAndFetch();
-        });
+        shardCount ->
+            new RunQuery(
+                sharedJob,
+                HitQuota.estimate(job.body().hits(), (double) shardCount / shards.size())),
+        this::addParts);
+  }
+
+  private void addParts(List<ScatterRound.Part> parts) {
+    for (ScatterRound.Part part : parts) {
+      nodeResults.add(new NodeResult(part));
+    }
+    completeRequest();
   }
 
   /**
-   * Returns the query for a node with {@code share} of the shards. Documents are spread by hash, so
-   * the number of its hits above a rank is binomial, and the ranks that are likely to reach the
-   * page are fetched at once. That usually saves the second round trip.
+   * After the last pending request, merges the results and asks for whatever the page still lacks.
    */
-  private RunQuery createQuery(double share) {
-    HitsRequest hits = job.body().hits();
-    if (share < 1 && (hits.fetch().highlight() != null || hits.fetch().explain())) {
-      return new RunQuery(job, 0, 0);
+  private void completeRequest() {
+    if (--pendingRequestCount > 0) {
+      return;
     }
-    double variance = share * (1 - share);
-    double start = hits.from() * share - FETCH_MARGIN * Math.sqrt(hits.from() * variance);
-    double end = hits.getLimit() * share + FETCH_MARGIN * Math.sqrt(hits.getLimit() * variance);
-    return new RunQuery(job, (int) Math.max(0, start), (int) Math.ceil(end));
+    SearchBody body = job.body();
+    List<Hits> nodeHits = new ArrayList<>(nodeResults.size());
+    for (NodeResult nodeResult : nodeResults) {
+      nodeHits.add(nodeResult.result.hits());
+    }
+    Hits merged = body.mergeHits(nodeHits);
+    List<Runnable> requests = new ArrayList<>();
+    addRepeatedSearches(merged.hits(), requests);
+    Hits page = merged.slice(body.hits().from(), body.hits().size());
+    if (requests.isEmpty()) {
+      addFetches(page.hits(), requests);
+    }
+    pendingRequestCount = requests.size();
+    if (requests.isEmpty()) {
+      List<PartialResult> results = new ArrayList<>(nodeResults.size());
+      nodeResults.forEach(nodeResult -> results.add(nodeResult.result));
+      refineAggregations(
+          PartialResult.combine(body, page, results),
+          body.aggregations(),
+          this::listAnsweredShards);
+    }
+    requests.forEach(Runnable::run);
   }
 
-  private void mergeAndFetch() {
-    SearchBody body = job.body();
-    PartialResult merged =
-        PartialResult.merge(
-            body, nodeResults.stream().map(nodeResult -> nodeResult.result).toList());
-    Hits page = merged.hits().slice(body.hits().from(), body.hits().size());
-    Set<Hit> unfetchedHits = Collections.newSetFromMap(new IdentityHashMap<>(4));
-    for (Hit hit : page.hits()) {
+  /**
+   * Searches again, without a quota, the nodes whose omitted hits could be among {@code
+   * mergedHits}.
+   */
+  private void addRepeatedSearches(List<Hit> mergedHits, List<Runnable> requests) {
+    HitsRequest hits = job.body().hits();
+    int limit = hits.getLimit();
+    HitComparator order = new HitComparator(hits.sort());
+    for (NodeResult nodeResult : nodeResults) {
+      if (nodeResult.answer.truncated()
+          && (mergedHits.size() < limit
+              || order.compare(nodeResult.result.hits().hits().getLast(), mergedHits.getLast())
+                  < 0)) {
+        requests.add(
+            () ->
+                searchAgain(
+                    nodeResult, null, new HitQuota(limit, 0, hits.from() == 0 ? limit : 0)));
+      }
+    }
+  }
+
+  private void addFetches(List<Hit> page, List<Runnable> requests) {
+    Set<Hit> unfetchedHits = Collections.newSetFromMap(new IdentityHashMap<>(2));
+    for (Hit hit : page) {
       if (hit.content() == null) {
         unfetchedHits.add(hit);
       }
     }
-    if (unfetchedHits.isEmpty()) {
-      refineAggregations(
-          new PartialResult(page, merged.aggregations(), merged.terminatedEarly()),
-          body.aggregations(),
-          () -> listShards(nodeResults.stream().map(nodeResult -> nodeResult.part).toList()));
-      return;
-    }
-    for (NodeResult nodeResult : nodeResults) {
+    for (int i = 0; i < nodeResults.size() && !unfetchedHits.isEmpty(); i++) {
+      NodeResult nodeResult = nodeResults.get(i);
       List<Hit> hits = nodeResult.result.hits().hits();
-      int[] ranks =
-          IntStream.range(0, hits.size())
-              .filter(rank -> unfetchedHits.contains(hits.get(rank)))
-              .toArray();
-      if (ranks.length > 0) {
-        pendingFetchCount++;
-        new Fetch(nodeResult).send(ranks);
+      int[] ranks = new int[hits.size()];
+      int rankCount = 0;
+      for (int rank = 0; rank < ranks.length; rank++) {
+        if (hits.get(rank).content() == null && unfetchedHits.remove(hits.get(rank))) {
+          ranks[rankCount++] = rank;
+        }
+      }
+      if (rankCount > 0) {
+        requests.add(new Fetch(nodeResult, Arrays.copyOf(ranks, rankCount))::send);
       }
     }
+  }
+
+  /**
+   * Replaces a node's result, its count and aggregations included, by a new search of its shards.
+   */
+  private void searchAgain(
+      NodeResult nodeResult, @Nullable SearchPeer lastResortPeer, HitQuota quota) {
+    nodeResults.remove(nodeResult);
+    RunQuery query = new RunQuery(SharedJob.of(job), quota);
+    scatter(nodeResult.part.shards(), lastResortPeer, _ -> query, this::addParts);
   }
 
   /**
@@ -173,36 +216,36 @@ final class SearchExecution {
    */
   private final class Fetch {
     private final NodeResult nodeResult;
+    private final int[] ranks;
     private Cancellable silenceTimer = () -> {};
     private boolean settled;
 
-    Fetch(NodeResult nodeResult) {
+    Fetch(NodeResult nodeResult, int[] ranks) {
       this.nodeResult = nodeResult;
+      this.ranks = ranks;
     }
 
-    void send(int[] ranks) {
+    void send() {
       watchSilence();
       nodeResult
           .part
           .peer()
           .call(
               lane,
-              new FetchRequest(nodeResult.fetchId, ranks),
+              new FetchRequest(nodeResult.answer.fetchId(), ranks),
               Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos()),
               Callback.of(
-                  response ->
-                      settle(
-                          () -> {
-                            List<Hit> hits = new ArrayList<>(nodeResult.result.hits().hits());
-                            for (int i = 0; i < ranks.length; i++) {
-                              hits.set(
-                                  ranks[i],
-                                  hits.get(ranks[i]).withContent(response.contents().get(i)));
-                            }
-                            nodeResult.result = nodeResult.result.withHits(hits);
-                            completeFetch();
-                          }),
-                  _ -> settle(this::searchAgain)));
+                  response -> settle(() -> addContents(response.hits())),
+                  _ -> settle(this::searchOtherCopies)));
+    }
+
+    private void addContents(List<Hit> fetchedHits) {
+      List<Hit> hits = new ArrayList<>(nodeResult.result.hits().hits());
+      for (int i = 0; i < ranks.length; i++) {
+        hits.set(ranks[i], fetchedHits.get(i));
+      }
+      nodeResult.result = nodeResult.result.withHits(hits);
+      completeRequest();
     }
 
     private void watchSilence() {
@@ -212,7 +255,7 @@ final class SearchExecution {
                   SearchPeer.SILENCE_NANOS,
                   () -> {
                     if (nodeResult.part.peer().isSilent(lane.scheduler().getNanos())) {
-                      settle(this::searchAgain);
+                      settle(this::searchOtherCopies);
                     } else {
                       watchSilence();
                     }
@@ -227,23 +270,10 @@ final class SearchExecution {
       }
     }
 
-    private void searchAgain() {
-      nodeResults.remove(nodeResult);
-      RunQuery query = new RunQuery(job, 0, job.body().hits().getLimit());
-      scatter(
-          listShards(List.of(nodeResult.part)),
-          nodeResult.part.peer(),
-          _ -> query,
-          parts -> {
-            parts.forEach(part -> nodeResults.add(new NodeResult(part)));
-            completeFetch();
-          });
-    }
-
-    private void completeFetch() {
-      if (--pendingFetchCount == 0) {
-        mergeAndFetch();
-      }
+    /** Fetches every hit at once, so that no shard is searched again and again. */
+    private void searchOtherCopies() {
+      int limit = job.body().hits().getLimit();
+      searchAgain(nodeResult, nodeResult.part.peer(), new HitQuota(limit, 0, limit));
     }
   }
 
@@ -256,141 +286,77 @@ final class SearchExecution {
             ? null
             : AggregationReducer.planRefinement(aggregations, result.aggregations());
     if (refined == null) {
-      respond(result, aggregations);
+      List<AggregationResult> finished =
+          result.aggregations().isEmpty()
+              ? List.of()
+              : AggregationReducer.finish(aggregations, result.aggregations());
+      GroupExpansion.expandHits(
+          job.body(),
+          result.hits().hits(),
+          this::searchGroup,
+          Callback.of(innerHits -> respond(result, innerHits, finished), this::fail));
       return;
     }
     SearchBody body = job.body().toAggregationsOnly(refined);
-    RunQuery query = new RunQuery(job.withBody(body), 0, 0);
+    RunQuery query = new RunQuery(SharedJob.of(job.withBody(body)), new HitQuota(0, 0, 0));
     scatter(
         shards.get(),
         null,
         _ -> query,
         parts -> {
           PartialResult merged =
-              PartialResult.merge(
+              PartialResult.combine(
                   body,
+                  result.hits(),
                   parts.stream().map(part -> ((QueryResult) part.result()).result()).toList());
-          refineAggregations(
-              new PartialResult(result.hits(), merged.aggregations(), result.terminatedEarly()),
-              refined,
-              () -> listShards(parts));
+          refineAggregations(merged, refined, () -> listShards(parts));
         });
   }
 
-  private void respond(PartialResult result, List<Aggregation> aggregations) {
-    List<AggregationResult> finished =
-        result.aggregations().isEmpty()
-            ? List.of()
-            : AggregationReducer.finish(aggregations, result.aggregations());
-    Collapse collapse = job.body().collapse();
-    List<Map<String, Hits>> innerHits = new ArrayList<>();
-    if (collapse != null && !collapse.innerHits().isEmpty()) {
-      result.hits().hits().forEach(_ -> innerHits.add(new TreeMap<>()));
-    }
-    Runnable sendResponse =
-        () -> {
-          failures.sort(
-              Comparator.comparing(ShardFailure::index).thenComparingInt(ShardFailure::shard));
-          boolean timedOut =
-              failures.stream().anyMatch(failure -> SearchFailures.isTimeout(failure.reason()));
-          completed = true;
-          callback.onSuccess(
-              new SearchResponse(
-                  request.body(),
-                  Nanos.toMillis(lane.scheduler().getNanos() - startNanos),
-                  timedOut,
-                  result.terminatedEarly(),
-                  targets.shards().size(),
-                  failures,
-                  result.hits(),
-                  innerHits,
-                  finished,
-                  null));
-        };
-    if (collapse == null || innerHits.isEmpty()) {
-      sendResponse.run();
-    } else {
-      new GroupExpansion(collapse, result.hits().hits(), innerHits, sendResponse).start();
-    }
+  private void searchGroup(SearchBody body, Callback<SearchResponse> groupCallback) {
+    // A partial group would not show in _shards, so it fails the search.
+    SearchRequest groupRequest =
+        new SearchRequest(
+            request.scope(),
+            body,
+            computeDeadlineNanos() - lane.scheduler().getNanos(),
+            false,
+            false);
+    SearchExecution execution =
+        new SearchExecution(
+            lane,
+            directory,
+            targets.withShards(listAnsweredShards()),
+            groupRequest,
+            job.nowMillis(),
+            groupCallback);
+    execution.job = job.withBody(body);
+    execution.start();
   }
 
-  /** Searches the inner hits of each collapsed hit, a few at a time. */
-  private final class GroupExpansion {
-    private static final int MAX_CONCURRENT_SEARCHES = 16;
-
-    private record Group(Hit hit, String name, HitsRequest innerHits, Map<String, Hits> results) {}
-
-    private final Collapse collapse;
-    private final ArrayDeque<Group> waitingGroups = new ArrayDeque<>();
-    private final Runnable listener;
-    private int unfinishedCount;
-
-    GroupExpansion(
-        Collapse collapse, List<Hit> hits, List<Map<String, Hits>> results, Runnable listener) {
-      this.collapse = collapse;
-      this.listener = listener;
-      for (int i = 0; i < hits.size(); i++) {
-        for (Map.Entry<String, HitsRequest> entry : collapse.innerHits().entrySet()) {
-          waitingGroups.add(
-              new Group(hits.get(i), entry.getKey(), entry.getValue(), results.get(i)));
-        }
-      }
-      unfinishedCount = waitingGroups.size();
+  private void respond(
+      PartialResult result,
+      List<Map<String, Hits>> innerHits,
+      List<AggregationResult> aggregations) {
+    boolean timedOut = false;
+    if (!failures.isEmpty()) {
+      failures.sort(
+          Comparator.comparing(ShardFailure::index).thenComparingInt(ShardFailure::shard));
+      timedOut = failures.stream().anyMatch(failure -> SearchFailures.isTimeout(failure.reason()));
     }
-
-    void start() {
-      for (int i = 0;
-          i < Math.min(collapse.maxConcurrentSearches(), MAX_CONCURRENT_SEARCHES);
-          i++) {
-        searchNextGroup();
-      }
-    }
-
-    private void searchNextGroup() {
-      Group group = waitingGroups.poll();
-      if (group == null) {
-        return;
-      }
-      String field = collapse.field();
-      Object key = group.hit().collapseKey();
-      Query filter =
-          key != null
-              ? new Query.Term(field, key, false)
-              : new Query.Bool(
-                  List.of(), List.of(), List.of(), List.of(new Query.Exists(field)), null);
-      // A partial group would not show in _shards, so it fails the search.
-      SearchRequest groupRequest =
-          new SearchRequest(
-              request.scope(),
-              job.body().toGroupSearch(filter, group.innerHits()),
-              computeDeadlineNanos() - lane.scheduler().getNanos(),
-              false,
-              false);
-      SearchTargets answeredTargets =
-          targets.withShards(
-              listShards(nodeResults.stream().map(nodeResult -> nodeResult.part).toList()));
-      SearchExecution execution =
-          new SearchExecution(
-              lane,
-              directory,
-              answeredTargets,
-              groupRequest,
-              job.nowMillis(),
-              Callback.of(
-                  response ->
-                      runStep(
-                          () -> {
-                            group.results().put(group.name(), response.hits());
-                            if (--unfinishedCount == 0) {
-                              listener.run();
-                            } else {
-                              searchNextGroup();
-                            }
-                          }),
-                  SearchExecution.this::fail));
-      execution.job = job.withBody(groupRequest.body());
-      execution.start();
-    }
+    completed = true;
+    callback.onSuccess(
+        new SearchResponse(
+            request.body(),
+            Nanos.toMillis(lane.scheduler().getNanos() - startNanos),
+            timedOut,
+            result.terminatedEarly(),
+            targets.shards().size(),
+            failures,
+            result.hits(),
+            innerHits,
+            aggregations,
+            null));
   }
 
   /**
@@ -436,6 +402,10 @@ final class SearchExecution {
     return Math.max(
         startNanos + request.timeoutNanos(),
         lane.scheduler().getNanos() + Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos()));
+  }
+
+  private List<SearchTargets.Shard> listAnsweredShards() {
+    return listShards(nodeResults.stream().map(nodeResult -> nodeResult.part).toList());
   }
 
   private static List<SearchTargets.Shard> listShards(List<ScatterRound.Part> parts) {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
-import wulan.api.search.HitContent;
+import wulan.api.search.Hit;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Message;
@@ -34,12 +34,9 @@ public final class SearchMessages {
 
   public sealed interface ShardsOperation {}
 
-  /**
-   * Searches, and fetches the node's hits from rank {@code fetchStart} to before {@code fetchEnd}.
-   */
-  public record RunQuery(SearchJob job, int fetchStart, int fetchEnd) implements ShardsOperation {}
+  public record RunQuery(SharedJob job, HitQuota quota) implements ShardsOperation {}
 
-  public record CollectStatistics(SearchJob job) implements ShardsOperation {}
+  public record CollectStatistics(SharedJob job) implements ShardsOperation {}
 
   /** Keeps the latest readers under {@code contextId}. */
   public record OpenContext(long contextId, long keepAliveNanos) implements ShardsOperation {}
@@ -57,8 +54,14 @@ public final class SearchMessages {
 
   public sealed interface ShardsResult {}
 
-  /** {@code fetchId} names the retained readers, or is 0 if no hit is left to fetch. */
-  public record QueryResult(PartialResult result, long fetchId) implements ShardsResult {}
+  /**
+   * A node's hits and aggregations.
+   *
+   * @param fetchId names the retained readers, or is 0 if no hit is left to fetch
+   * @param truncated whether the quota may have cut off hits that the page could need
+   */
+  public record QueryResult(PartialResult result, long fetchId, boolean truncated)
+      implements ShardsResult {}
 
   public record StatisticsResult(ScoreStatistics statistics) implements ShardsResult {}
 
@@ -67,8 +70,8 @@ public final class SearchMessages {
   /** Fetches the hits at {@code ranks} of the {@link QueryResult} with {@code fetchId}. */
   public record FetchRequest(long fetchId, int[] ranks) implements Request<FetchResponse> {}
 
-  /** The contents, parallel to the request's ranks. */
-  public record FetchResponse(List<HitContent> contents) implements Message {}
+  /** The hits with their content, parallel to the request's ranks. */
+  public record FetchResponse(List<Hit> hits) implements Message {}
 
   /** Keeps a reader context for {@code keepAliveNanos} from now; 0 closes it. */
   public record RenewContext(long contextId, long keepAliveNanos) implements Message {}

@@ -1,6 +1,5 @@
 package wulan.coordinator.search;
 
-import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -120,16 +119,16 @@ public final class ShardSearchService {
         () -> {
           try {
             List<Hit> hits = Arrays.stream(request.ranks()).mapToObj(entry.hits()::get).toList();
-            return new FetchResponse(
-                searcher.fetch(entry.job(), entry.shards(), hits).stream()
-                    .map(hit -> requireNonNull(hit.content()))
-                    .toList());
+            return new FetchResponse(searcher.fetch(entry.job(), entry.shards(), hits));
           } finally {
             releaseReaders(entry.shards());
           }
         },
         reply);
   }
+
+  private record QueryOutcome(
+      SearchJob job, PartialResult result, boolean fullyFetched, boolean truncated) {}
 
   /** Work on a list of shards that includes all of them or throws. */
   @FunctionalInterface
@@ -216,14 +215,13 @@ public final class ShardSearchService {
       shards.sort(Comparator.comparingInt(Shard::ordinal));
       switch (request.operation()) {
         case RunQuery query ->
-            queue.submit(
-                () -> runQuery(query),
-                Callback.of(result -> completeQuery(query, result), this::fail));
-        case CollectStatistics(SearchJob job) ->
+            queue.submit(() -> runQuery(query), Callback.of(this::completeQuery, this::fail));
+        case CollectStatistics(SharedJob job) ->
             queue.submit(
                 () ->
                     ScoreStatistics.sum(
-                        runIsolatingFailures(subset -> searcher.collectStatistics(job, subset))),
+                        runIsolatingFailures(
+                            subset -> searcher.collectStatistics(job.toJob(), subset))),
                 Callback.of(
                     statistics -> {
                       releaseReaders(shards);
@@ -258,23 +256,30 @@ public final class ShardSearchService {
       sendResult(new ContextOpened());
     }
 
-    private PartialResult runQuery(RunQuery query) throws IOException {
-      SearchJob job = query.job();
+    private QueryOutcome runQuery(RunQuery query) throws IOException {
+      SearchJob fullJob = query.job().toJob();
+      HitQuota quota = query.quota();
+      boolean limited = quota.limit() < fullJob.body().hits().getLimit();
+      SearchJob job =
+          limited ? fullJob.withBody(fullJob.body().withHitLimit(quota.limit())) : fullJob;
       PartialResult result =
           PartialResult.merge(
               job.body(),
               runIsolatingFailures(subset -> searcher.search(job, subset, this::checkDeadline)));
       List<Hit> hits = new ArrayList<>(result.hits().hits());
-      int fetchEnd = Math.min(query.fetchEnd(), hits.size());
-      if (query.fetchStart() >= fetchEnd) {
-        return result;
-      }
+      int fetchEnd = Math.min(quota.fetchEnd(), hits.size());
       List<Hit> fetchedHits =
-          searcher.fetch(job, shards, hits.subList(query.fetchStart(), fetchEnd));
+          quota.fetchStart() >= fetchEnd
+              ? List.of()
+              : searcher.fetch(job, shards, hits.subList(quota.fetchStart(), fetchEnd));
       for (int i = 0; i < fetchedHits.size(); i++) {
-        hits.set(query.fetchStart() + i, fetchedHits.get(i));
+        hits.set(quota.fetchStart() + i, fetchedHits.get(i));
       }
-      return result.withHits(hits);
+      return new QueryOutcome(
+          job,
+          result.withHits(hits),
+          fetchedHits.size() == hits.size(),
+          limited && hits.size() == quota.limit());
     }
 
     /** Runs {@code task} on all shards at once, or after a failure on each one by itself. */
@@ -305,16 +310,15 @@ public final class ShardSearchService {
       }
     }
 
-    private void completeQuery(RunQuery query, PartialResult result) {
-      List<Hit> hits = result.hits().hits();
+    private void completeQuery(QueryOutcome outcome) {
       long fetchId = 0;
-      if (hits.isEmpty() || (query.fetchStart() == 0 && query.fetchEnd() >= hits.size())) {
+      if (outcome.fullyFetched()) {
         releaseReaders(shards);
       } else {
-        fetchId = pendingFetches.add(query.job(), shards, hits);
+        fetchId = pendingFetches.add(outcome.job(), shards, outcome.result().hits().hits());
       }
       latencyListener.accept(scheduler.getNanos() - startNanos);
-      sendResult(new QueryResult(result, fetchId));
+      sendResult(new QueryResult(outcome.result(), fetchId, outcome.truncated()));
     }
 
     private void sendResult(@Nullable ShardsResult result) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
 import wulan.api.search.FetchOptions;
 import wulan.api.search.HitsRequest;
@@ -32,13 +33,22 @@ class SearchCoordinatorTest {
 
   private SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);
 
-  private static SearchRequest createRequest(int from, int size, @Nullable String preference) {
+  /** Explained hits are never fetched in the query round. */
+  private boolean explain;
+
+  private SearchRequest createRequest(int from, int size, @Nullable String preference) {
     return new SearchRequest(
         new SearchScope(
             List.of("listings"), IndexOptions.DEFAULT, List.of(), Preference.parse(preference)),
         SearchBody.of(
             new Query.MatchAll(),
-            new HitsRequest(from, size, List.of(), false, FetchOptions.DEFAULT)),
+            new HitsRequest(
+                from,
+                size,
+                List.of(),
+                false,
+                new FetchOptions(
+                    SourceFilter.ALL, true, false, false, explain, List.of(), List.of(), null))),
         Nanos.ofSeconds(10),
         true,
         false);
@@ -77,6 +87,17 @@ class SearchCoordinatorTest {
     assertThat(cluster.nodes.stream().mapToInt(node -> node.fetchedCount).sum())
         .isLessThan(3 * 60 / 2);
     assertAllReadersReleased();
+  }
+
+  @Test
+  void searchesAgainANodeWhoseQuotaCutOffHitsOfThePage() {
+    cluster.tiedScores = true;
+    cluster.moveShardToClientNode(0);
+    assertThat(searchAndCheck(cluster.nodes.getFirst(), 5, 20).failures()).isEmpty();
+    assertThat(cluster.getClientNode().searchCount).isEqualTo(2);
+    cluster.tiedScores = false;
+    assertThat(searchAndCheck(cluster.nodes.getFirst(), 5, 20).failures()).isEmpty();
+    assertThat(cluster.getClientNode().searchCount).isEqualTo(3);
   }
 
   @Test
@@ -153,6 +174,7 @@ class SearchCoordinatorTest {
 
   private SearchResponse searchWhileKillingTheFetchedNode() {
     cluster.tiedScores = true;
+    explain = true;
     List<NodeAddress> killedNodes = new ArrayList<>();
     cluster
         .simulation
@@ -168,7 +190,7 @@ class SearchCoordinatorTest {
               }
               return true;
             });
-    SearchResponse response = searchAndCheck(cluster.getClientNode(), 0, 30);
+    SearchResponse response = searchAndCheck(cluster.getClientNode(), 1, 29);
     assertThat(killedNodes).hasSize(1);
     return response;
   }
@@ -179,6 +201,7 @@ class SearchCoordinatorTest {
       cluster = new SimulatedSearchCluster(seed);
       SplittableRandom random = new SplittableRandom(seed);
       cluster.tiedScores = random.nextBoolean();
+      explain = seed % 4 == 0;
       cluster
           .simulation
           .getNetwork()

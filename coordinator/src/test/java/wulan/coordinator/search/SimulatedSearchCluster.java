@@ -26,6 +26,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -251,6 +252,15 @@ final class SimulatedSearchCluster {
 
   Node getClientNode() {
     return nodes.getLast();
+  }
+
+  void moveShardToClientNode(int shard) {
+    NodeIdentity identity = getClientNode().runtime.getIdentity();
+    apply(
+        new StateChange.PutShard(
+            new ShardId(INDEX, shard),
+            new ShardRouting(
+                2, 2, 3, List.of(new ShardCopy(3, identity.id(), identity.bootId(), 0)))));
   }
 
   void unassignShard(int shard) {

@@ -46,6 +46,16 @@ public final class DistanceBounds {
     return GeoEncodingUtils.decodeLongitude((int) point);
   }
 
+  /** Returns a value that no encoded point within {@code meters} is below. */
+  public long computeMinPoint(double meters) {
+    return (long) encodeLatitude(halfLatitude - computeHalfAngle(meters)) << 32;
+  }
+
+  /** Returns a value that no encoded point within {@code meters} is above. */
+  public long computeMaxPoint(double meters) {
+    return (long) encodeLatitude(halfLatitude + computeHalfAngle(meters)) << 32 | 0xFFFFFFFFL;
+  }
+
   public double computeLowerBound(long point) {
     double a = computeLatitudeHalfDifference(point);
     double b = computeLongitudeHalfDifference(point);
@@ -74,5 +84,15 @@ public final class DistanceBounds {
   private static double computeHaversine(double meters) {
     double sine = Math.sin(Math.min(Math.PI, meters / EARTH_RADIUS_METERS) / 2);
     return sine * sine;
+  }
+
+  /** The conversion saturates at the poles. */
+  private static int encodeLatitude(double halfRadians) {
+    return (int) (halfRadians / HALF_RADIANS_PER_LATITUDE_UNIT);
+  }
+
+  /** Includes a margin of 10 meters for rounding. */
+  private static double computeHalfAngle(double meters) {
+    return (meters * (1 + RELATIVE_MARGIN) + 10) / EARTH_RADIUS_METERS / 2;
   }
 }

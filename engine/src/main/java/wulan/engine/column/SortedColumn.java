@@ -80,12 +80,12 @@ public final class SortedColumn {
 
   /** Returns the number of documents whose value is less than {@code value}. */
   public int countLess(long value) {
-    int bucket = 0;
-    while (bucket < bucketValues.length && bucketValues[bucket] < value) {
-      bucket++;
+    if (value == Long.MIN_VALUE) {
+      return 0;
     }
-    int low = getBucketStart(Math.max(0, bucket - 1));
-    int high = getBucketStart(bucket);
+    int bucket = findFirstBucket(value);
+    int low = getBucketStart(bucket);
+    int high = getBucketStart(bucket + 1);
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (values[docs[middle]] < value) {
@@ -102,9 +102,12 @@ public final class SortedColumn {
     return value == Long.MAX_VALUE ? docs.length : countLess(value + 1);
   }
 
-  /** Returns about how many documents {@link #retainRange} touches one by one. */
-  public static int estimateRangeCost(int maxDoc) {
-    return maxDoc / BUCKET_COUNT;
+  /**
+   * Returns whether {@code candidateCount} reads of values cost more than the passes over the
+   * buckets' sets.
+   */
+  public static boolean isFasterThanScan(int candidateCount, int wordCount) {
+    return candidateCount > wordCount / 2 + 64;
   }
 
   /** Keeps in {@code candidates} the documents with a value from {@code min} to {@code max}. */
@@ -113,17 +116,74 @@ public final class SortedColumn {
     int end = countAtMost(max);
     int startBucket = start / bucketSize;
     int endBucket = Math.ceilDiv(end, bucketSize);
-    long[] below = prefixSets[startBucket];
-    long[] through = prefixSets[endBucket];
-    for (int i = 0; i < wordCount; i++) {
-      candidates[i] &= through[i] & ~below[i];
-    }
+    retainBucketRange(candidates, wordCount, startBucket, endBucket);
     for (int rank = getBucketStart(startBucket); rank < start; rank++) {
       DocBits.remove(candidates, docs[rank]);
     }
     for (int rank = getBucketStart(endBucket) - 1; rank >= end; rank--) {
       DocBits.remove(candidates, docs[rank]);
     }
+  }
+
+  /**
+   * Removes from {@code candidates} the buckets that have no value from {@code min} to {@code max}.
+   */
+  public void retainBuckets(long[] candidates, int wordCount, long min, long max) {
+    retainBucketRange(candidates, wordCount, findFirstBucket(min), findEndBucket(max));
+  }
+
+  private void retainBucketRange(long[] candidates, int wordCount, int startBucket, int endBucket) {
+    long[] below = prefixSets[startBucket];
+    long[] through = prefixSets[endBucket];
+    for (int i = 0; i < wordCount; i++) {
+      candidates[i] &= through[i] & ~below[i];
+    }
+  }
+
+  /**
+   * Keeps in {@code candidates}, which all have a value, the fewest buckets of the lowest or
+   * highest values that hold {@code count} of them.
+   */
+  public void retainExtremeBuckets(long[] candidates, int wordCount, int count, boolean highest) {
+    int bucketCount = bucketValues.length;
+    long inversion = highest ? -1 : 0;
+    int low = Math.min(1, bucketCount);
+    int high = bucketCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      long[] set = prefixSets[highest ? bucketCount - middle : middle];
+      int foundCount = 0;
+      for (int i = 0; i < wordCount && foundCount < count; i++) {
+        foundCount += Long.bitCount(candidates[i] & (set[i] ^ inversion));
+      }
+      if (foundCount < count) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    long[] set = prefixSets[highest ? bucketCount - low : low];
+    for (int i = 0; i < wordCount; i++) {
+      candidates[i] &= set[i] ^ inversion;
+    }
+  }
+
+  /** Returns the first bucket that can hold a value of at least {@code min}. */
+  private int findFirstBucket(long min) {
+    int bucket = 0;
+    while (bucket + 1 < bucketValues.length && bucketValues[bucket + 1] < min) {
+      bucket++;
+    }
+    return bucket;
+  }
+
+  /** Returns the bucket after the last one that holds a value of at most {@code max}. */
+  private int findEndBucket(long max) {
+    int bucket = 0;
+    while (bucket < bucketValues.length && bucketValues[bucket] <= max) {
+      bucket++;
+    }
+    return bucket;
   }
 
   private int getBucketStart(int bucket) {

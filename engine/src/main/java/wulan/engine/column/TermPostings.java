@@ -91,7 +91,9 @@ public final class TermPostings {
         return EMPTY;
       }
       PostingsEnum postings = terms.postings(null, scored ? PostingsEnum.FREQS : PostingsEnum.NONE);
-      NumericDocValues norms = scored ? reader.getNormValues(term.field()) : null;
+      byte[] cachedNorms = scored ? segment.findValue(new NormsKey(term.field()), 1) : null;
+      NumericDocValues norms =
+          scored && cachedNorms == null ? reader.getNormValues(term.field()) : null;
       int[] docs = new int[terms.docFreq()];
       int[] impacts = scored ? new int[docs.length] : NO_INTS;
       for (int i = 0; i < docs.length; i++) {
@@ -100,7 +102,7 @@ public final class TermPostings {
           impacts[i] =
               toImpact(
                   postings.freq(),
-                  norms != null && norms.advanceExact(docs[i]) ? (int) norms.longValue() : 1);
+                  cachedNorms != null ? cachedNorms[docs[i]] : readNorm(norms, docs[i]));
         }
       }
       return new TermPostings(docs, impacts, docs.length, segment.getWordCount());
@@ -109,6 +111,36 @@ public final class TermPostings {
     private static int toImpact(int frequency, int norm) {
       return Math.min(frequency, MAX_FREQUENCY) << 8 | (norm & 0xFF);
     }
+  }
+
+  /** The norm of each document of one field. */
+  private static final class NormsKey extends SegmentKey<byte[]> {
+    private final String field;
+
+    NormsKey(String field) {
+      super('l', field);
+      this.field = field;
+    }
+
+    @Override
+    protected byte[] load(SearchSegment segment) throws IOException {
+      NumericDocValues norms = segment.getLeaf().reader().getNormValues(field);
+      byte[] normByDoc = new byte[segment.getMaxDoc()];
+      for (int doc = 0; doc < normByDoc.length; doc++) {
+        normByDoc[doc] = readNorm(norms, doc);
+      }
+      return normByDoc;
+    }
+
+    @Override
+    protected long computeByteCount(byte[] normByDoc) {
+      return normByDoc.length;
+    }
+  }
+
+  /** Lucene scores a document without a norm as one of length 1. */
+  private static byte readNorm(@Nullable NumericDocValues norms, int doc) throws IOException {
+    return norms != null && norms.advanceExact(doc) ? (byte) norms.longValue() : 1;
   }
 
   private TermPostings(int[] docs, int[] impacts, int docFreq, int wordCount) {

@@ -1,9 +1,13 @@
 package wulan.engine.plan;
 
+import java.io.IOException;
 import org.apache.lucene.geo.GeoUtils;
 import org.apache.lucene.util.SloppyMath;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.DistanceBounds;
+import wulan.engine.column.DocBits;
+import wulan.engine.column.DocCursor;
+import wulan.engine.column.SortedColumn;
 
 /** Matches the points in a circle. Only those near its edge need Lucene's exact test. */
 final class DistanceFilter extends ColumnFilter {
@@ -29,18 +33,25 @@ final class DistanceFilter extends ColumnFilter {
   }
 
   @Override
-  void retainMatchingValues(PlanContext context, long[] values, long[] docs) {
-    for (int i = 0; i < context.wordCount; i++) {
-      long matches = 0;
-      for (long word = docs[i]; word != 0; word &= word - 1) {
-        int bit = Long.numberOfTrailingZeros(word);
-        long point = values[(i << 6) + bit];
-        if (bounds.computeLowerBound(point) <= outerLimit
-            && (bounds.computeUpperBound(point) < innerLimit || isWithinCircle(point))) {
-          matches |= 1L << bit;
+  void retainMatchingValues(PlanContext context, long[] values, long[] docs) throws IOException {
+    SortedColumn sorted = findSortedColumn(context, docs);
+    if (sorted != null) {
+      // Encoded points sort by latitude.
+      sorted.retainBuckets(
+          docs,
+          context.wordCount,
+          bounds.computeMinPoint(circle.meters()),
+          bounds.computeMaxPoint(circle.meters()));
+    }
+    DocCursor cursor = context.workspace.openCursor(docs, context.wordCount, false);
+    for (int count = cursor.gatherValues(values); count > 0; count = cursor.gatherValues(values)) {
+      for (int i = 0; i < count; i++) {
+        long point = cursor.values[i];
+        if (bounds.computeLowerBound(point) > outerLimit
+            || (bounds.computeUpperBound(point) >= innerLimit && !isWithinCircle(point))) {
+          DocBits.remove(docs, cursor.docs[i]);
         }
       }
-      docs[i] = matches;
     }
   }
 

@@ -15,6 +15,7 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ScoreStatistics;
 import wulan.engine.column.DocBits;
+import wulan.engine.column.DocCursor;
 import wulan.engine.column.SearchShard;
 import wulan.engine.store.ShardSnapshot;
 
@@ -133,23 +134,13 @@ public final class QueryPlan {
   /** Returns the number of {@code docs}. */
   private int scoreAll(ScoringMatcher rootScorer, long[] docs, ScoreCollector collector)
       throws IOException {
-    int[] batch = context.workspace.getBatchDocs();
+    DocCursor cursor = context.workspace.openCursor(docs, context.wordCount, false);
     Workspace.ScoreBuffers buffers = context.workspace.borrowScoreBuffers();
     int totalCount = 0;
-    for (int wordIndex = 0; wordIndex < context.wordCount; ) {
-      int count = 0;
-      for (;
-          wordIndex < context.wordCount && count <= Workspace.BATCH_SIZE - Long.SIZE;
-          wordIndex++) {
-        for (long word = docs[wordIndex]; word != 0; word &= word - 1) {
-          batch[count++] = (wordIndex << 6) + Long.numberOfTrailingZeros(word);
-        }
-      }
-      if (count > 0) {
-        rootScorer.computeScores(context, batch, count, buffers.scores);
-        collector.collectScores(batch, buffers.scores, count);
-        totalCount += count;
-      }
+    for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
+      rootScorer.computeScores(context, cursor.docs, count, buffers.scores);
+      collector.collectScores(cursor.docs, buffers.scores, count);
+      totalCount += count;
     }
     context.workspace.returnScoreBuffers(buffers);
     return totalCount;

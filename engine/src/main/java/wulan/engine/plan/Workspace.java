@@ -3,22 +3,21 @@ package wulan.engine.plan;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
+import wulan.engine.column.DocCursor;
 
 /** The reusable arrays of one search thread, borrowed and returned like a stack. */
 public final class Workspace {
-  /** The most documents that are scored at once. */
-  public static final int BATCH_SIZE = 256;
 
   private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
 
   private final ArrayDeque<long[]> freeDocSets = new ArrayDeque<>();
   private final ArrayDeque<ScoreBuffers> freeScoreBuffers = new ArrayDeque<>();
-  private final int[] batchDocs = new int[BATCH_SIZE];
+  private final DocCursor cursor = new DocCursor();
 
   /** One element for each document of a batch. */
   static final class ScoreBuffers {
-    final float[] scores = new float[BATCH_SIZE];
-    final double[] sums = new double[BATCH_SIZE];
+    final float[] scores = new float[DocCursor.BATCH_SIZE];
+    final double[] sums = new double[DocCursor.BATCH_SIZE];
   }
 
   private Workspace() {}
@@ -62,7 +61,8 @@ public final class Workspace {
     freeScoreBuffers.push(buffers);
   }
 
-  int[] getBatchDocs() {
-    return batchDocs;
+  /** Returns the thread's one cursor, which the next call resets. */
+  public DocCursor openCursor(long[] docs, int wordCount, boolean backwards) {
+    return cursor.reset(docs, wordCount, backwards);
   }
 }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
 import wulan.engine.column.DistanceBounds;
 import wulan.engine.column.DocBits;
+import wulan.engine.column.DocCursor;
 import wulan.engine.column.NumericColumn;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SortedColumn;
@@ -55,8 +56,14 @@ final class ColumnRanker {
     }
     if (sortColumn.reducer() != null) {
       scanComputedKeys(sortColumn.reducer(), column.values(), docs, wordCount);
-    } else if (!walkSortedColumn(segment, column.values(), docs, count)) {
-      scanValues(column.values(), docs, wordCount);
+    } else {
+      SortedColumn sorted =
+          SortedColumn.isFasterThanScan(count, wordCount) ? sortedKey.findColumn(segment) : null;
+      if (sorted == null) {
+        scanValues(column.values(), docs, wordCount);
+      } else if (!walkSortedColumn(sorted, column.values(), docs, count, wordCount)) {
+        scanBestBuckets(sorted, column.values(), docs, wordCount);
+      }
     }
     if (missingDocs != null) {
       topHits.offerAll(missingDocs, wordCount, sortColumn.toRankKey(sortColumn.missingKey()));
@@ -66,17 +73,16 @@ final class ColumnRanker {
 
   /**
    * Visits the segment in sort order until no document is competitive, and returns true. Gives up
-   * once a scan of the matches would have been cheaper; the offered ones have left {@code docs}.
+   * if the matches are too rare in that order; the offered ones have left {@code docs}.
    */
-  private boolean walkSortedColumn(SearchSegment segment, long[] values, long[] docs, int count)
+  private boolean walkSortedColumn(
+      SortedColumn sorted, long[] values, long[] docs, int count, int wordCount)
       throws IOException {
-    long stepLimit = 2L * count;
-    long expectedSteps = (topHits.getMissingCount() + 1L) * segment.getMaxDoc() / count;
-    SortedColumn sorted = expectedSteps < stepLimit ? sortedKey.findColumn(segment) : null;
-    if (sorted == null) {
+    int[] order = sorted.getDocs();
+    long stepLimit = 2L * wordCount + 4L * topHits.getLimit();
+    if ((topHits.getMissingCount() + 1L) * order.length / count > stepLimit) {
       return false;
     }
-    int[] order = sorted.getDocs();
     boolean descending = sortColumn.descending();
     long firstValue = sortColumn.toRankKey(topHits.getFirstKey());
     int start = descending ? sorted.countAtMost(firstValue) - 1 : sorted.countLess(firstValue);
@@ -99,17 +105,38 @@ final class ColumnRanker {
     return true;
   }
 
+  /** Scans the buckets with the best values first, which leaves few of the others competitive. */
+  private void scanBestBuckets(SortedColumn sorted, long[] values, long[] docs, int wordCount)
+      throws IOException {
+    retainCompetitiveBuckets(sorted, docs, wordCount);
+    if (DocBits.count(docs, wordCount) > 4L * topHits.getLimit() + wordCount / 4) {
+      long[] bestDocs = Workspace.getCurrent().borrowCopy(docs, wordCount);
+      sorted.retainExtremeBuckets(bestDocs, wordCount, topHits.getLimit(), sortColumn.descending());
+      scanValues(values, bestDocs, wordCount);
+      DocBits.subtract(docs, bestDocs, wordCount);
+      Workspace.getCurrent().returnDocSet(bestDocs);
+      retainCompetitiveBuckets(sorted, docs, wordCount);
+    }
+    scanValues(values, docs, wordCount);
+  }
+
+  private void retainCompetitiveBuckets(SortedColumn sorted, long[] docs, int wordCount) {
+    long firstValue = sortColumn.toRankKey(topHits.getFirstKey());
+    long lastValue = sortColumn.toRankKey(topHits.getLastKey());
+    sorted.retainBuckets(
+        docs, wordCount, Math.min(firstValue, lastValue), Math.max(firstValue, lastValue));
+  }
+
   /** Values often ascend with the doc ID, as times do, so a descending sort scans backwards. */
   private void scanValues(long[] values, long[] docs, int wordCount) throws IOException {
     long lastKey = topHits.getLastKey();
     boolean descending = sortColumn.descending();
     long inversion = descending ? -1 : 0;
-    for (int step = 0; step < wordCount; step++) {
-      int wordIndex = descending ? wordCount - 1 - step : step;
-      for (long word = docs[wordIndex]; word != 0; word &= word - 1) {
-        int doc = (wordIndex << 6) + Long.numberOfTrailingZeros(word);
-        long rankKey = values[doc] ^ inversion;
-        if (rankKey <= lastKey && topHits.offer(doc, rankKey)) {
+    DocCursor cursor = Workspace.getCurrent().openCursor(docs, wordCount, descending);
+    for (int count = cursor.gatherValues(values); count > 0; count = cursor.gatherValues(values)) {
+      for (int i = 0; i < count; i++) {
+        long rankKey = cursor.values[i] ^ inversion;
+        if (rankKey <= lastKey && topHits.offer(cursor.docs[i], rankKey)) {
           lastKey = topHits.getLastKey();
         }
       }
@@ -120,15 +147,14 @@ final class ColumnRanker {
       NumericSortColumn.Reducer reducer, long[] values, long[] docs, int wordCount)
       throws IOException {
     double haversineLimit = computeHaversineLimit();
-    for (int i = 0; i < wordCount; i++) {
-      for (long word = docs[i]; word != 0; word &= word - 1) {
-        int doc = (i << 6) + Long.numberOfTrailingZeros(word);
-        if ((distanceBounds == null
-                || distanceBounds.computeLowerBound(values[doc]) <= haversineLimit)
+    DocCursor cursor = Workspace.getCurrent().openCursor(docs, wordCount, false);
+    for (int count = cursor.gatherValues(values); count > 0; count = cursor.gatherValues(values)) {
+      for (int i = 0; i < count; i++) {
+        long value = cursor.values[i];
+        if ((distanceBounds == null || distanceBounds.computeLowerBound(value) <= haversineLimit)
             && topHits.offer(
-                doc,
-                sortColumn.toRankKey(
-                    sortColumn.encoding().toKey(reducer.toNumber(values[doc], 0))))) {
+                cursor.docs[i],
+                sortColumn.toRankKey(sortColumn.encoding().toKey(reducer.toNumber(value, 0))))) {
           haversineLimit = computeHaversineLimit();
         }
       }

@@ -118,6 +118,10 @@ final class TopHits implements ScoreCollector {
     inSeqNoOrder = newSnapshot.isInSeqNoOrder();
   }
 
+  int getLimit() {
+    return limit;
+  }
+
   long getFirstKey() {
     return firstKey;
   }

@@ -1,5 +1,6 @@
 package wulan.engine.store.tail;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,10 +25,16 @@ public final class TailIndex {
   /** The documents that were added before {@link #createView}. Immutable. */
   public static final class View {
     final FieldInfos fieldInfos;
+    final Map<String, Integer> numbersByName;
     final TailField.View[] fields;
     final int docCount;
 
-    private View(FieldInfos fieldInfos, TailField.View[] fields, int docCount) {
+    private View(
+        FieldInfos fieldInfos,
+        Map<String, Integer> numbersByName,
+        TailField.View[] fields,
+        int docCount) {
+      this.numbersByName = numbersByName;
       this.fieldInfos = fieldInfos;
       this.fields = fields;
       this.docCount = docCount;
@@ -39,11 +46,15 @@ public final class TailIndex {
     }
   }
 
+  /** Tails with the same fields share one map, which therefore stays in the processor's cache. */
+  private static final Interner<Map<String, Integer>> SHARED_NUMBERS = Interner.newWeakInterner();
+
   private final Map<String, TailField> fieldsByName = new HashMap<>();
   private final List<TailField> fields = new ArrayList<>();
   private final List<TailField> documentFields = new ArrayList<>();
   private final TokenBatch batch = new TokenBatch();
   private @Nullable FieldInfos fieldInfos;
+  private Map<String, Integer> numbersByName = Map.of();
   private int docCount;
 
   /** Adds a document with the next doc ID. */
@@ -78,12 +89,15 @@ public final class TailIndex {
     if (fieldInfos == null) {
       fieldInfos =
           new FieldInfos(fields.stream().map(TailField::createFieldInfo).toArray(FieldInfo[]::new));
+      Map<String, Integer> numbers = new HashMap<>();
+      fieldInfos.forEach(info -> numbers.put(info.name, info.number));
+      numbersByName = SHARED_NUMBERS.intern(numbers);
     }
     TailField.View[] views = new TailField.View[fields.size()];
     for (int number = 0; number < views.length; number++) {
       views[number] = fields.get(number).createView();
     }
-    return new View(fieldInfos, views, docCount);
+    return new View(fieldInfos, numbersByName, views, docCount);
   }
 
   /** Returns the heap size of the arrays, in time proportional to the field count. */

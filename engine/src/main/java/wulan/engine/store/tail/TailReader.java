@@ -6,7 +6,6 @@ import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.DocValuesType;
-import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.FloatVectorValues;
 import org.apache.lucene.index.LeafMetaData;
@@ -46,8 +45,8 @@ final class TailReader extends LeafReader implements ArrayLeaf {
   }
 
   private TailField.View getField(String name) {
-    FieldInfo info = view.fieldInfos.fieldInfo(name);
-    return info == null ? MISSING_FIELD : view.fields[info.number];
+    Integer number = view.numbersByName.get(name);
+    return number == null ? MISSING_FIELD : view.fields[number];
   }
 
   @Override
