@@ -134,22 +134,34 @@ final class VoterAdmission {
                   POLL_TIMEOUT_NANOS,
                   status -> statuses.put(address, status)));
     }
-    List<Member> unreadHolders = !admitted || wasSoleVoter() ? listUnreadHolders() : List.of();
-    for (Member holder : unreadHolders) {
-      poll(
-          holder.address(),
-          new MarkStore.ReadMark(),
-          POLL_TIMEOUT_NANOS,
-          mark -> marks.putIfAbsent(new Member(mark.holder(), holder.address()), mark.sequence()));
+    boolean restarted = runtime.getBootCount() > 1;
+    if (restarted) {
+      // A lost disk can have left marks on holders that only the repaired log names.
+      listUnreadHolders(admitted && !wasSoleVoter() ? storage.listMarkTargets() : startTargets)
+          .forEach(this::readMark);
     }
     if (waiting && ++pollCount % FAST_POLL_COUNT == FAST_POLL_COUNT / 2) {
       LOGGER.info("cannot vote yet: {}", waitReason);
     }
-    if (waiting || !unreadHolders.isEmpty()) {
+    if (waiting || restarted) {
       boolean fast = waiting && pollCount < FAST_POLL_COUNT;
       lane.scheduler()
           .schedule(POLL_INTERVAL_NANOS * (fast ? 1 : SLOW_POLL_FACTOR), this::pollNodes);
     }
+  }
+
+  /** Later records must be numbered past every mark, or this disk would look old for ever. */
+  private void readMark(Member holder) {
+    poll(
+        holder.address(),
+        new MarkStore.ReadMark(),
+        POLL_TIMEOUT_NANOS,
+        mark -> {
+          marks.putIfAbsent(new Member(mark.holder(), holder.address()), mark.sequence());
+          if (admitted && !wasSoleVoter() && mark.sequence() >= storage.getSequence()) {
+            storage.advanceSequence(mark.sequence());
+          }
+        });
   }
 
   private <R extends Message> void poll(
@@ -171,8 +183,8 @@ final class VoterAdmission {
     }
   }
 
-  private List<Member> listUnreadHolders() {
-    return startTargets.stream()
+  private List<Member> listUnreadHolders(List<MarkTargets> targetSets) {
+    return targetSets.stream()
         .flatMap(
             targets -> Stream.concat(targets.witnesses().stream(), targets.otherVoters().stream()))
         .filter(holder -> !marks.containsKey(holder))
@@ -271,8 +283,9 @@ final class VoterAdmission {
                     replies.stream().noneMatch(status -> status.member().id().equals(voter.id())))
             .toList();
     if (otherVoters.isEmpty() && configuration.contains(localMember.id())) {
-      waitReason = "restarted; waiting for the witnesses " + listAddresses(listUnreadHolders());
-      return listUnreadHolders().isEmpty()
+      waitReason =
+          "restarted; waiting for the witnesses " + listAddresses(listUnreadHolders(startTargets));
+      return listUnreadHolders(startTargets).isEmpty()
           || lane.scheduler().getNanos() - startNanos > SOLE_VOTER_WAIT_NANOS;
     } else if (!missingVoters.isEmpty() && !canSkipWipedVoters(missingVoters, configuration)) {
       waitReason =
@@ -280,7 +293,7 @@ final class VoterAdmission {
               + listAddresses(missingVoters)
               + (canMarksAdmit()
                   ? ", or for the witness marks of one voter and all data nodes, of which "
-                      + listAddresses(listUnreadHolders())
+                      + listAddresses(listUnreadHolders(startTargets))
                       + " are missing"
                   : "");
       return false;
@@ -315,7 +328,7 @@ final class VoterAdmission {
         marks.keySet().stream().map(Member::address).collect(Collectors.toSet());
     return 2 * missingVoters.size() < configuration.voters().size()
         && missingVoters.stream().allMatch(voter -> statuses.containsKey(voter.address()))
-        && listUnreadHolders().stream()
+        && listUnreadHolders(startTargets).stream()
             .allMatch(holder -> answeredAddresses.contains(holder.address()))
         && !storage.isDamaged()
         && getHighestMark() <= startSequence;

@@ -208,6 +208,23 @@ class RaftDiskTest {
   }
 
   @Test
+  void voterRepairedFromNothingContinuesPastItsOldMarks() throws IOException {
+    RaftGroup group = new RaftGroup(12, 3, 2);
+    Voter repaired = group.listFollowers().getFirst();
+    for (int i = 0; i < 30; i++) {
+      group.commit("entry-" + i);
+    }
+    repaired.machine.kill();
+    repaired.machine.getDisk().getRoot().openDirectory("raft").deleteFile("log");
+    repaired.start();
+    group.awaitConvergence();
+    group.runSeconds(3);
+    group.awaitLeader().machine.kill();
+    repaired.restartWithDisk(repaired.machine.getDisk());
+    group.commit("after an admission by marks");
+  }
+
+  @Test
   void oldDiskDoesNotSkipAWipedVoter() {
     RaftGroup group = new RaftGroup(10, 3, 2);
     Voter leader = group.awaitLeader();

@@ -10,6 +10,7 @@ import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
 import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.RecordCodec;
 
@@ -48,6 +49,12 @@ public record ClusterState(
 
   public @Nullable NodeInfo getNode(NodeId nodeId) {
     return nodes.get(nodeId);
+  }
+
+  /** Returns the node whose registered process is {@code identity}, or null. */
+  public @Nullable NodeInfo findProcess(NodeIdentity identity) {
+    NodeInfo node = nodes.get(identity.id());
+    return node != null && node.identity().equals(identity) ? node : null;
   }
 
   public @Nullable IndexState getIndex(IndexUuid uuid) {

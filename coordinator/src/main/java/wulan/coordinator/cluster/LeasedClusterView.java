@@ -111,15 +111,14 @@ final class LeasedClusterView implements ClusterView {
    * describe an earlier process.
    */
   void publishState(ClusterState newState, @Nullable List<StateChange> changes) {
-    NodeInfo localNode = newState.getNode(identity.id());
-    boolean registered = localNode != null && localNode.identity().equals(identity);
+    NodeInfo localNode = newState.findProcess(identity);
     ClusterState previous = state;
-    if (!registered && previous.version() == 0) {
+    if (localNode == null && previous.version() == 0) {
       return;
     }
     long startNanos = scheduler.getNanos();
     state = newState;
-    online = localNode != null && registered && localNode.online();
+    online = localNode != null && localNode.online();
     activateGrants();
     for (Listener listener : listeners) {
       listener.onStateApplied(previous, newState, previous.version() == 0 ? null : changes);

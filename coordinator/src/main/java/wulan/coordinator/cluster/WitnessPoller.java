@@ -2,7 +2,6 @@ package wulan.coordinator.cluster;
 
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Leases;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
@@ -66,7 +65,7 @@ final class WitnessPoller {
   void handleTick() {
     long now = lane.scheduler().getNanos();
     ClusterState state = applier.getState();
-    NodeInfo localNode = findLocalNode(state);
+    NodeInfo localNode = state.findProcess(identity);
     if (now - renewalNanos < POLL_AGE_NANOS
         || now - roundNanos < ROUND_NANOS
         || localNode == null
@@ -107,7 +106,7 @@ final class WitnessPoller {
   private void handlePoll(NodeIdentity sender, Poll poll) {
     ClusterState state = applier.getState();
     // A restarted node has lost what it applied before; its own join is later than all of that.
-    if (poll.clusterUuid() == state.clusterUuid() && findLocalNode(state) != null) {
+    if (poll.clusterUuid() == state.clusterUuid() && state.findProcess(identity) != null) {
       lane.network()
           .send(
               sender.address(), new PollReply(sender.bootId(), poll.sentNanos(), state.version()));
@@ -136,10 +135,5 @@ final class WitnessPoller {
                 evaluateReplies();
               });
     }
-  }
-
-  private @Nullable NodeInfo findLocalNode(ClusterState state) {
-    NodeInfo node = state.getNode(identity.id());
-    return node != null && node.identity().equals(identity) ? node : null;
   }
 }

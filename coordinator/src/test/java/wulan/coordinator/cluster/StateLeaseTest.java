@@ -12,6 +12,7 @@ import wulan.state.MasterClient;
 
 /** The † acknowledgement rule. The cluster checks after every event that no stale lease is held. */
 class StateLeaseTest {
+  /** The † rule for when a metadata change is acknowledged. */
   @Test
   void minorityIslandStopsServingBeforeAChangeIsAcknowledged() {
     ControlPlaneCluster cluster = ControlPlaneCluster.start(1, 3, 5);
@@ -27,6 +28,19 @@ class StateLeaseTest {
         .hasMessageContaining("cluster_block_exception");
     cluster.network.heal();
     cluster.awaitConvergence();
+  }
+
+  @Test
+  void deposedMasterThatWakesUpGrantsNoFreshLease() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.start(8, 3, 3);
+    Node leader = cluster.awaitLeader();
+    Node isolated = cluster.dataNodes.getLast();
+    cluster.isolate(leader, isolated);
+    leader.machine.setPaused(true);
+    cluster.dataNodes.getFirst().addIndex("listings");
+    leader.machine.setPaused(false);
+    cluster.runSeconds(3);
+    assertThat(isolated.hasLease()).isFalse();
   }
 
   @Test

@@ -166,7 +166,7 @@ final class FailureDetector {
           .removeIf(
               entry ->
                   tick - entry.getValue().heartbeatTick > MAX_SILENCE_TICKS
-                      && NodeMembership.findProcess(state, entry.getKey()) == null);
+                      && state.findProcess(entry.getKey()) == null);
     }
   }
 

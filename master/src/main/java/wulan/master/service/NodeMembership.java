@@ -2,7 +2,6 @@ package wulan.master.service;
 
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.master.MasterComponent;
@@ -36,12 +35,6 @@ final class NodeMembership implements MasterComponent {
     this.ledger = ledger;
   }
 
-  /** Returns the node that {@code identity} is the registered process of, or null. */
-  static @Nullable NodeInfo findProcess(ClusterState state, NodeIdentity identity) {
-    NodeInfo node = state.getNode(identity.id());
-    return node != null && node.identity().equals(identity) ? node : null;
-  }
-
   /**
    * Returns whether another node has since joined at the address of {@code node}, so it is dead.
    */
@@ -61,7 +54,7 @@ final class NodeMembership implements MasterComponent {
       case JoinRequest join -> joinNode(builder, join);
       case ForgetNodeRequest(NodeId nodeId) -> forgetNode(builder, nodeId);
       case MarkShuttingDownRequest _ -> {
-        NodeInfo node = findProcess(builder.getState(), sender);
+        NodeInfo node = builder.getState().findProcess(sender);
         if (node != null && !node.shuttingDown()) {
           LOGGER.info("node {} is shutting down", node.name());
           builder.apply(new StateChange.PutNode(node.withShuttingDown()));

@@ -97,7 +97,7 @@ final class Publisher {
         .removeIf(
             entry ->
                 entry.getValue().heartbeatNanos < oldestNanos
-                    && NodeMembership.findProcess(committed.getState(), entry.getKey()) == null);
+                    && committed.getState().findProcess(entry.getKey()) == null);
   }
 
   private void publishTo(NodeIdentity receiver, Cursor cursor) {
