@@ -38,8 +38,12 @@ public record History(List<Event> events) {
     return events.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
-  /** Returns the events whose call matches {@code predicate}. */
-  public History filter(Predicate<Call> predicate) {
+  /** Returns the events that were sent to one of the base URLs {@code nodes}. */
+  public History selectNodes(List<String> nodes) {
+    return filter(call -> nodes.contains(call.node()));
+  }
+
+  private History filter(Predicate<Call> predicate) {
     return new History(events.stream().filter(event -> predicate.test(event.call())).toList());
   }
 

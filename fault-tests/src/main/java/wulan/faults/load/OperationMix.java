@@ -103,6 +103,10 @@ final class OperationMix {
         .toList();
   }
 
+  Edit createNewKeyEdit() {
+    return createEdit(createKey(0, keyCount.getAndIncrement()), WriteKind.CREATE);
+  }
+
   private void sellListing(IndexClient client, IndexClient otherClient) {
     Key key = createKey(FIRST_LISTING_GROUP, listingCount.getAndIncrement());
     if (client.sendWrite(createEdit(key, WriteKind.PUBLISH), "false").succeeded()
@@ -114,7 +118,7 @@ final class OperationMix {
 
   private Edit chooseEdit(RandomGenerator random) {
     return random.nextInt(3) == 0
-        ? createEdit(createKey(0, keyCount.getAndIncrement()), WriteKind.CREATE)
+        ? createNewKeyEdit()
         : createEdit(
             chooseContendedKey(random),
             CONTENDED_KINDS.get(random.nextInt(CONTENDED_KINDS.size())));

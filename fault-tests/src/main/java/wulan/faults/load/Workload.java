@@ -2,17 +2,20 @@ package wulan.faults.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.faults.history.Call;
+import wulan.faults.history.Event;
 import wulan.faults.history.Event.Recovery;
 import wulan.faults.history.History;
 import wulan.faults.load.HttpSession.Response;
@@ -24,6 +27,7 @@ import wulan.faults.load.HttpSession.Response;
 public final class Workload implements AutoCloseable {
   private static final int METADATA_CHANGES_PER_SECOND = 4;
   private static final int METADATA_READS_PER_SECOND = 8;
+  private static final long PROBE_KEYS_PER_SHARD = 12;
   private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final List<String> nodes;
@@ -36,7 +40,9 @@ public final class Workload implements AutoCloseable {
           Thread.ofVirtual()
               .uncaughtExceptionHandler((_, exception) -> this.clientFailure = exception)
               .factory());
-  private final List<Thread> generators = new ArrayList<>();
+  private final ExecutorService generatorExecutor =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
+  private final Set<HttpSession> runningSessions = ConcurrentHashMap.newKeySet();
   private volatile boolean stopped;
   private volatile @Nullable Throwable clientFailure;
 
@@ -88,8 +94,17 @@ public final class Workload implements AutoCloseable {
     waitUntilGreen(createDeadline());
   }
 
+  /** Waits until the operations that are running now have ended. */
+  public void waitForRunningOperations() throws TimeoutException {
+    List<HttpSession> sessions = List.copyOf(runningSessions);
+    createDeadline()
+        .waitUntil(
+            () -> sessions.stream().noneMatch(runningSessions::contains),
+            () -> "the running operations");
+  }
+
   /** Stops the load, waits for its responses and for green, and reads every key and copy. */
-  public History finishHistory() throws InterruptedException {
+  public History finishHistory() {
     stopGenerators();
     executor.close();
     if (clientFailure != null) {
@@ -118,15 +133,23 @@ public final class Workload implements AutoCloseable {
     return recording.getHistory();
   }
 
-  /** Deletes the indices that this workload created. */
-  public void deleteIndices() {
-    new HttpSession(recording, nodes.getLast())
-        .sendRequest("DELETE", "/" + options.indexName + "," + options.indexName + "-*", "");
+  /**
+   * Writes enough new keys through {@code node} to reach every shard, and returns whether all
+   * succeeded.
+   */
+  public boolean writeToAllShards(String node) {
+    return new IndexClient(new HttpSession(recording, node), options)
+            .sendBulk(
+                Stream.generate(mix::createNewKeyEdit)
+                    .limit(PROBE_KEYS_PER_SHARD * options.shardCount)
+                    .toList())
+            .stream()
+            .allMatch(Event::succeeded);
   }
 
   @Override
   public void close() {
-    stopped = true;
+    stopGenerators();
     executor.shutdownNow();
     recording.close();
   }
@@ -175,28 +198,27 @@ public final class Workload implements AutoCloseable {
       int operationsPerSecond,
       SplittableRandom random,
       BiConsumer<HttpSession, RandomGenerator> operation) {
-    generators.add(
-        Thread.ofPlatform()
-            .daemon()
-            .start(
+    generatorExecutor.execute(
+        () -> {
+          long startMicros = recording.getTimeMicros();
+          for (long count = 0; !stopped; count++) {
+            long scheduledMicros = startMicros + count * 1_000_000 / operationsPerSecond;
+            LockSupport.parkNanos((scheduledMicros - recording.getTimeMicros()) * 1000);
+            HttpSession session = new HttpSession(recording, chooseNode(random), scheduledMicros);
+            RandomGenerator operationRandom = random.split();
+            runningSessions.add(session);
+            executor.execute(
                 () -> {
-                  long startMicros = recording.getTimeMicros();
-                  for (long count = 0; !stopped; count++) {
-                    long scheduledMicros = startMicros + count * 1_000_000 / operationsPerSecond;
-                    LockSupport.parkNanos((scheduledMicros - recording.getTimeMicros()) * 1000);
-                    HttpSession session =
-                        new HttpSession(recording, chooseNode(random), scheduledMicros);
-                    RandomGenerator operationRandom = random.split();
-                    executor.execute(() -> operation.accept(session, operationRandom));
-                  }
-                }));
+                  operation.accept(session, operationRandom);
+                  runningSessions.remove(session);
+                });
+          }
+        });
   }
 
-  private void stopGenerators() throws InterruptedException {
+  private void stopGenerators() {
     stopped = true;
-    for (Thread generator : generators) {
-      generator.join();
-    }
+    generatorExecutor.close();
   }
 
   private String chooseNode(RandomGenerator random) {

@@ -1,0 +1,78 @@
+package wulan.faults;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import wulan.server.launcher.NodeProcess;
+
+/** Partitions between nodes. Clients still reach every node. */
+class PartitionTest extends FaultScenario {
+  @Test
+  void failsOverFromAnIsolatedPrimary() throws Exception {
+    startCluster(3);
+    List<NodeProcess> primary = load.fetchCopyHolders(0).subList(0, 1);
+    long startMicros = load.getTimeMicros();
+    cluster.isolateNodes(primary);
+    runLoadAndRecover(cluster.getNodesExcept(primary));
+    expectNoFailedRequest(cluster.getNodesExcept(primary), startMicros);
+  }
+
+  @Test
+  void failsOverFromAMinorityWithTheMasterAPrimaryAndItsReplica() throws Exception {
+    options.replicaCount = 2;
+    startCluster(5);
+    List<NodeProcess> minority = new ArrayList<>(load.fetchCopyHolders(0).subList(0, 2));
+    minority.add(load.fetchElectedMaster());
+    cluster.isolateNodes(minority);
+    runLoadAndRecover(cluster.getNodesExcept(minority));
+  }
+
+  @Test
+  void failsOverFromADataNodeThatCanOnlySendOrOnlyReceive() throws Exception {
+    startCluster(3);
+    blockEachDirection(() -> load.fetchCopyHolders(0).getFirst());
+  }
+
+  @Test
+  void replacesAMasterThatCanOnlySendOrOnlyReceive() throws Exception {
+    startCluster(3);
+    blockEachDirection(() -> load.fetchElectedMaster());
+  }
+
+  @Test
+  void acceptsWritesWhenAPrimaryCannotReachItsReplica() throws Exception {
+    startCluster(4);
+    List<NodeProcess> pair = load.fetchCopyHolders(0);
+    cluster.blockBothWays(pair.subList(0, 1), pair.subList(1, 2));
+    runLoadAndRecover(cluster.getNodesExcept(pair));
+  }
+
+  @Test
+  void acceptsWritesWhenTheMasterCannotReachOnePrimaryAndOneVoter() throws Exception {
+    startCluster(3);
+    List<NodeProcess> master = List.of(load.fetchElectedMaster());
+    List<NodeProcess> unreachable =
+        List.of(cluster.getNodesExcept(master).getFirst(), load.fetchCopyHolders(0).getFirst());
+    cluster.blockBothWays(master, unreachable);
+    runLoadAndRecover(cluster.getNodesExcept(unreachable));
+  }
+
+  private void blockEachDirection(Supplier<NodeProcess> targetSupplier) throws Exception {
+    List<NodeProcess> receiveOnly = List.of(targetSupplier.get());
+    cluster.blockOneWay(receiveOnly, cluster.getNodesExcept(receiveOnly));
+    runLoadAndRecover(cluster.getNodesExcept(receiveOnly));
+    List<NodeProcess> sendOnly = List.of(targetSupplier.get());
+    cluster.blockOneWay(cluster.getNodesExcept(sendOnly), sendOnly);
+    runLoadAndRecover(cluster.getNodesExcept(sendOnly));
+  }
+
+  /** Requires that {@code servingNodes} accept writes and metadata changes during the partition. */
+  private void runLoadAndRecover(List<NodeProcess> servingNodes) throws Exception {
+    load.runLoad(LONG_FAULT);
+    load.waitUntilWritable(servingNodes);
+    load.waitUntilMetadataChanges();
+    load.recoverCluster();
+    load.runLoad(SHORT_LOAD);
+  }
+}

@@ -1,0 +1,340 @@
+package wulan.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.faults.history.Event.Outcome.APPLIED_TO_ABSENT;
+import static wulan.faults.history.Event.Outcome.APPLIED_TO_EXISTING;
+import static wulan.faults.history.Event.Outcome.CONFLICT;
+import static wulan.faults.history.Event.Outcome.FAILED;
+import static wulan.faults.history.Event.Outcome.MISSING;
+import static wulan.faults.history.Event.Outcome.UNKNOWN;
+import static wulan.faults.history.Event.WriteKind.COMPARE_AND_SET;
+import static wulan.faults.history.Event.WriteKind.CREATE;
+import static wulan.faults.history.Event.WriteKind.DELETE;
+import static wulan.faults.history.Event.WriteKind.INDEX;
+import static wulan.faults.history.Event.WriteKind.PUBLISH;
+import static wulan.faults.history.Event.WriteKind.REPUBLISH;
+import static wulan.faults.history.Event.WriteKind.SELL;
+import static wulan.faults.history.Event.WriteKind.UPDATE;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.faults.check.Violation.Rule;
+import wulan.faults.history.Call;
+import wulan.faults.history.Document;
+import wulan.faults.history.Event;
+import wulan.faults.history.Event.CopyScan;
+import wulan.faults.history.Event.Get;
+import wulan.faults.history.Event.MetadataChange;
+import wulan.faults.history.Event.MetadataRead;
+import wulan.faults.history.Event.Outcome;
+import wulan.faults.history.Event.Recovery;
+import wulan.faults.history.Event.Refresh;
+import wulan.faults.history.Event.Search;
+import wulan.faults.history.Event.ShardCounts;
+import wulan.faults.history.Event.StatePoll;
+import wulan.faults.history.Event.Write;
+import wulan.faults.history.Event.WriteKind;
+import wulan.faults.history.History;
+import wulan.faults.history.Key;
+import wulan.faults.history.Revision;
+
+/**
+ * Each test plants a violation, most beside a valid history that differs in one event. A call at
+ * time {@code t} lasts from {@code 10t} to {@code 10t + 5}, so calls with equal times overlap.
+ */
+class HistoryCheckerTest {
+  private static final Key KEY = new Key(0, 0);
+  private static final ShardCounts COMPLETE = new ShardCounts(2, 2, 2, 0, 0);
+  private static final Write FIRST = createWrite(1, 101, INDEX, APPLIED_TO_ABSENT, 1);
+  private static final Write SECOND = createWrite(2, 102, INDEX, APPLIED_TO_EXISTING, 2);
+
+  @Test
+  void detectsAStaleGet() {
+    assertValid(FIRST, SECOND, createGet(2, 101, 1), createGet(2, 102, 2));
+    assertViolates(Rule.STALE_GET, FIRST, SECOND, createGet(3, 101, 1));
+    assertViolates(Rule.STALE_GET, FIRST, createEmptyGet(3));
+  }
+
+  @Test
+  void detectsAGetThatReturnsLessThanAnEarlierGet() {
+    Write unknown = createWrite(2, 102, INDEX, UNKNOWN, 0);
+    assertValid(FIRST, unknown, createGet(3, 101, 1), createGet(4, 102, 2));
+    assertViolates(Rule.STALE_GET, FIRST, unknown, createGet(3, 102, 2), createGet(4, 101, 1));
+  }
+
+  @Test
+  void detectsADeletedDocumentThatReturns() {
+    Write unknownDelete = createWrite(2, 102, DELETE, UNKNOWN, 0);
+    assertValid(FIRST, unknownDelete, createGet(3, 101, 1), createEmptyGet(4));
+    assertViolates(Rule.STALE_GET, FIRST, unknownDelete, createEmptyGet(3), createGet(4, 101, 1));
+    assertViolates(
+        Rule.STALE_GET,
+        FIRST,
+        createWrite(2, 102, DELETE, APPLIED_TO_EXISTING, 2),
+        createGet(3, 101, 1));
+  }
+
+  @Test
+  void detectsAnAbsenceThatPrecedesTheDelete() {
+    assertViolates(
+        Rule.STALE_GET,
+        FIRST,
+        createEmptyGet(2),
+        createWrite(3, 102, DELETE, APPLIED_TO_EXISTING, 2));
+  }
+
+  @Test
+  void detectsALostWriteThatIsOverwrittenUnread() {
+    assertViolates(
+        Rule.LOST_WRITE, FIRST, SECOND, createWrite(3, 103, INDEX, APPLIED_TO_EXISTING, 2));
+  }
+
+  @Test
+  void detectsWritesOrderedAgainstRealTime() {
+    assertValid(SECOND, createWrite(2, 101, INDEX, APPLIED_TO_ABSENT, 1));
+    assertViolates(Rule.LOST_WRITE, SECOND, createWrite(3, 101, INDEX, APPLIED_TO_ABSENT, 1));
+  }
+
+  @Test
+  void detectsARepeatedWrite() {
+    Write third = createWrite(3, 103, INDEX, APPLIED_TO_EXISTING, 3);
+    assertValid(FIRST, createWrite(2, 102, INDEX, UNKNOWN, 0), third);
+    assertViolates(Rule.REPEATED_WRITE, FIRST, third);
+    assertViolates(Rule.REPEATED_WRITE, FIRST, createGet(2, 101, 2));
+  }
+
+  @Test
+  void detectsAFailedWriteThatWasApplied() {
+    Write failed = createWrite(2, 102, INDEX, FAILED, 0);
+    assertValid(FIRST, failed, createGet(3, 101, 1));
+    assertViolates(Rule.FAILED_WRITE_APPLIED, FIRST, failed, createGet(3, 102, 2));
+    assertViolates(
+        Rule.REPEATED_WRITE, FIRST, failed, createWrite(3, 103, INDEX, APPLIED_TO_EXISTING, 3));
+  }
+
+  @Test
+  void detectsAWrongCompareAndSetResult() {
+    assertValid(FIRST, SECOND, createCompareAndSet(3, 2, APPLIED_TO_EXISTING, 3));
+    assertValid(FIRST, SECOND, createCompareAndSet(2, 1, CONFLICT, 0));
+    assertViolates(
+        Rule.WRONG_WRITE_RESULT, FIRST, SECOND, createCompareAndSet(3, 1, APPLIED_TO_EXISTING, 3));
+    assertViolates(Rule.WRONG_WRITE_RESULT, FIRST, SECOND, createCompareAndSet(3, 2, CONFLICT, 0));
+  }
+
+  @Test
+  void detectsAResultThatContradictsExistence() {
+    assertValid(FIRST, createWrite(2, 102, CREATE, CONFLICT, 0));
+    assertViolates(Rule.WRONG_WRITE_RESULT, createWrite(2, 102, CREATE, CONFLICT, 0));
+    assertViolates(Rule.WRONG_WRITE_RESULT, FIRST, createWrite(2, 102, UPDATE, MISSING, 0));
+    assertViolates(
+        Rule.WRONG_WRITE_RESULT, FIRST, createWrite(2, 102, CREATE, APPLIED_TO_ABSENT, 2));
+  }
+
+  @Test
+  void detectsWrongContent() {
+    Write update = createWrite(2, 102, UPDATE, APPLIED_TO_EXISTING, 2);
+    assertValid(
+        FIRST,
+        update,
+        new Get(createCall(3, 200), KEY, true, new Document(KEY, createRevision(2), 102, 101)));
+    assertViolates(Rule.WRONG_CONTENT, FIRST, update, createGet(3, 102, 2));
+    assertViolates(Rule.WRONG_CONTENT, FIRST, createGet(3, 999, 1));
+    assertViolates(
+        Rule.WRONG_CONTENT,
+        FIRST,
+        createSearch(3, COMPLETE, createDocument(101, 1), createDocument(101, 1)));
+  }
+
+  @Test
+  void detectsASoldListingThatReturns() {
+    Write publish = createWrite(1, 101, PUBLISH, APPLIED_TO_ABSENT, 1);
+    Write sell = createWrite(2, 102, SELL, APPLIED_TO_EXISTING, 2);
+    assertValid(publish, sell, createWrite(3, 103, REPUBLISH, CONFLICT, 0));
+    assertViolates(
+        Rule.SOLD_LISTING_RETURNED,
+        publish,
+        sell,
+        createWrite(3, 103, REPUBLISH, APPLIED_TO_ABSENT, 1));
+  }
+
+  @Test
+  void detectsASearchHitThatIsRolledBack() {
+    Write unknown = createWrite(2, 102, INDEX, UNKNOWN, 0);
+    Search search = createSearch(3, COMPLETE, createDocument(102, 2));
+    assertValid(FIRST, unknown, search, createWrite(4, 103, INDEX, APPLIED_TO_EXISTING, 3));
+    assertViolates(
+        Rule.DIRTY_READ,
+        FIRST,
+        unknown,
+        search,
+        createWrite(4, 103, INDEX, APPLIED_TO_EXISTING, 2));
+    assertViolates(Rule.STALE_GET, FIRST, unknown, search, createGet(4, 101, 1));
+  }
+
+  @Test
+  void detectsAStaleSearchAfterARefresh() {
+    Search search = createSearch(4, COMPLETE, createDocument(101, 1));
+    assertValid(FIRST, SECOND, createRefresh(2), search);
+    assertValid(FIRST, SECOND, createRefresh(4), search);
+    assertViolates(Rule.STALE_SEARCH, FIRST, SECOND, createRefresh(3), search);
+    assertViolates(
+        Rule.STALE_SEARCH,
+        FIRST,
+        new Write(
+            createCall(2, 200), KEY, 102, INDEX, 0, APPLIED_TO_EXISTING, true, createRevision(2)),
+        search);
+  }
+
+  @Test
+  void detectsASilentlyPartialSearch() {
+    assertValid(FIRST, createRefresh(2), createSearch(3, new ShardCounts(2, 2, 1, 1, 1)));
+    assertViolates(
+        Rule.SILENTLY_PARTIAL_SEARCH, FIRST, createRefresh(2), createSearch(3, COMPLETE));
+  }
+
+  @Test
+  void detectsWrongShardCounts() {
+    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 2, 1, 0, 0)));
+    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 1, 1, 0, 0)));
+    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 2, 1, 1, 0)));
+  }
+
+  @Test
+  void detectsDivergentOrIncompleteCopies() {
+    CopyScan current = createScan("a", createDocument(101, 1));
+    assertValid(FIRST, createRefresh(2), current, createScan("b", createDocument(101, 1)));
+    assertViolates(Rule.DIVERGENT_COPIES, FIRST, createRefresh(2), current, createScan("b"));
+    assertViolates(
+        Rule.SILENTLY_PARTIAL_SEARCH, FIRST, createRefresh(2), createScan("a"), createScan("b"));
+  }
+
+  @Test
+  void detectsAStateVersionThatDecreasesWithinOneProcess() {
+    StatePoll refused = new StatePoll(createCall(2, Call.NOT_SENT), "", 0, "", "");
+    assertValid(createPoll(1, "uuid", 5, "five"), refused, createPoll(3, "uuid", 4, "four"));
+    assertViolates(
+        Rule.STATE_ORDER, createPoll(1, "uuid", 5, "five"), createPoll(3, "uuid", 4, "four"));
+  }
+
+  @Test
+  void detectsTwoHashChains() {
+    assertViolates(
+        Rule.STATE_HASH, createPoll(1, "uuid", 5, "five"), createPoll(2, "uuid", 5, "other"));
+    assertViolates(
+        Rule.STATE_HASH, createPoll(1, "uuid", 5, "five"), createPoll(2, "other", 6, "six"));
+  }
+
+  @Test
+  void detectsAnUndoneMetadataChange() {
+    MetadataChange field = new MetadataChange(createCall(1, 200), "index/field", false, true);
+    MetadataChange deletion = new MetadataChange(createCall(2, 200), "index", true, true);
+    assertValid(field, deletion, new MetadataRead(createCall(3, 200), Set.of()));
+    assertViolates(
+        Rule.METADATA_UNDONE, field, new MetadataRead(createCall(3, 200), Set.of("index")));
+    assertViolates(
+        Rule.METADATA_UNDONE, deletion, new MetadataRead(createCall(3, 200), Set.of("index")));
+  }
+
+  @Test
+  void detectsAnUnexpectedErrorAndAMissingRecovery() {
+    assertValid(new Get(createCall(1, 503), KEY, false, null));
+    assertViolates(Rule.UNEXPECTED_ERROR, new Get(createCall(1, 404), KEY, false, null));
+    assertViolates(Rule.UNEXPECTED_ERROR, new Get(createCall(1, 500), KEY, false, null));
+    assertViolates(Rule.NO_RECOVERY, new Recovery(createCall(1, 200), "timed out"));
+  }
+
+  @Test
+  void readsTheHistoryThatItWrote(@TempDir Path directory) throws IOException {
+    History history =
+        new History(
+            List.of(
+                FIRST,
+                createEmptyGet(2),
+                createSearch(3, COMPLETE, createDocument(101, 1)),
+                createRefresh(4),
+                createScan("a"),
+                createPoll(10, "uuid", 1, "one"),
+                new MetadataChange(createCall(11, 200), "index", false, true),
+                new MetadataRead(createCall(12, 200), Set.of("index")),
+                new Recovery(createCall(13, 200), "")));
+    history.write(directory.resolve("history.jsonl"));
+    assertThat(History.read(directory.resolve("history.jsonl"))).isEqualTo(history);
+  }
+
+  private static void assertValid(Event... events) {
+    assertThat(HistoryChecker.findViolations(new History(List.of(events)))).isEmpty();
+  }
+
+  private static void assertViolates(Rule rule, Event... events) {
+    assertThat(HistoryChecker.findViolations(new History(List.of(events))))
+        .extracting(Violation::rule)
+        .contains(rule);
+  }
+
+  private static Call createCall(long time, int status) {
+    return new Call("node", 10 * time, 10 * time, 10 * time + 5, status, "");
+  }
+
+  private static Revision createRevision(long version) {
+    return version == 0 ? null : new Revision(version, version, 1);
+  }
+
+  private static Document createDocument(long writeId, long version) {
+    return new Document(KEY, createRevision(version), writeId, writeId);
+  }
+
+  private static Write createWrite(
+      long time, long writeId, WriteKind kind, Outcome outcome, long version) {
+    return new Write(
+        createCall(time, outcome == FAILED || outcome == UNKNOWN ? 503 : 200),
+        KEY,
+        writeId,
+        kind,
+        0,
+        outcome,
+        false,
+        createRevision(version));
+  }
+
+  private static Write createCompareAndSet(
+      long time, long expectedVersion, Outcome outcome, long version) {
+    return new Write(
+        createCall(time, 200),
+        KEY,
+        200,
+        COMPARE_AND_SET,
+        expectedVersion,
+        outcome,
+        false,
+        createRevision(version));
+  }
+
+  private static Get createGet(long time, long writeId, long version) {
+    return new Get(createCall(time, 200), KEY, true, createDocument(writeId, version));
+  }
+
+  private static Get createEmptyGet(long time) {
+    return new Get(createCall(time, 404), KEY, true, null);
+  }
+
+  private static Refresh createRefresh(long time) {
+    return new Refresh(createCall(time, 200), true);
+  }
+
+  private static Search createSearch(long time, ShardCounts shards, Document... hits) {
+    return new Search(
+        createCall(time, 200), KEY.group(), shards, false, hits.length, List.of(hits));
+  }
+
+  private static CopyScan createScan(String nodeName, Document... documents) {
+    return new CopyScan(createCall(9, 200), 0, nodeName, List.of(documents));
+  }
+
+  private static StatePoll createPoll(long time, String clusterUuid, long version, String hash) {
+    return new StatePoll(createCall(time, 200), clusterUuid, version, hash, "master");
+  }
+}
