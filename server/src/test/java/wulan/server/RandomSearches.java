@@ -66,7 +66,13 @@ final class RandomSearches {
         "["
             + generateSortKey()
             + (random.nextInt(3) == 0
-                ? "," + pick(generateSortKey(), "\"seller\"", "{\"tags\":\"desc\"}")
+                ? ","
+                    + pick(
+                        generateSortKey(),
+                        "\"_id\"",
+                        "{\"kind\":{\"missing\":\"k3\"}}",
+                        "\"seller\"",
+                        "{\"tags\":\"desc\"}")
                 : "")
             + "]");
     addField(fields, 50, "track_total_hits", pick("true", "false", "50"));
@@ -84,7 +90,7 @@ final class RandomSearches {
   }
 
   private String generateQuery(int depth) {
-    return switch (random.nextInt(depth == 0 ? 8 : 0, 26)) {
+    return switch (random.nextInt(depth == 0 ? 8 : 0, 27)) {
       case 0, 1, 2, 3, 4, 5 -> generateBool(depth);
       case 6 ->
           "{\"dis_max\":{\"tie_breaker\":%s,\"queries\":%s}}"
@@ -124,6 +130,7 @@ final class RandomSearches {
           "{\"geo_distance\":{\"distance\":\"%skm\",\"place\":%s}}"
               .formatted(pick(1, 12.5, 30, 3_000, 19_000), generatePoint());
       case 22 -> "{\"match_phrase\":{\"body\":%s}}".formatted(generateText(2));
+      case 24 -> generateBox(pick(CENTERS));
       case 23 ->
           "{\"match\":{\"title\":{\"query\":%s,\"fuzziness\":1}}}".formatted(generateText(2));
       default ->
@@ -131,6 +138,7 @@ final class RandomSearches {
               "{\"match_all\":{}}",
               "{\"match_none\":{}}",
               "{\"term\":{\"sold\":false}}",
+              "{\"exists\":{\"field\":\"body\"}}",
               "{\"exists\":{\"field\":\"stock\"}}",
               "{\"prefix\":{\"seller\":\"k1\"}}",
               "{\"term\":{\"stock\":1}}",
@@ -149,6 +157,16 @@ final class RandomSearches {
     addField(fields, 12, "minimum_should_match", random.nextInt(3));
     addField(fields, 15, "boost", generateBoost());
     return "{\"bool\":{" + String.join(",", fields) + "}}";
+  }
+
+  private String generateBox(double[] center) {
+    double right = center[1] + random.nextDouble(0.2);
+    return "{\"geo_bounding_box\":{\"place\":{\"top\":%s,\"bottom\":%s,\"left\":%s,\"right\":%s}}}"
+        .formatted(
+            Math.min(90, center[0] + random.nextDouble(0.2)),
+            center[0] - random.nextDouble(0.2),
+            center[1] - random.nextDouble(0.2),
+            right > 180 ? right - 360 : right);
   }
 
   private String generateQueries(int depth, int minCount) {

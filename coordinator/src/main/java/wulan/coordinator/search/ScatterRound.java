@@ -67,7 +67,7 @@ final class ScatterRound {
   }
 
   private final Lane lane;
-  private final CopyDirectory directory;
+  private final SearchServices services;
   private final SearchTargets targets;
   private final long deadlineNanos;
   private final OperationFactory operationFactory;
@@ -76,6 +76,7 @@ final class ScatterRound {
   private final Outcome outcome = new Outcome(new ArrayList<>(), new ArrayList<>());
   private @Nullable SearchPeer avoidedPeer;
   private Cancellable hedgeTimer = () -> {};
+  private long maxDelayNanos;
   private int unfinishedCount;
   private boolean completed;
 
@@ -85,14 +86,13 @@ final class ScatterRound {
   private record Attempt(SearchPeer peer, List<ShardState> states, long hedgeNanos) {}
 
   ScatterRound(
-      Lane lane,
-      CopyDirectory directory,
+      SearchServices services,
       SearchTargets targets,
       long deadlineNanos,
       OperationFactory operationFactory,
       Consumer<Outcome> listener) {
-    this.lane = lane;
-    this.directory = directory;
+    this.lane = services.lane();
+    this.services = services;
     this.targets = targets;
     this.deadlineNanos = deadlineNanos;
     this.operationFactory = operationFactory;
@@ -121,7 +121,7 @@ final class ScatterRound {
       }
       if (state.shard.index() != index) {
         index = state.shard.index();
-        copiesByShard = directory.getCopiesByShard(index.metadata().uuid());
+        copiesByShard = services.directory().getCopiesByShard(index.metadata().uuid());
       }
       List<SearchPeer> peers =
           nowNanos < deadlineNanos ? listCandidates(state, copiesByShard, nowNanos) : List.of();
@@ -148,6 +148,7 @@ final class ScatterRound {
     if (unfinishedCount == 0 && !completed) {
       completed = true;
       hedgeTimer.cancel();
+      services.admission().recordRound(outcome.parts().size(), maxDelayNanos);
       listener.accept(outcome);
     }
   }
@@ -243,6 +244,10 @@ final class ScatterRound {
         Callback.of(
             response -> {
               peer.recordQueueLength(response.queueLength());
+              maxDelayNanos =
+                  Math.max(
+                      maxDelayNanos,
+                      lane.scheduler().getNanos() - nowNanos - response.serviceNanos());
               completeAttempt(attempt, response.result(), response.failures());
             },
             failure -> {

@@ -65,14 +65,14 @@ final class SearchContexts {
 
   private final NodeId localNodeId;
   private final Lane lane;
-  private final CopyDirectory directory;
+  private final SearchServices services;
   private final Map<ContextId, Context> contexts = new LinkedHashMap<>();
   private int openingCount;
 
-  SearchContexts(NodeId localNodeId, Lane lane, ClusterView clusterView, CopyDirectory directory) {
+  SearchContexts(NodeId localNodeId, SearchServices services, ClusterView clusterView) {
     this.localNodeId = localNodeId;
-    this.lane = lane;
-    this.directory = directory;
+    this.lane = services.lane();
+    this.services = services;
     lane.rpc()
         .registerHandler(
             ContinueScroll.class, (_, request, reply) -> continueScroll(request, reply));
@@ -152,8 +152,7 @@ final class SearchContexts {
     OpenContext operation = new OpenContext(id.number(), READER_GRACE_NANOS * 2);
     openingCount++;
     new ScatterRound(
-            lane,
-            directory,
+            services,
             targets,
             scheduler.getNanos() + READER_GRACE_NANOS,
             _ -> operation,
@@ -261,8 +260,7 @@ final class SearchContexts {
           scheduleExpiry(context);
         };
     new SearchExecution(
-            lane,
-            directory,
+            services,
             context.targets,
             completeRequest,
             nowMillis,

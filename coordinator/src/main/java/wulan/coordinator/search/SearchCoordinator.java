@@ -30,8 +30,6 @@ import wulan.state.NodeInfo;
  * included, goes to the callback.
  */
 public final class SearchCoordinator {
-  /** The most searches in progress; a further one is rejected with a 429. */
-  private static final int MAX_RUNNING_SEARCH_COUNT = 2_000;
 
   private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
   private static final long SELECT_TIMEOUT_NANOS = Nanos.ofSeconds(10);
@@ -39,9 +37,8 @@ public final class SearchCoordinator {
   private final Lane lane;
   private final ClusterView clusterView;
   private final Function<JsonNode, Query> filterParser;
-  private final CopyDirectory directory;
+  private final SearchServices services;
   private final SearchContexts contexts;
-  private int runningCount;
 
   /** {@code filterParser} converts the JSON of an alias filter. */
   public SearchCoordinator(
@@ -49,8 +46,12 @@ public final class SearchCoordinator {
     this.lane = runtime.getLane(Lane.Kind.DATA);
     this.clusterView = clusterView;
     this.filterParser = filterParser;
-    this.directory = new CopyDirectory(runtime.getIdentity().id(), clusterView);
-    this.contexts = new SearchContexts(runtime.getIdentity().id(), lane, clusterView, directory);
+    this.services =
+        new SearchServices(
+            lane,
+            new CopyDirectory(runtime.getIdentity().id(), clusterView),
+            new SearchAdmission(lane.scheduler()));
+    this.contexts = new SearchContexts(runtime.getIdentity().id(), services, clusterView);
   }
 
   public void search(SearchRequest request, Callback<SearchResponse> callback) {
@@ -59,8 +60,7 @@ public final class SearchCoordinator {
         callback,
         (state, done) ->
             new SearchExecution(
-                    lane,
-                    directory,
+                    services,
                     resolveTargets(state, request),
                     request,
                     lane.scheduler().getWallMillis(),
@@ -182,21 +182,19 @@ public final class SearchCoordinator {
   /** Runs {@code action} under the state lease. It throws only before it uses its callback. */
   private <T> void admit(
       long timeoutNanos, Callback<T> callback, BiConsumer<ClusterState, Callback<T>> action) {
-    if (runningCount >= MAX_RUNNING_SEARCH_COUNT) {
-      callback.onFailure(
-          WulanException.rejected(
-              "this node already coordinates " + MAX_RUNNING_SEARCH_COUNT + " searches"));
+    WulanException rejection = services.admission().tryAdmit();
+    if (rejection != null) {
+      callback.onFailure(rejection);
       return;
     }
-    runningCount++;
     Callback<T> done =
         Callback.of(
             result -> {
-              runningCount--;
+              services.admission().release();
               callback.onSuccess(result);
             },
             failure -> {
-              runningCount--;
+              services.admission().release();
               callback.onFailure(failure);
             });
     clusterView.awaitLease(

@@ -55,7 +55,7 @@ final class SearchExecution {
   }
 
   private final Lane lane;
-  private final CopyDirectory directory;
+  private final SearchServices services;
   private final SearchTargets targets;
   private final SearchRequest request;
   private final Callback<SearchResponse> callback;
@@ -70,14 +70,13 @@ final class SearchExecution {
   private boolean completed;
 
   SearchExecution(
-      Lane lane,
-      CopyDirectory directory,
+      SearchServices services,
       SearchTargets targets,
       SearchRequest request,
       long nowMillis,
       Callback<SearchResponse> callback) {
-    this.lane = lane;
-    this.directory = directory;
+    this.lane = services.lane();
+    this.services = services;
     this.targets = targets;
     this.request = request;
     this.callback = callback;
@@ -324,8 +323,7 @@ final class SearchExecution {
             false);
     SearchExecution execution =
         new SearchExecution(
-            lane,
-            directory,
+            services,
             targets.withShards(listAnsweredShards()),
             groupRequest,
             job.nowMillis(),
@@ -368,8 +366,7 @@ final class SearchExecution {
       ScatterRound.OperationFactory operationFactory,
       Consumer<List<ScatterRound.Part>> nextStep) {
     new ScatterRound(
-            lane,
-            directory,
+            services,
             targets,
             computeDeadlineNanos(),
             operationFactory,
@@ -390,7 +387,9 @@ final class SearchExecution {
     boolean noShardAnswered =
         failures.size() == targets.shards().size()
             && !failures.stream().allMatch(failure -> SearchFailures.isTimeout(failure.reason()));
-    if (noShardAnswered || !request.allowPartialResults()) {
+    // A client can retry a 429, which serves it better than a page with holes.
+    boolean rejected = failures.stream().anyMatch(failure -> failure.reason().status() == 429);
+    if (noShardAnswered || rejected || !request.allowPartialResults()) {
       throw SearchFailures.createSearchFailure(failures, targets.shards().size());
     }
   }

@@ -47,9 +47,13 @@ public final class SearchMessages {
    *
    * @param result null if every shard failed
    * @param queueLength the searches that are queued or running on the node
+   * @param serviceNanos the time spent waiting for leases and searching, but not in the queue
    */
   public record ShardsResponse(
-      @Nullable ShardsResult result, Map<Integer, Failure> failures, int queueLength)
+      @Nullable ShardsResult result,
+      Map<Integer, Failure> failures,
+      int queueLength,
+      long serviceNanos)
       implements Message {}
 
   public sealed interface ShardsResult {}

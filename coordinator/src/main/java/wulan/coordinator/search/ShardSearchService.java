@@ -1,6 +1,5 @@
 package wulan.coordinator.search;
 
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -144,6 +143,7 @@ public final class ShardSearchService {
     private final List<Shard> shards = new ArrayList<>();
     private final Map<Integer, Failure> failures = new TreeMap<>();
     private int pendingAcquireCount = 1;
+    private long serviceNanos;
 
     Execution(ShardsRequest request, Callback<ShardsResponse> reply) {
       this.request = request;
@@ -208,7 +208,9 @@ public final class ShardSearchService {
     private void completeAcquire() {
       if (--pendingAcquireCount > 0) {
         return;
-      } else if (shards.isEmpty()) {
+      }
+      serviceNanos = scheduler.getNanos() - startNanos;
+      if (shards.isEmpty()) {
         sendResult(null);
         return;
       }
@@ -257,6 +259,7 @@ public final class ShardSearchService {
     }
 
     private QueryOutcome runQuery(RunQuery query) throws IOException {
+      long runStartNanos = scheduler.getNanos();
       SearchJob fullJob = query.job().toJob();
       HitQuota quota = query.quota();
       boolean limited = quota.limit() < fullJob.body().hits().getLimit();
@@ -275,6 +278,7 @@ public final class ShardSearchService {
       for (int i = 0; i < fetchedHits.size(); i++) {
         hits.set(quota.fetchStart() + i, fetchedHits.get(i));
       }
+      serviceNanos += scheduler.getNanos() - runStartNanos;
       return new QueryOutcome(
           job,
           result.withHits(hits),
@@ -322,7 +326,7 @@ public final class ShardSearchService {
     }
 
     private void sendResult(@Nullable ShardsResult result) {
-      reply.onSuccess(new ShardsResponse(result, failures, queue.getLength()));
+      reply.onSuccess(new ShardsResponse(result, failures, queue.getLength(), serviceNanos));
     }
 
     private void fail(WulanException failure) {

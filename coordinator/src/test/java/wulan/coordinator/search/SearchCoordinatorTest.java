@@ -241,21 +241,23 @@ class SearchCoordinatorTest {
   @Test
   void rejectsSearchesBeyondTheQueueBounds() {
     List<Integer> statuses = new ArrayList<>();
-    Node node = cluster.getClientNode();
-    node.runtime
-        .getLane(Lane.Kind.DATA)
-        .scheduler()
-        .execute(
-            () -> {
-              for (int i = 0; i < 2_100; i++) {
-                node.coordinator.search(
-                    createRequest(0, 1, null),
-                    Callback.of(
-                        _ -> statuses.add(200),
-                        failure -> statuses.add(failure.getFailure().status())));
-              }
-            });
-    cluster.simulation.runUntil(() -> statuses.size() == 2_100, Nanos.ofSeconds(60));
+    for (Node node : cluster.nodes) {
+      node.runtime
+          .getLane(Lane.Kind.DATA)
+          .scheduler()
+          .execute(
+              () -> {
+                for (int i = 0; i < 2_100; i++) {
+                  node.coordinator.search(
+                      createRequest(0, 1, null),
+                      Callback.of(
+                          response -> statuses.add(response.failures().isEmpty() ? 200 : 206),
+                          failure -> statuses.add(failure.getFailure().status())));
+                }
+              });
+    }
+    cluster.simulation.runUntil(
+        () -> statuses.size() == 2_100 * cluster.nodes.size(), Nanos.ofSeconds(60));
     assertThat(statuses).containsOnly(200, 429);
     assertAllReadersReleased();
   }

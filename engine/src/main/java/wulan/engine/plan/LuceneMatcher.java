@@ -13,6 +13,7 @@ import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.DocBits;
 import wulan.engine.column.TermPostings;
+import wulan.runtime.WulanException;
 
 /** Any other clause: Lucene evaluates it, on the candidates only. */
 final class LuceneMatcher extends ScoringMatcher.Leaf {
@@ -80,7 +81,7 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
           matchedDocs = ArrayUtil.grow(matchedDocs, matchCount + 1);
           matchedScores = ArrayUtil.grow(matchedScores, matchCount + 1);
           matchedDocs[matchCount] = doc;
-          matchedScores[matchCount++] = scorer.score();
+          matchedScores[matchCount++] = computeScore(scorer);
         }
       }
       doc = DocBits.findNext(candidates, wordCount, Math.max(found, doc + 1));
@@ -115,6 +116,18 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
       index = TermPostings.findIndex(matchedDocs, index, matchCount, docs[i]);
       scores[i] =
           index < matchCount && matchedDocs[index] == docs[i] ? matchedScores[index] : NO_MATCH;
+    }
+  }
+
+  /**
+   * A function that refuses this document may never see it in Lucene, which applies all filters
+   * first.
+   */
+  private static float computeScore(Scorer scorer) throws IOException {
+    try {
+      return scorer.score();
+    } catch (WulanException _) {
+      throw new UnsupportedPlanException();
     }
   }
 }

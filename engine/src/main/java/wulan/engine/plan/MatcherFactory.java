@@ -59,6 +59,7 @@ final class MatcherFactory {
       case ColumnQuery column ->
           switch (column.getCondition()) {
             case ColumnQuery.Range range -> new RangeFilter(column, range);
+            case ColumnQuery.Box box -> new BoxFilter(column, box);
             case ColumnQuery.Circle circle -> new DistanceFilter(column, circle);
           };
       case BooleanQuery bool -> createBooleanFilter(bool);
@@ -69,6 +70,7 @@ final class MatcherFactory {
       // Candidates are always top-level documents.
       case FieldExistsQuery exists when exists.getField().equals(MetaFields.PRIMARY_TERM) ->
           BooleanFilter.matchAll(List.of());
+      case FieldExistsQuery exists -> new ExistsFilter(exists);
       case IndexOrDocValuesQuery either when isSmallTermSet(either.getIndexQuery()) ->
           createFilter(either.getIndexQuery());
       case TermInSetQuery termSet when isSmallTermSet(termSet) -> createTermSetFilter(termSet);

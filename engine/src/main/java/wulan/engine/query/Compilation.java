@@ -140,15 +140,7 @@ final class Compilation {
       case QueryString queryString -> new QueryStringCompiler(this, queryString).compile();
       case SimpleQueryString simple -> new SimpleQueryStringCompiler(this, simple).compile();
       case GeoDistance geo -> compileDistance(geo);
-      case GeoBoundingBox box ->
-          compileGeo(
-              box.field(),
-              box.ignoreUnmapped(),
-              name ->
-                  LatLonPoint.newBoxQuery(name, box.bottom(), box.top(), box.left(), box.right()),
-              name ->
-                  LatLonDocValuesField.newSlowBoxQuery(
-                      name, box.bottom(), box.top(), box.left(), box.right()));
+      case GeoBoundingBox box -> compileBox(box);
     };
   }
 
@@ -290,6 +282,25 @@ final class Compilation {
         : new ColumnQuery(
             field.getPath(),
             new ColumnQuery.Circle(geo.latitude(), geo.longitude(), geo.meters()),
+            () -> query);
+  }
+
+  private Query compileBox(GeoBoundingBox box) {
+    Query query =
+        compileGeo(
+            box.field(),
+            box.ignoreUnmapped(),
+            name -> LatLonPoint.newBoxQuery(name, box.bottom(), box.top(), box.left(), box.right()),
+            name ->
+                LatLonDocValuesField.newSlowBoxQuery(
+                    name, box.bottom(), box.top(), box.left(), box.right()));
+    SchemaField field = findLeafField(box.field());
+    boolean isOrdinary = box.left() <= box.right() && box.left() < 180 && box.bottom() < 90;
+    return field == null || !field.hasDocValues() || !isOrdinary
+        ? query
+        : new ColumnQuery(
+            field.getPath(),
+            new ColumnQuery.Box(box.top(), box.left(), box.bottom(), box.right()),
             () -> query);
   }
 

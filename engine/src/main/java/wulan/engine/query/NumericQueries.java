@@ -63,7 +63,8 @@ public final class NumericQueries {
     String path = field.getPath();
     if (min > max) {
       return Compilation.MATCH_NONE;
-    } else if (!field.hasDocValues()) {
+    } else if (!field.hasDocValues()
+        || field.getType() == FieldType.BOOLEAN) { // A boolean is scored.
       return createLuceneRangeQuery(field, min, max);
     }
     return new ColumnQuery(

@@ -4,15 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.HexFormat;
-import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.FilterBinaryDocValues;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SortedDocValues;
-import org.apache.lucene.search.FieldComparator;
-import org.apache.lucene.search.FieldComparatorSource;
-import org.apache.lucene.search.Pruning;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedSetSelector;
 import org.apache.lucene.search.SortedSetSortField;
@@ -20,6 +14,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
 import wulan.engine.document.SchemaField;
+import wulan.engine.store.ShardSnapshot;
 import wulan.state.mapping.FieldType;
 
 /**
@@ -40,7 +35,7 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
   }
 
   @Override
-  public SortField createSortField() {
+  public SortField createSortField(ShardSnapshot snapshot) {
     String path = getPath();
     SortedSetSelector.Type selector = getSelector();
     boolean missingLast = key.missing().equals(SortKey.MISSING_LAST);
@@ -51,8 +46,17 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
           selector,
           missingLast != key.descending() ? SortField.STRING_LAST : SortField.STRING_FIRST);
     }
+    BytesRef missingTerm = toTerm(key.missing());
     return new SortField(
-        path, new SubstitutedTerms(selector, toTerm(key.missing())), key.descending());
+        path,
+        new ComputedTermComparatorSource(
+            leaf -> {
+              SortedDocValues values =
+                  SortedSetSelector.wrap(DocValues.getSortedSet(leaf.reader(), path), selector);
+              return doc ->
+                  values.advanceExact(doc) ? values.lookupOrd(values.ordValue()) : missingTerm;
+            }),
+        key.descending());
   }
 
   @Override
@@ -100,43 +104,5 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
     return text.matches("\\p{XDigit}{32}")
         ? new BytesRef(HexFormat.of().parseHex(text))
         : requireNonNull(field).toTerm(text);
-  }
-
-  /** Compares terms by value, with {@code missingTerm} for a document that has none. */
-  private static final class SubstitutedTerms extends FieldComparatorSource {
-    private final SortedSetSelector.Type selector;
-    private final BytesRef missingTerm;
-
-    SubstitutedTerms(SortedSetSelector.Type selector, BytesRef missingTerm) {
-      this.selector = selector;
-      this.missingTerm = missingTerm;
-    }
-
-    @Override
-    public FieldComparator<?> newComparator(
-        String name, int hitCount, Pruning ignored, boolean reversed) {
-      return new FieldComparator.TermValComparator(hitCount, name, false) {
-        @Override
-        protected BinaryDocValues getBinaryDocValues(LeafReaderContext leaf, String fieldName)
-            throws IOException {
-          SortedDocValues values =
-              SortedSetSelector.wrap(DocValues.getSortedSet(leaf.reader(), fieldName), selector);
-          return new FilterBinaryDocValues(DocValues.emptyBinary()) {
-            private boolean hasValue;
-
-            @Override
-            public boolean advanceExact(int doc) throws IOException {
-              hasValue = values.advanceExact(doc);
-              return true;
-            }
-
-            @Override
-            public BytesRef binaryValue() throws IOException {
-              return hasValue ? values.lookupOrd(values.ordValue()) : missingTerm;
-            }
-          };
-        }
-      };
-    }
   }
 }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
 import wulan.engine.document.SchemaField;
 import wulan.engine.store.MetaFields;
+import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
@@ -254,7 +255,7 @@ record NumericSortColumn(
   }
 
   @Override
-  public SortField createSortField() {
+  public SortField createSortField(ShardSnapshot snapshot) {
     if (path.equals(MetaFields.SEQ_NO)) {
       return new SortField(path, SortField.Type.LONG, descending);
     } else if (reducer != null) {

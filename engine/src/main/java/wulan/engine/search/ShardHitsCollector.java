@@ -78,7 +78,7 @@ public final class ShardHitsCollector implements Collector {
         afterValues.add(
             column.toLuceneValue(after.sortValues().get(sortFields.size()), shardOrdinal));
       }
-      sortFields.add(column.createSortField());
+      sortFields.add(column.createSortField(snapshot));
     }
     sortFields.add(new SortField(MetaFields.SEQ_NO, SortField.Type.LONG));
     afterValues.add(after == null ? null : after.getLastSkippedSeqNo(shardOrdinal));

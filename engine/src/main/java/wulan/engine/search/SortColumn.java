@@ -1,16 +1,20 @@
 package wulan.engine.search;
 
 import org.apache.lucene.search.SortField;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
+import wulan.engine.store.MetaFields;
+import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
 /** One sort key, compiled for one index: Lucene's form of it and the conversions of its values. */
-sealed interface SortColumn permits SortColumn.Score, NumericSortColumn, KeywordSortColumn {
-  SortField createSortField();
+sealed interface SortColumn
+    permits SortColumn.Score, SortColumn.Id, NumericSortColumn, KeywordSortColumn {
+  SortField createSortField(ShardSnapshot snapshot);
 
   /** Converts a value of Lucene's comparator to a {@link Hit}'s sort value. */
   @Nullable Object toHitValue(@Nullable Object luceneValue, int shardOrdinal);
@@ -26,6 +30,10 @@ sealed interface SortColumn permits SortColumn.Score, NumericSortColumn, Keyword
       case SortKey.ShardDoc(boolean descending) -> NumericSortColumn.ofSeqNo(descending, true);
       case SortKey.GeoDistance distance ->
           compileDistance(distance, schema.findField(distance.field()));
+      case SortKey.Field field when field.field().equals(MetaFields.ID) ->
+          new Id(field.descending());
+      case SortKey.Field field when field.field().equals(MetaFields.SEQ_NO) ->
+          NumericSortColumn.ofSeqNo(field.descending(), false);
       case SortKey.Field field -> compileField(field, schema.findField(field.field()));
     };
   }
@@ -86,7 +94,7 @@ sealed interface SortColumn permits SortColumn.Score, NumericSortColumn, Keyword
   /** The relevance score. */
   record Score(boolean descending) implements SortColumn {
     @Override
-    public SortField createSortField() {
+    public SortField createSortField(ShardSnapshot snapshot) {
       return new SortField(null, SortField.Type.SCORE, !descending);
     }
 
@@ -98,6 +106,27 @@ sealed interface SortColumn permits SortColumn.Score, NumericSortColumn, Keyword
     @Override
     public Object toLuceneValue(@Nullable Object value, int shardOrdinal) {
       return (float) NumericSortColumn.parseDouble(value);
+    }
+  }
+
+  /** The document ID, read from the stored document. */
+  record Id(boolean descending) implements SortColumn {
+    @Override
+    public SortField createSortField(ShardSnapshot snapshot) {
+      return new SortField(
+          MetaFields.ID,
+          new ComputedTermComparatorSource(leaf -> doc -> new BytesRef(snapshot.getId(leaf, doc))),
+          descending);
+    }
+
+    @Override
+    public @Nullable Object toHitValue(@Nullable Object luceneValue, int shardOrdinal) {
+      return luceneValue instanceof BytesRef term ? term.utf8ToString() : null;
+    }
+
+    @Override
+    public @Nullable Object toLuceneValue(@Nullable Object value, int shardOrdinal) {
+      return value == null ? null : new BytesRef(value.toString());
     }
   }
 }

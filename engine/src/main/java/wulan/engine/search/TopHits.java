@@ -30,15 +30,60 @@ final class TopHits implements ScoreCollector {
   /** How many more reads of further sort keys than hits are allowed before Lucene is faster. */
   private static final int EXTRA_SORT_VALUE_READS = 2_000;
 
-  /** {@code tieBreaker} ascends with the sequence number within the shard. */
-  private record Candidate(
-      long rankKey,
-      List<@Nullable Object> furtherValues,
-      int shardOrdinal,
-      long tieBreaker,
-      ShardSnapshot snapshot,
-      LeafReaderContext leaf,
-      int doc) {}
+  /**
+   * A hit whose further sort values and sequence number are read only to break a tie or to return
+   * it.
+   */
+  private final class Candidate {
+    final long rankKey;
+    final int shardOrdinal = currentOrdinal;
+    final ShardSnapshot snapshot = requireNonNull(currentSnapshot);
+    final LeafReaderContext leaf = requireNonNull(currentLeaf);
+    final int doc;
+    private @Nullable List<@Nullable Object> furtherValues;
+    private long seqNo = -1;
+
+    Candidate(long rankKey, int doc) {
+      this.rankKey = rankKey;
+      this.doc = doc;
+    }
+
+    long getSeqNo() throws IOException {
+      if (seqNo < 0) {
+        seqNo = snapshot.getSeqNo(leaf, doc);
+      }
+      return seqNo;
+    }
+
+    /** Returns a number that ascends with the sequence number within the shard. */
+    long getTieBreaker() throws IOException {
+      return snapshot.isInSeqNoOrder() ? leaf.docBase + doc : getSeqNo();
+    }
+
+    List<@Nullable Object> getFurtherValues() throws IOException {
+      if (furtherValues == null) {
+        furtherValues = columns.size() == 1 ? List.of() : readFurtherValues();
+      }
+      return furtherValues;
+    }
+
+    private List<@Nullable Object> readFurtherValues() throws IOException {
+      if (--remainingReadCount < 0) {
+        throw new UnsupportedPlanException();
+      }
+      List<@Nullable Object> values = new ArrayList<>(columns.size() - 1);
+      for (SortColumn column : columns.subList(1, columns.size())) {
+        values.add(
+            switch (column) {
+              case NumericSortColumn numeric -> numeric.readValue(leaf.reader(), doc);
+              case KeywordSortColumn keyword -> keyword.readValue(leaf.reader(), doc);
+              case SortColumn.Id _ -> snapshot.getId(leaf, doc);
+              case SortColumn.Score _ -> throw new UnsupportedPlanException();
+            });
+      }
+      return values;
+    }
+  }
 
   private final HitsRequest request;
   private final List<SortColumn> columns;
@@ -58,9 +103,9 @@ final class TopHits implements ScoreCollector {
   private long lastKey = Long.MAX_VALUE;
 
   private long remainingReadCount;
-  private int shardOrdinal;
-  private @Nullable ShardSnapshot snapshot;
-  private @Nullable LeafReaderContext leaf;
+  private int currentOrdinal;
+  private @Nullable ShardSnapshot currentSnapshot;
+  private @Nullable LeafReaderContext currentLeaf;
   private boolean inSeqNoOrder;
 
   TopHits(HitRanker ranker, int limit, @Nullable SearchAfter after) {
@@ -97,7 +142,7 @@ final class TopHits implements ScoreCollector {
                     && (i > 0
                         || numeric.reducer() == null
                         || numeric.reducer().getVariantCount() == 1);
-            case KeywordSortColumn _ -> i > 0;
+            case KeywordSortColumn _, SortColumn.Id _ -> i > 0;
           };
       if (!supported) {
         return false;
@@ -112,9 +157,9 @@ final class TopHits implements ScoreCollector {
 
   /** Selects the segment of the following offers. Shards come in ascending ordinal order. */
   void bindSegment(int ordinal, ShardSnapshot newSnapshot, LeafReaderContext newLeaf) {
-    shardOrdinal = ordinal;
-    snapshot = newSnapshot;
-    leaf = newLeaf;
+    currentOrdinal = ordinal;
+    currentSnapshot = newSnapshot;
+    currentLeaf = newLeaf;
     inSeqNoOrder = newSnapshot.isInSeqNoOrder();
   }
 
@@ -168,30 +213,11 @@ final class TopHits implements ScoreCollector {
     if (rankKey < firstKey || rankKey > lastKey) {
       return false;
     }
-    ShardSnapshot currentSnapshot = requireNonNull(snapshot);
-    LeafReaderContext currentLeaf = requireNonNull(leaf);
-    if (size == limit
-        && rankKey == lastKey
-        && columns.size() == 1
-        && (shardOrdinal > heap[0].shardOrdinal
-            || (inSeqNoOrder && currentLeaf.docBase + doc > heap[0].tieBreaker))) {
-      return false;
-    }
-    Candidate candidate =
-        new Candidate(
-            rankKey,
-            readFurtherValues(currentLeaf, doc),
-            shardOrdinal,
-            inSeqNoOrder ? currentLeaf.docBase + doc : currentSnapshot.getSeqNo(currentLeaf, doc),
-            currentSnapshot,
-            currentLeaf,
-            doc);
+    Candidate candidate = new Candidate(rankKey, doc);
     if (after != null && rankKey == firstKey) {
-      int order = compareFurtherValues(candidate.furtherValues, furtherAfterValues);
+      int order = compareFurtherValues(candidate.getFurtherValues(), furtherAfterValues);
       if (order < 0
-          || (order == 0
-              && currentSnapshot.getSeqNo(currentLeaf, doc)
-                  <= after.getLastSkippedSeqNo(shardOrdinal))) {
+          || (order == 0 && candidate.getSeqNo() <= after.getLastSkippedSeqNo(currentOrdinal))) {
         return false;
       }
     }
@@ -229,11 +255,11 @@ final class TopHits implements ScoreCollector {
           numeric == null
               ? (Object) score
               : numeric.decodeKey(numeric.toRankKey(candidate.rankKey), candidate.shardOrdinal));
-      values.addAll(candidate.furtherValues);
+      values.addAll(candidate.getFurtherValues());
     }
     return new Hit(
         candidate.shardOrdinal,
-        candidate.snapshot.getSeqNo(candidate.leaf, candidate.doc),
+        candidate.getSeqNo(),
         candidate.leaf.docBase + candidate.doc,
         score,
         values,
@@ -245,32 +271,18 @@ final class TopHits implements ScoreCollector {
     return NumericUtils.sortableIntToFloat((int) ~rankKey);
   }
 
-  private List<@Nullable Object> readFurtherValues(LeafReaderContext currentLeaf, int doc)
-      throws IOException {
-    if (columns.size() == 1) {
-      return List.of();
-    } else if (--remainingReadCount < 0) {
-      throw new UnsupportedPlanException();
-    }
-    List<@Nullable Object> values = new ArrayList<>(columns.size() - 1);
-    for (int i = 1; i < columns.size(); i++) {
-      values.add(
-          columns.get(i) instanceof KeywordSortColumn keyword
-              ? keyword.readValue(currentLeaf.reader(), doc)
-              : ((NumericSortColumn) columns.get(i)).readValue(currentLeaf.reader(), doc));
-    }
-    return values;
-  }
-
-  private int compareCandidates(Candidate left, Candidate right) {
+  private int compareCandidates(Candidate left, Candidate right) throws IOException {
     if (left.rankKey != right.rankKey) {
       return left.rankKey < right.rankKey ? -1 : 1;
     }
-    int order = compareFurtherValues(left.furtherValues, right.furtherValues);
+    int order =
+        columns.size() == 1
+            ? 0
+            : compareFurtherValues(left.getFurtherValues(), right.getFurtherValues());
     if (order == 0) {
       order = Integer.compare(left.shardOrdinal, right.shardOrdinal);
     }
-    return order != 0 ? order : Long.compare(left.tieBreaker, right.tieBreaker);
+    return order != 0 ? order : Long.compare(left.getTieBreaker(), right.getTieBreaker());
   }
 
   private int compareFurtherValues(List<@Nullable Object> left, List<@Nullable Object> right) {
@@ -281,7 +293,7 @@ final class TopHits implements ScoreCollector {
     return order;
   }
 
-  private void addCandidate(Candidate candidate) {
+  private void addCandidate(Candidate candidate) throws IOException {
     heap = ArrayUtil.grow(heap, size + 1);
     int index = size++;
     for (;
@@ -292,7 +304,7 @@ final class TopHits implements ScoreCollector {
     heap[index] = candidate;
   }
 
-  private void replaceWorst(Candidate candidate) {
+  private void replaceWorst(Candidate candidate) throws IOException {
     int index = 0;
     for (int child = 1; child < size; child = 2 * index + 1) {
       if (child + 1 < size && compareCandidates(heap[child + 1], heap[child]) > 0) {
