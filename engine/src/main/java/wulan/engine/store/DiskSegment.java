@@ -27,6 +27,7 @@ final class DiskSegment extends Segment {
   private final SegmentLayout layout;
   private final long slotsOffset;
   private final long recordOffsetsOffset;
+  private final long seqNosByDocOffset;
   private final long docsByRecordOffset;
   private final long recordsByDocOffset;
 
@@ -45,7 +46,8 @@ final class DiskSegment extends Segment {
       layout = located.layout();
       slotsOffset = located.tablesOffset();
       recordOffsetsOffset = slotsOffset + (long) Long.BYTES * layout.slotCount();
-      docsByRecordOffset = recordOffsetsOffset + (long) Long.BYTES * layout.recordCount();
+      seqNosByDocOffset = recordOffsetsOffset + (long) Long.BYTES * layout.recordCount();
+      docsByRecordOffset = seqNosByDocOffset + (long) Long.BYTES * layout.docCount();
       recordsByDocOffset = docsByRecordOffset + (long) Integer.BYTES * layout.recordCount();
       rootDocs = hasNestedDocs() ? readRootDocs() : null;
       reader =
@@ -109,6 +111,11 @@ final class DiskSegment extends Segment {
   @Override
   int getRecord(int doc) throws IOException {
     return seekTo(recordsByDocOffset + (long) Integer.BYTES * doc).readInt();
+  }
+
+  @Override
+  long getSeqNo(int doc) throws IOException {
+    return seekTo(seqNosByDocOffset + (long) Long.BYTES * doc).readLong();
   }
 
   private IndexInput seekTo(long offset) throws IOException {

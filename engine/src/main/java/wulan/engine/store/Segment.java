@@ -35,6 +35,9 @@ abstract sealed class Segment permits TailSegment, DiskSegment {
   /** Returns the record of a top-level document, or {@link #NONE} for a nested one. */
   abstract int getRecord(int doc) throws IOException;
 
+  /** Returns the sequence number of a top-level document. */
+  abstract long getSeqNo(int doc) throws IOException;
+
   /** Returns the segment's current content, without regard to deletions. */
   abstract SegmentView.Content createContent();
 

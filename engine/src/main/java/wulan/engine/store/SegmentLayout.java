@@ -24,8 +24,9 @@ import wulan.runtime.codec.RecordCodec;
  * the records, the tables, this layout, a trailer and a Lucene footer.
  *
  * <p>The tables are the hash slots (an ID's hash in the high half, record + 1 in the low half),
- * each record's offset, each record's document, and each document's record. The trailer is the
- * offsets of the tables and the layout, and the checksum of both, which is verified on opening.
+ * each record's offset, each top-level document's sequence number, each record's document, and each
+ * document's record. The trailer is the offsets of the tables and the layout, and the checksum of
+ * both, which is verified on opening.
  */
 record SegmentLayout(
     int recordCount,
@@ -46,7 +47,7 @@ record SegmentLayout(
   }
 
   private static final String FORMAT_NAME = "WulanSegment";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int TRAILER_LENGTH = 3 * Long.BYTES;
   private static final Codec<SegmentLayout> CODEC = RecordCodec.of(SegmentLayout.class);
 

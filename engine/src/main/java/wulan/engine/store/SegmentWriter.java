@@ -133,7 +133,9 @@ final class SegmentWriter {
             recordCount + recordCount / 2 + 1,
             ThreadLocalRandom.current().nextInt(),
             merge.copyFiles(output));
-    Tables tables = new Tables(layout);
+    long[] seqNosByDoc =
+        task.sort() != null && docCount > 0 ? merge.readSeqNos() : new long[docCount];
+    Tables tables = new Tables(layout, seqNosByDoc);
     long[] seqNos = new long[task.sort() == null ? 0 : recordCount];
     int newRecord = 0;
     int endDoc = 0;
@@ -154,13 +156,14 @@ final class SegmentWriter {
         } else if (!operation.isDelete()) {
           endDoc += input.content().rootDocs() == null ? 1 : getBlockLength(segment, record);
           tables.linkDocument(newRecord, endDoc - 1);
+          seqNosByDoc[endDoc - 1] = operation.seqNo();
         }
         newRecord++;
       }
     }
-    if (task.sort() != null && docCount > 0) {
+    if (task.sort() != null) {
       // A sorted index has no nested documents.
-      long[] seqNosByDoc = merge.readSeqNos();
+
       for (int doc = 0; doc < docCount; doc++) {
         tables.linkDocument(Arrays.binarySearch(seqNos, seqNosByDoc[doc]), doc);
       }
@@ -177,10 +180,12 @@ final class SegmentWriter {
     private final SegmentLayout layout;
     private final long[] slots;
     private final long[] recordOffsets;
+    private final long[] seqNosByDoc;
     private final int[] docsByRecord;
     private final int[] recordsByDoc;
 
-    Tables(SegmentLayout layout) {
+    Tables(SegmentLayout layout, long[] seqNosByDoc) {
+      this.seqNosByDoc = seqNosByDoc;
       this.layout = layout;
       slots = new long[layout.slotCount()];
       recordOffsets = new long[layout.recordCount()];
@@ -207,7 +212,7 @@ final class SegmentWriter {
 
     @Override
     public void writeTables(IndexOutput output) throws IOException {
-      for (long[] table : List.of(slots, recordOffsets)) {
+      for (long[] table : List.of(slots, recordOffsets, seqNosByDoc)) {
         for (long value : table) {
           output.writeLong(value);
         }

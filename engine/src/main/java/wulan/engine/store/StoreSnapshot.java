@@ -115,7 +115,8 @@ final class StoreSnapshot implements ShardSnapshot {
 
   @Override
   public long getSeqNo(LeafReaderContext leaf, int doc) throws IOException {
-    return readRecord(leaf, doc, false).seqNo();
+    SegmentView view = leafViews.get(leaf.ord);
+    return view.segment().getSeqNo(Objects.checkIndex(doc, view.content().docCount()));
   }
 
   @Override

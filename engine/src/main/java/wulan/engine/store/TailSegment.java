@@ -110,6 +110,11 @@ final class TailSegment extends Segment {
   }
 
   @Override
+  long getSeqNo(int doc) {
+    return records[recordsByDoc[doc]].seqNo();
+  }
+
+  @Override
   SegmentView.Content createContent() {
     int docCount = index.getDocCount();
     FixedBitSet visibleRoots =

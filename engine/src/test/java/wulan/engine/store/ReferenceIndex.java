@@ -104,6 +104,7 @@ final class ReferenceIndex {
           assertThat(snapshot.getSource(leaf, doc))
               .asString(UTF_8)
               .isEqualTo(new String(expected.source(), UTF_8));
+          assertThat(snapshot.getSeqNo(leaf, doc)).isEqualTo(expected.seqNo());
           assertThat(snapshot.getRouting(leaf, doc)).isEqualTo(expected.routing());
           assertThat(snapshot.getVersion(leaf, doc)).isEqualTo(expected.version());
         }
