@@ -22,16 +22,21 @@ public interface Codec<T> {
 
   static <T> Codec<T> of(
       BiConsumer<BinaryWriter, T> writeFunction, Function<BinaryReader, T> readFunction) {
-    return new Codec<>() {
-      @Override
-      public void write(BinaryWriter writer, T value) {
-        writeFunction.accept(writer, value);
-      }
+    return new FunctionCodec<>(writeFunction, readFunction);
+  }
 
-      @Override
-      public T read(BinaryReader reader) {
-        return readFunction.apply(reader);
-      }
-    };
+  /** A record, because the JIT treats the fields of a constant record as constants. */
+  record FunctionCodec<T>(
+      BiConsumer<BinaryWriter, T> writeFunction, Function<BinaryReader, T> readFunction)
+      implements Codec<T> {
+    @Override
+    public void write(BinaryWriter writer, T value) {
+      writeFunction.accept(writer, value);
+    }
+
+    @Override
+    public T read(BinaryReader reader) {
+      return readFunction.apply(reader);
+    }
   }
 }

@@ -1,8 +1,9 @@
 package wulan.runtime.codec;
 
+import static java.lang.invoke.MethodType.methodType;
+
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
@@ -10,80 +11,113 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a record as its components in declaration order. */
+/**
+ * Encodes a record as its components in declaration order. Each direction is one composed method
+ * handle, which the JIT compiles like hand-written code: no boxing and no argument array.
+ */
 final class ComponentCodec implements Codec<Object> {
-  private final RecordComponent[] components;
-  private final MethodHandle[] getters;
-  private final MethodHandle constructor;
+  private record Handles(MethodHandle write, MethodHandle read) {}
 
-  /** Resolved on first use, because a record can contain itself. */
-  private volatile @Nullable List<Codec<Object>> componentCodecs;
+  private final Class<?> type;
+
+  /** Composed on first use, because a record can contain itself. A race only repeats the work. */
+  private @Nullable Handles handles;
 
   ComponentCodec(Class<?> type) {
-    components = type.getRecordComponents();
-    getters = new MethodHandle[components.length];
-    try {
-      for (int i = 0; i < components.length; i++) {
-        Field field = type.getDeclaredField(components[i].getName());
-        field.setAccessible(true);
-        getters[i] =
-            MethodHandles.lookup().unreflectGetter(field).asType(MethodType.genericMethodType(1));
-      }
-      Constructor<?> canonical =
-          type.getDeclaredConstructor(
-              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-      canonical.setAccessible(true);
-      constructor =
-          MethodHandles.lookup()
-              .unreflectConstructor(canonical)
-              .asFixedArity()
-              .asType(MethodType.genericMethodType(components.length))
-              .asSpreader(Object[].class, components.length);
-    } catch (ReflectiveOperationException exception) {
-      throw new IllegalStateException("cannot access record " + type.getName(), exception);
-    }
+    this.type = type;
   }
 
   @Override
   public void write(BinaryWriter writer, Object value) {
-    List<Codec<Object>> codecs = getComponentCodecs();
-    for (int i = 0; i < getters.length; i++) {
-      try {
-        codecs.get(i).write(writer, (Object) getters[i].invokeExact(value));
-      } catch (Throwable exception) {
-        throw new IllegalArgumentException(
-            "cannot encode " + value.getClass().getName() + "." + components[i].getName(),
-            exception);
-      }
+    try {
+      getHandles().write.invokeExact(writer, value);
+    } catch (Throwable exception) {
+      throw new IllegalArgumentException("cannot encode " + type.getName(), exception);
     }
   }
 
   @Override
   public Object read(BinaryReader reader) {
-    List<Codec<Object>> codecs = getComponentCodecs();
-    Object[] arguments = new Object[getters.length];
     reader.enterNestedValue();
-    for (int i = 0; i < arguments.length; i++) {
-      arguments[i] = codecs.get(i).read(reader);
-    }
-    reader.exitNestedValue();
     try {
-      return (Object) constructor.invokeExact(arguments);
+      return (Object) getHandles().read.invokeExact(reader);
+    } catch (RuntimeException exception) {
+      throw exception;
     } catch (Throwable exception) {
-      throw new IllegalArgumentException(
-          "a record constructor refused the decoded values", exception);
+      throw new IllegalArgumentException("cannot decode " + type.getName(), exception);
+    } finally {
+      reader.exitNestedValue();
     }
   }
 
-  private List<Codec<Object>> getComponentCodecs() {
-    List<Codec<Object>> codecs = componentCodecs;
-    if (codecs == null) {
-      codecs =
-          Arrays.stream(components)
-              .map(component -> RecordCodec.ofDeclaredType(component.getAnnotatedType()))
-              .toList();
-      componentCodecs = codecs;
+  private Handles getHandles() throws ReflectiveOperationException {
+    Handles current = handles;
+    if (current == null) {
+      current = new Handles(composeWrite(), composeRead());
+      handles = current;
     }
-    return codecs;
+    return current;
+  }
+
+  /** Returns {@code (writer, value) -> void}. */
+  private MethodHandle composeWrite() throws ReflectiveOperationException {
+    MethodHandle write = MethodHandles.empty(methodType(void.class, BinaryWriter.class, type));
+    for (RecordComponent component : List.of(type.getRecordComponents()).reversed()) {
+      Field field = type.getDeclaredField(component.getName());
+      field.setAccessible(true);
+      MethodHandle writeValue =
+          isVarint(component)
+              ? MethodHandles.lookup()
+                  .findVirtual(BinaryWriter.class, "writeLong", methodType(void.class, long.class))
+              : MethodHandles.lookup()
+                  .findVirtual(
+                      Codec.class,
+                      "write",
+                      methodType(void.class, BinaryWriter.class, Object.class))
+                  .bindTo(RecordCodec.ofDeclaredType(component.getAnnotatedType()));
+      MethodHandle writeComponent =
+          MethodHandles.filterArguments(
+              writeValue.asType(methodType(void.class, BinaryWriter.class, component.getType())),
+              1,
+              MethodHandles.lookup().unreflectGetter(field));
+      write = MethodHandles.foldArguments(write, writeComponent);
+    }
+    return write.asType(methodType(void.class, BinaryWriter.class, Object.class));
+  }
+
+  /** Returns {@code reader -> value}. Argument filters run from left to right. */
+  private MethodHandle composeRead() throws ReflectiveOperationException {
+    RecordComponent[] components = type.getRecordComponents();
+    Constructor<?> constructor =
+        type.getDeclaredConstructor(
+            Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+    constructor.setAccessible(true);
+    MethodHandle[] readComponents = new MethodHandle[components.length];
+    for (int i = 0; i < components.length; i++) {
+      Class<?> componentType = components[i].getType();
+      MethodHandle readValue =
+          isVarint(components[i])
+              ? MethodHandles.lookup()
+                  .findVirtual(
+                      BinaryReader.class,
+                      componentType == int.class ? "readInt" : "readLong",
+                      methodType(componentType))
+              : MethodHandles.lookup()
+                  .findVirtual(Codec.class, "read", methodType(Object.class, BinaryReader.class))
+                  .bindTo(RecordCodec.ofDeclaredType(components[i].getAnnotatedType()));
+      readComponents[i] = readValue.asType(methodType(componentType, BinaryReader.class));
+    }
+    MethodHandle read =
+        MethodHandles.filterArguments(
+            MethodHandles.lookup().unreflectConstructor(constructor).asFixedArity(),
+            0,
+            readComponents);
+    return MethodHandles.permuteArguments(
+            read, methodType(type, BinaryReader.class), new int[components.length])
+        .asType(methodType(Object.class, BinaryReader.class));
+  }
+
+  private static boolean isVarint(RecordComponent component) {
+    return component.getType() == long.class || component.getType() == int.class;
   }
 }

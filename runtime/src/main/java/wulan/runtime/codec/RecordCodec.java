@@ -10,6 +10,7 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,8 @@ public final class RecordCodec {
           return createCodec(type);
         }
       };
+
+  private record Subtype(Class<?> type, short tag, Codec<Object> codec) {}
 
   private RecordCodec() {}
 
@@ -139,28 +142,28 @@ public final class RecordCodec {
   }
 
   private static Codec<Object> createSealedCodec(Class<?> type) {
-    Map<Class<?>, Short> tagsByType = new HashMap<>();
-    Map<Short, Class<?>> typesByTag = new HashMap<>();
+    IdentityHashMap<Class<?>, Subtype> subtypesByClass = new IdentityHashMap<>();
+    Map<Short, Subtype> subtypesByTag = new HashMap<>();
     for (Class<?> subtype : listConcreteTypes(type)) {
       short tag = (short) subtype.getSimpleName().hashCode();
-      Class<?> collision = typesByTag.put(tag, subtype);
+      Subtype entry = new Subtype(subtype, tag, ofAnyClass(subtype));
+      Subtype collision = subtypesByTag.put(tag, entry);
       Invariants.check(
           collision == null, "%s and %s have the same tag; rename one", subtype, collision);
-      tagsByType.put(subtype, tag);
+      subtypesByClass.put(subtype, entry);
     }
     return Codec.of(
         (writer, value) -> {
           Class<?> subtype =
               value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
-          short tag = requireNonNull(tagsByType.get(subtype));
-          writer.writeByte(tag >> 8);
-          writer.writeByte(tag);
-          ofAnyClass(subtype).write(writer, value);
+          Subtype entry = requireNonNull(subtypesByClass.get(subtype));
+          writer.writeByte(entry.tag >> 8);
+          writer.writeByte(entry.tag);
+          entry.codec.write(writer, value);
         },
         reader -> {
           short tag = (short) ((reader.readByte() << 8) | (reader.readByte() & 0xFF));
-          return ofAnyClass(requireNonNull(typesByTag.get(tag), "unknown subtype tag"))
-              .read(reader);
+          return requireNonNull(subtypesByTag.get(tag), "unknown subtype tag").codec.read(reader);
         });
   }
 }
