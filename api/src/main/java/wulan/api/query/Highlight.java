@@ -10,6 +10,7 @@ public record Highlight(List<Field> fields) {
    * @param fragmentCount 0 highlights each whole value
    * @param noMatchSize the length of the leading text that is returned when nothing matches
    * @param query replaces the search's query
+   * @param matchedFields further fields with the same text, whose matches are highlighted too
    */
   public record Field(
       String pattern,
@@ -24,7 +25,8 @@ public record Highlight(List<Field> fields) {
       BoundaryScanner boundaryScanner,
       String boundaryLocale,
       @Nullable Integer maxAnalyzerOffset,
-      @Nullable Query query) {}
+      @Nullable Query query,
+      List<String> matchedFields) {}
 
   public enum BoundaryScanner {
     SENTENCE,

@@ -66,7 +66,8 @@ final class AggregationContext {
   int reserveCapacity(int oldLength, long minLength, int elementBytes) {
     int capacity =
         ArrayUtil.oversize(
-            (int) Math.min(ArrayUtil.MAX_ARRAY_LENGTH, Math.max(minLength, oldLength * 3L / 2)), 8);
+            (int) Math.min(ArrayUtil.MAX_ARRAY_LENGTH, Math.max(minLength, oldLength * 2L + 16)),
+            8);
     reserveBytes((Math.max(minLength, capacity) - oldLength) * elementBytes);
     return capacity;
   }

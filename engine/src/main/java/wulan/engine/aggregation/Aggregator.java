@@ -12,6 +12,8 @@ import org.apache.lucene.search.ScoreMode;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
+import wulan.engine.column.DocBits;
+import wulan.engine.column.SearchSegment;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.search.HitFetcher;
 import wulan.engine.search.HitRanker;
@@ -26,11 +28,10 @@ import wulan.engine.store.ShardSnapshot;
  * stay open until {@link #buildResults} has returned.
  */
 public final class Aggregator implements AutoCloseable {
-  private static final int BATCH_SIZE = 512;
 
   private final AggregationContext context;
   private final CollectorGroup collectors;
-  private final DocumentBatch batch = new DocumentBatch(BATCH_SIZE);
+  private final DocumentBatch batch = new DocumentBatch();
 
   /** Throws a 400 if an aggregation does not fit the mapping. */
   public Aggregator(
@@ -51,50 +52,14 @@ public final class Aggregator implements AutoCloseable {
     return context.needsScores;
   }
 
-  /**
-   * @param shardOrdinal the shard's ordinal in the hits of {@code top_hits}
-   */
-  public void beginSegment(
-      int shardOrdinal, ShardSnapshot snapshot, IndexSearcher searcher, LeafReaderContext leaf)
-      throws IOException {
+  public void beginSegment(Segment segment) throws IOException {
     flushBatch();
-    collectors.beginSegment(new Segment(shardOrdinal, snapshot, searcher, leaf));
+    collectors.beginSegment(segment);
   }
 
-  /** Adds one match; {@code score} is ignored unless {@link #needsScores}. */
-  public void collect(int doc, float score) throws IOException {
-    batch.docs[batch.size] = doc;
-    batch.scores[batch.size++] = score;
-    if (batch.size == BATCH_SIZE) {
-      flushBatch();
-    }
-  }
-
-  /** Adds the first {@code count} elements of {@code docs}, without scores. */
-  public void collect(int[] docs, int count) throws IOException {
-    for (int offset = 0; offset < count; ) {
-      int length = Math.min(count - offset, BATCH_SIZE - batch.size);
-      System.arraycopy(docs, offset, batch.docs, batch.size, length);
-      offset += length;
-      batch.size += length;
-      if (batch.size == BATCH_SIZE) {
-        flushBatch();
-      }
-    }
-  }
-
-  /** Adds the set bits of the first {@code wordCount} words, without scores. */
-  public void collect(long[] words, int wordCount) throws IOException {
-    for (int i = 0; i < wordCount; i++) {
-      if (batch.size >= BATCH_SIZE - Long.SIZE) {
-        flushBatch();
-      }
-      int size = batch.size;
-      for (long word = words[i]; word != 0; word &= word - 1) {
-        batch.docs[size++] = i * Long.SIZE + Long.numberOfTrailingZeros(word);
-      }
-      batch.size = size;
-    }
+  /** Adds all matches of the current segment, which has columns, as a set without scores. */
+  public void collect(SearchSegment segment, long[] docs) throws IOException {
+    collectors.collectSet(segment, docs, DocBits.count(docs, segment.getWordCount()));
   }
 
   /** Returns a collector that feeds this aggregator from a search of one shard. */
@@ -103,7 +68,7 @@ public final class Aggregator implements AutoCloseable {
     return new Collector() {
       @Override
       public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
-        beginSegment(shardOrdinal, snapshot, searcher, leaf);
+        beginSegment(new Segment(shardOrdinal, snapshot, () -> searcher, leaf, null));
         return new SegmentCollector();
       }
 
@@ -140,7 +105,10 @@ public final class Aggregator implements AutoCloseable {
 
     @Override
     public void collect(int doc) throws IOException {
-      Aggregator.this.collect(doc, scorer == null ? 0 : scorer.score());
+      batch.add(context, doc, 0, scorer == null ? 0 : scorer.score());
+      if (batch.size == DocumentBatch.TARGET_SIZE) {
+        flushBatch();
+      }
     }
   }
 }

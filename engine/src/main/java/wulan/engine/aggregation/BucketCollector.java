@@ -2,6 +2,7 @@ package wulan.engine.aggregation;
 
 import java.io.IOException;
 import wulan.api.aggregation.AggregationResult;
+import wulan.engine.column.SearchSegment;
 
 /** Computes one aggregation for all buckets of its parent, which are identified by ordinals. */
 interface BucketCollector {
@@ -15,6 +16,15 @@ interface BucketCollector {
 
   /** Takes a non-empty batch, which it does not change. */
   void collect(DocumentBatch batch) throws IOException;
+
+  /**
+   * Takes all matches of the current segment for parent bucket 0, or returns false to get them in
+   * batches.
+   */
+  default boolean collectSet(SearchSegment segment, long[] docs, int matchCount)
+      throws IOException {
+    return false;
+  }
 
   /** Returns the result for one parent bucket, which may never have been collected. */
   AggregationResult buildResult(int parent) throws IOException;

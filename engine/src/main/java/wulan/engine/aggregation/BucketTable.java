@@ -1,6 +1,6 @@
 package wulan.engine.aggregation;
 
-import java.util.stream.IntStream;
+import java.util.Arrays;
 
 /**
  * Assigns consecutive ordinals to pairs of a parent bucket and a key, and counts their documents.
@@ -51,12 +51,14 @@ final class BucketTable {
   }
 
   int[] listOrdinals(int parent) {
-    IntStream.Builder ordinals = IntStream.builder();
+    int[] ordinals = new int[16];
+    int count = 0;
     int link = parent < firstSiblings.length ? firstSiblings[parent] : 0;
     for (; link != 0; link = nextSiblings[link - 1]) {
-      ordinals.add(link - 1);
+      ordinals = count < ordinals.length ? ordinals : Arrays.copyOf(ordinals, 2 * count);
+      ordinals[count++] = link - 1;
     }
-    return ordinals.build().toArray();
+    return Arrays.copyOf(ordinals, count);
   }
 
   private int findSlot(int parent, long key) {

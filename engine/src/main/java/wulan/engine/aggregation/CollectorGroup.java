@@ -7,12 +7,13 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
+import wulan.engine.column.SearchSegment;
 
 /** The collectors of sibling aggregations, and the batch that their parent fills for them. */
 final class CollectorGroup {
   private final AggregationContext context;
   private final List<BucketCollector> collectors = new ArrayList<>();
-  private final DocumentBatch pending = new DocumentBatch(0);
+  private final DocumentBatch pending = new DocumentBatch();
 
   /**
    * @param nestedPath the level of the documents that are collected; null for the top level
@@ -57,6 +58,34 @@ final class CollectorGroup {
     if (batch.size > 0) {
       for (BucketCollector collector : collectors) {
         collector.collect(batch);
+      }
+    }
+  }
+
+  /** Collects all matches of a segment into bucket 0, which is the parent's only bucket. */
+  void collectSet(SearchSegment segment, long[] docs, int matchCount) throws IOException {
+    List<BucketCollector> remaining = new ArrayList<>(0);
+    for (BucketCollector collector : collectors) {
+      if (matchCount > 0 && !collector.collectSet(segment, docs, matchCount)) {
+        remaining.add(collector);
+      }
+    }
+    if (remaining.isEmpty()) {
+      return;
+    }
+    pending.ensureCapacity(DocumentBatch.TARGET_SIZE);
+    int wordCount = segment.getWordCount();
+    for (int i = 0; i < wordCount; i++) {
+      int size = pending.size;
+      for (long word = docs[i]; word != 0; word &= word - 1) {
+        pending.docs[size++] = i * Long.SIZE + Long.numberOfTrailingZeros(word);
+      }
+      pending.size = size;
+      if (size > DocumentBatch.TARGET_SIZE - Long.SIZE || (size > 0 && i == wordCount - 1)) {
+        for (BucketCollector collector : remaining) {
+          collector.collect(pending);
+        }
+        pending.size = 0;
       }
     }
   }

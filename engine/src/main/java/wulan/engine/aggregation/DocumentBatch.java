@@ -7,26 +7,27 @@ import java.util.Arrays;
  * never decrease, and all entries of one document are in the same batch.
  */
 final class DocumentBatch {
-  int[] docs;
-  int[] buckets;
-  float[] scores;
+  static final int TARGET_SIZE = 512;
+
+  int[] docs = {};
+  int[] buckets = {};
+  float[] scores = {};
   int size;
 
   /** One more than the highest bucket ordinal that has been added. */
   int bucketCount = 1;
 
-  DocumentBatch(int capacity) {
-    docs = new int[capacity];
-    buckets = new int[capacity];
-    scores = new float[capacity];
+  void ensureCapacity(int capacity) {
+    if (docs.length < capacity) {
+      docs = Arrays.copyOf(docs, capacity);
+      buckets = Arrays.copyOf(buckets, capacity);
+      scores = Arrays.copyOf(scores, capacity);
+    }
   }
 
   void add(AggregationContext context, int doc, int bucket, float score) {
     if (size == docs.length) {
-      int capacity = context.reserveCapacity(size, size + 64L, 3 * Integer.BYTES);
-      docs = Arrays.copyOf(docs, capacity);
-      buckets = Arrays.copyOf(buckets, capacity);
-      scores = Arrays.copyOf(scores, capacity);
+      ensureCapacity(context.reserveCapacity(size, 2L * size + 64, 3 * Integer.BYTES));
     }
     docs[size] = doc;
     buckets[size] = bucket;

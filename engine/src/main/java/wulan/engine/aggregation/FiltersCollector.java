@@ -1,21 +1,34 @@
 package wulan.engine.aggregation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.column.DocBits;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.column.SearchShard;
+import wulan.engine.plan.QueryPlan;
 import wulan.engine.query.DocumentFilter;
+import wulan.engine.store.ShardSnapshot;
 
 /** Computes {@code filter} and {@code filters}. */
 final class FiltersCollector extends FixedBucketsCollector {
   private final List<Query> queries;
   private final Weight[] weights;
   private final DocumentFilter[] filters;
-  private @Nullable IndexSearcher weightSearcher;
+  private @Nullable ShardSnapshot weightSnapshot;
   private @Nullable Segment unopenedSegment;
+
+  // For whole sets of matches, which the search's own planner filters.
+  private final List<QueryPlan> plans = new ArrayList<>();
+  private @Nullable SearchShard planShard;
+  private long[] filteredDocs = {};
 
   FiltersCollector(
       AggregationContext context,
@@ -34,6 +47,42 @@ final class FiltersCollector extends FixedBucketsCollector {
   public void beginSegment(Segment segment) throws IOException {
     unopenedSegment = segment;
     children.beginSegment(segment);
+  }
+
+  @Override
+  public boolean collectSet(SearchSegment segment, long[] docs, int matchCount) throws IOException {
+    if (bucketsPerParent > queries.size() || (bucketsPerParent > 1 && !children.isEmpty())) {
+      return false;
+    }
+    bindPlans(requireNonNull(requireNonNull(unopenedSegment).shard()));
+    int wordCount = segment.getWordCount();
+    filteredDocs = context.growArray(filteredDocs, wordCount);
+    counts = context.growArray(counts, bucketsPerParent);
+    for (int i = 0; i < plans.size(); i++) {
+      System.arraycopy(docs, 0, filteredDocs, 0, wordCount);
+      plans.get(i).findMatches(segment.getLeaf().ord, filteredDocs);
+      int count = DocBits.count(filteredDocs, wordCount);
+      counts[i] += count;
+      children.collectSet(segment, filteredDocs, count);
+    }
+    return true;
+  }
+
+  private void bindPlans(SearchShard shard) throws IOException {
+    if (shard != planShard) {
+      planShard = shard;
+      for (int i = 0; i < queries.size(); i++) {
+        if (i == plans.size()) {
+          plans.add(
+              new QueryPlan(
+                  queries.get(i),
+                  false,
+                  null,
+                  _ -> requireNonNull(unopenedSegment).searcherFactory().get()));
+        }
+        plans.get(i).bindShard(shard);
+      }
+    }
   }
 
   @Override
@@ -58,19 +107,20 @@ final class FiltersCollector extends FixedBucketsCollector {
   }
 
   private void openFilters(Segment segment, DocumentBatch firstBatch) throws IOException {
-    IndexSearcher searcher = segment.searcher();
+    IndexSearcher searcher =
+        segment.snapshot() == weightSnapshot ? null : segment.searcherFactory().get();
     long expectedTestCount =
         (long) firstBatch.size
             * segment.leaf().reader().maxDoc()
             / (firstBatch.docs[firstBatch.size - 1] + 1);
     for (int i = 0; i < filters.length; i++) {
-      if (searcher != weightSearcher) {
+      if (searcher != null) {
         weights[i] =
             searcher.createWeight(
                 searcher.rewrite(queries.get(i)), ScoreMode.COMPLETE_NO_SCORES, 1);
       }
       filters[i] = new DocumentFilter(weights[i], segment.leaf(), expectedTestCount);
     }
-    weightSearcher = searcher;
+    weightSnapshot = segment.snapshot();
   }
 }

@@ -1,14 +1,18 @@
 package wulan.engine.aggregation;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.document.SchemaField;
 
 /** Computes {@code range} and {@code date_range}. */
 final class RangeCollector extends FixedBucketsCollector {
   private final ValueReader reader;
   private final double[] from;
   private final double[] to;
+  private @Nullable RangeCounter counter;
 
   RangeCollector(AggregationContext context, AggregationType.Range type, CollectorGroup children) {
     super(context, type.intervals().size(), children);
@@ -30,6 +34,18 @@ final class RangeCollector extends FixedBucketsCollector {
   public void beginSegment(Segment segment) throws IOException {
     reader.beginSegment(segment);
     children.beginSegment(segment);
+  }
+
+  @Override
+  public boolean collectSet(SearchSegment segment, long[] docs, int matchCount) throws IOException {
+    SchemaField field = reader.findPlainField();
+    if (field == null || !children.isEmpty()) {
+      return false;
+    } else if (counter == null) {
+      counter = new RangeCounter(field, from, to);
+      counts = context.growArray(counts, bucketsPerParent);
+    }
+    return counter.countRanges(segment, docs, matchCount, counts);
   }
 
   @Override

@@ -1,9 +1,26 @@
 package wulan.engine.aggregation;
 
+import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.IndexSearcher;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.column.SearchShard;
 import wulan.engine.store.ShardSnapshot;
 
-/** One segment of one shard. */
-record Segment(
-    int shardOrdinal, ShardSnapshot snapshot, IndexSearcher searcher, LeafReaderContext leaf) {}
+/**
+ * One segment of one shard.
+ *
+ * @param searcherFactory called at most once for each shard and filter aggregation
+ * @param shard gives the segment's cached arrays; without them, values are read from doc values
+ */
+public record Segment(
+    int shardOrdinal,
+    ShardSnapshot snapshot,
+    Supplier<IndexSearcher> searcherFactory,
+    LeafReaderContext leaf,
+    @Nullable SearchShard shard) {
+  @Nullable SearchSegment findColumns() {
+    return shard == null ? null : shard.getSegments()[leaf.ord];
+  }
+}

@@ -17,6 +17,9 @@ import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.BucketComparators;
 import wulan.api.aggregation.BucketOrder;
 import wulan.api.aggregation.TermsRefinement;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.document.SchemaField;
+import wulan.state.mapping.FieldType;
 
 /** Computes {@code terms}. */
 final class TermsCollector implements BucketCollector {
@@ -30,6 +33,8 @@ final class TermsCollector implements BucketCollector {
   /** With {@code min_doc_count: 0}, every value of the field, under parent 0. */
   private final @Nullable BucketTable allValues;
 
+  private final @Nullable KeywordCounter counter;
+
   private record Candidate(Object key, long count, int ordinal) {}
 
   TermsCollector(AggregationContext context, AggregationType.Terms type, CollectorGroup children) {
@@ -40,6 +45,11 @@ final class TermsCollector implements BucketCollector {
     table = new BucketTable(context);
     filter = type.filter() == null ? null : new TermPredicate(type.filter(), reader);
     allValues = type.minDocCount() == 0 ? new BucketTable(context) : null;
+    SchemaField field = reader.findPlainField();
+    boolean onlyCounts =
+        field != null && field.getType() == FieldType.KEYWORD && children.isEmpty();
+    counter =
+        onlyCounts ? new KeywordCounter(requireNonNull(field).getPath(), this::addCount) : null;
   }
 
   @Override
@@ -67,7 +77,22 @@ final class TermsCollector implements BucketCollector {
   }
 
   @Override
+  public boolean collectSet(SearchSegment segment, long[] docs, int matchCount) throws IOException {
+    return counter != null && counter.countTerms(segment, docs, matchCount);
+  }
+
+  private void addCount(String term, long docCount) {
+    long value = reader.internString(term);
+    if (filter == null || filter.test(value)) {
+      table.addDocuments(0, value, docCount);
+    }
+  }
+
+  @Override
   public AggregationResult buildResult(int parent) throws IOException {
+    if (counter != null) {
+      counter.flushCounts();
+    }
     Selection selection = new Selection();
     for (int ordinal : table.listOrdinals(parent)) {
       selection.offer(

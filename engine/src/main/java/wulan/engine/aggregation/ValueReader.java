@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueFormat.Kind;
 import wulan.api.aggregation.ValueSource;
+import wulan.engine.column.NumericColumn;
+import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
@@ -71,10 +73,25 @@ final class ValueReader {
   /** By the segment's ordinal, the value + 1, or 0 if it has not been looked up. */
   private long[] valuesByOrdinal = {};
 
+  /** The current segment, until its values are first read. */
+  private @Nullable Segment unopenedSegment;
+
+  private final NumericColumn.Key numericKey;
+  private final KeywordColumn.Key keywordKey;
+  private @Nullable NumericColumn numericColumn;
+  private @Nullable KeywordColumn keywordColumn;
+
+  /** By ID of {@link #vocabulary}, the value + 1, or 0 if it has not been looked up. */
+  private long[] valuesByTermId = {};
+
+  private @Nullable Vocabulary vocabulary;
+
   ValueReader(AggregationContext context, ValueSource source, String aggregationType, Usage usage) {
     this.context = context;
     this.usage = usage;
     field = findField(context, source.field(), aggregationType, usage);
+    numericKey = new NumericColumn.Key(field == null ? "" : field.getPath());
+    keywordKey = new KeywordColumn.Key(field == null ? "" : field.getPath());
     Object missing = source.missing();
     Kind kind = resolveKind(missing);
     convertsToDouble =
@@ -107,7 +124,38 @@ final class ValueReader {
         || format.kind() == Kind.UNMAPPED;
   }
 
-  void beginSegment(Segment segment) throws IOException {
+  /**
+   * Returns the field if it is mapped and there is no {@code missing} value, and null otherwise.
+   */
+  @Nullable SchemaField findPlainField() {
+    return hasMissingValue ? null : field;
+  }
+
+  void beginSegment(Segment segment) {
+    unopenedSegment = segment;
+  }
+
+  private void openSegment(Segment segment) throws IOException {
+    SearchSegment columns = segment.findColumns();
+    numericColumn = null;
+    keywordColumn = null;
+    if (columns != null && field != null && field.getType() == FieldType.KEYWORD) {
+      keywordColumn = keywordKey.findColumn(columns);
+    } else if (columns != null && field != null && !hasStringKeys()) {
+      numericColumn = numericKey.findColumn(columns);
+    }
+    if (keywordColumn != null) {
+      if (keywordColumn.vocabulary() != vocabulary) {
+        vocabulary = keywordColumn.vocabulary();
+        Arrays.fill(valuesByTermId, 0);
+      }
+      valuesByTermId = context.growArray(valuesByTermId, keywordColumn.vocabulary().getSize());
+    } else if (numericColumn == null) {
+      openDocValues(segment);
+    }
+  }
+
+  private void openDocValues(Segment segment) throws IOException {
     if (field != null && hasStringKeys()) {
       terms = DocValues.getSortedSet(segment.leaf().reader(), field.getPath());
       if (usage != Usage.PRESENCE) {
@@ -121,6 +169,60 @@ final class ValueReader {
 
   /** Fills {@link #values} and {@link #entries}, and returns their length. */
   int readValues(DocumentBatch batch) throws IOException {
+    if (unopenedSegment != null) {
+      openSegment(unopenedSegment);
+      unopenedSegment = null;
+    }
+    ensureCapacity(batch.size);
+    if (numericColumn != null) {
+      return readNumericColumn(numericColumn, batch);
+    }
+    return keywordColumn != null ? readKeywordColumn(keywordColumn, batch) : readDocValues(batch);
+  }
+
+  private void ensureCapacity(long minLength) {
+    if (values.length < minLength) {
+      values = context.growArray(values, minLength);
+      entries = context.growArray(entries, values.length);
+    }
+  }
+
+  private int readNumericColumn(NumericColumn column, DocumentBatch batch) {
+    int length = 0;
+    for (int entry = 0; entry < batch.size; entry++) {
+      int doc = batch.docs[entry];
+      boolean hasValue = column.hasValue(doc);
+      if (hasValue || hasMissingValue) {
+        values[length] = hasValue ? convertNumber(column.values()[doc]) : missingValue;
+        entries[length++] = entry;
+      }
+    }
+    return length;
+  }
+
+  private int readKeywordColumn(KeywordColumn column, DocumentBatch batch) {
+    int[] starts = column.starts();
+    int length = 0;
+    for (int entry = 0; entry < batch.size; entry++) {
+      int doc = batch.docs[entry];
+      int start = starts == null ? doc : starts[doc];
+      int end = starts == null ? doc + 1 : starts[doc + 1];
+      ensureCapacity((long) length + end - start);
+      for (int index = start; index < end; index++) {
+        int id = column.ids()[index];
+        if (id != 0 && valuesByTermId[id] == 0) {
+          valuesByTermId[id] = convertTerm(new BytesRef(column.vocabulary().getTerm(id))) + 1;
+        }
+        if (id != 0 || hasMissingValue) {
+          values[length] = id == 0 ? missingValue : valuesByTermId[id] - 1;
+          entries[length++] = entry;
+        }
+      }
+    }
+    return length;
+  }
+
+  private int readDocValues(DocumentBatch batch) throws IOException {
     boolean readsTerms = hasStringKeys();
     int length = 0;
     int previousStart = 0;
@@ -135,8 +237,7 @@ final class ValueReader {
       } else {
         count = numbers.advanceExact(doc) ? numbers.docValueCount() : 0;
       }
-      values = context.growArray(values, length + count + 1L);
-      entries = context.growArray(entries, length + count + 1L);
+      ensureCapacity(length + count + 1L);
       int start = length;
       for (int i = 0; i < count; i++) {
         values[length] =
@@ -156,7 +257,7 @@ final class ValueReader {
 
   /** Passes every value of the segment to {@code consumer}; {@link #beginSegment} must follow. */
   void visitAllValues(Segment segment, LongConsumer consumer) throws IOException {
-    beginSegment(segment);
+    openDocValues(segment);
     for (long ordinal = 0; ordinal < terms.getValueCount(); ordinal++) {
       consumer.accept(lookUpTerm(ordinal));
     }
@@ -245,17 +346,21 @@ final class ValueReader {
     if (usage != Usage.KEYS) {
       return StringHelper.murmurhash3_x64_128(term.bytes, term.offset, term.length, 0)[0];
     }
-    String key =
+    return internString(
         format.kind() == Kind.IP
             ? HexFormat.of().formatHex(term.bytes, term.offset, term.offset + term.length)
-            : term.utf8ToString();
-    return stringIndices.computeIfAbsent(
-        key,
-        _ -> {
-          context.reserveBytes(100L + term.length);
-          strings.add(key);
-          return strings.size() - 1;
-        });
+            : term.utf8ToString());
+  }
+
+  /** Returns the value that stands for the string {@code key}. */
+  long internString(String key) {
+    Integer index = stringIndices.putIfAbsent(key, strings.size());
+    if (index != null) {
+      return index;
+    }
+    context.reserveBytes(100L + key.length());
+    strings.add(key);
+    return strings.size() - 1L;
   }
 
   private Kind resolveKind(@Nullable Object missing) {

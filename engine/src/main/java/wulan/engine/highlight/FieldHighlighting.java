@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.join.ToParentBlockJoinQuery;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
+import org.apache.lucene.search.uhighlight.MultiFieldsOffsetStrategy;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;
 import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageScorer;
@@ -41,7 +44,7 @@ final class FieldHighlighting extends UnifiedHighlighter {
   private final FieldOffsetStrategy offsetStrategy;
 
   FieldHighlighting(IndexSchema schema, SchemaField field, Highlight.Field options, Query query) {
-    super(createBuilder(schema.getIndexAnalyzer(), field, options));
+    super(createBuilder(schema.getIndexAnalyzer(), options));
     this.field = field;
     this.options = options;
     formatter = new FragmentFormatter(options);
@@ -56,10 +59,17 @@ final class FieldHighlighting extends UnifiedHighlighter {
     scanner =
         new FragmentScanner(
             options, options.fragmentCount() == 0 || field.getType() == FieldType.KEYWORD);
+    List<FieldOffsetStrategy> strategies = new ArrayList<>();
+    for (String path :
+        Stream.concat(Stream.of(field.getPath()), options.matchedFields().stream())
+            .distinct()
+            .toList()) {
+      strategies.add(
+          getOffsetStrategy(
+              OffsetSource.ANALYSIS, getHighlightComponents(path, query, extractTerms(query))));
+    }
     offsetStrategy =
-        getOffsetStrategy(
-            OffsetSource.ANALYSIS,
-            getHighlightComponents(field.getPath(), query, extractTerms(query)));
+        strategies.size() == 1 ? strategies.getFirst() : new MultiFieldsOffsetStrategy(strategies);
   }
 
   List<String> findFragments(JsonNode source) {
@@ -117,6 +127,11 @@ final class FieldHighlighting extends UnifiedHighlighter {
   }
 
   @Override
+  protected Predicate<String> getFieldMatcher(String path) {
+    return options.requiresFieldMatch() ? path::equals : _ -> true;
+  }
+
+  @Override
   protected @Nullable Collection<Query> preSpanQueryRewrite(Query query) {
     return switch (query) {
       case PhrasePrefixQuery phrase -> List.of(phrase.toSpanQuery());
@@ -126,12 +141,10 @@ final class FieldHighlighting extends UnifiedHighlighter {
     };
   }
 
-  private static Builder createBuilder(
-      Analyzer analyzer, SchemaField field, Highlight.Field options) {
+  private static Builder createBuilder(Analyzer analyzer, Highlight.Field options) {
     Integer maxOffset = options.maxAnalyzerOffset();
     return builderWithoutSearcher(
             maxOffset == null ? analyzer : new OffsetLimitAnalyzer(analyzer, maxOffset))
-        .withFieldMatcher(options.requiresFieldMatch() ? field.getPath()::equals : _ -> true)
         .withWeightMatches(false);
   }
 

@@ -15,6 +15,7 @@ import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
@@ -162,7 +163,10 @@ final class MatcherFactory {
   }
 
   private static boolean isSmallTermSet(Query query) {
-    return query instanceof TermInSetQuery termSet && termSet.getTermsCount() <= MAX_TERM_SET_SIZE;
+    // A field that is searched through its doc values has no postings.
+    return query instanceof TermInSetQuery termSet
+        && termSet.getRewriteMethod() != MultiTermQuery.DOC_VALUES_REWRITE
+        && termSet.getTermsCount() <= MAX_TERM_SET_SIZE;
   }
 
   private void countClause() {

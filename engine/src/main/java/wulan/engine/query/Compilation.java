@@ -199,7 +199,7 @@ final class Compilation {
       return MATCH_NONE;
     } else if (MetaFieldQueries.isMetaField(path)) {
       countLeaf();
-      return MetaFieldQueries.createTermsQuery(path, terms);
+      return MetaFieldQueries.createTermsQuery(compiler.getIndexName(), path, terms);
     }
     return compileLeaf(path, field -> values.createTermsQuery(field, terms));
   }

@@ -7,6 +7,7 @@ import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
 import wulan.engine.store.MetaFields;
+import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 
 /** Queries on the fields that are not in the mapping. */
@@ -26,8 +27,12 @@ final class MetaFieldQueries {
     return META_FIELDS.contains(path);
   }
 
-  static Query createTermsQuery(String path, List<?> values) {
-    if (!path.equals(MetaFields.ID) && !path.equals(MetaFields.ROUTING)) {
+  static Query createTermsQuery(String indexName, String path, List<?> values) {
+    if (path.equals("_index")) {
+      boolean matches =
+          Wildcards.matchesAny(values.stream().map(Object::toString).toList(), indexName);
+      return matches ? Compilation.MATCH_ALL : Compilation.MATCH_NONE;
+    } else if (!path.equals(MetaFields.ID) && !path.equals(MetaFields.ROUTING)) {
       throw WulanException.illegalArgument(
           "term queries are not supported on field [" + path + "]");
     }

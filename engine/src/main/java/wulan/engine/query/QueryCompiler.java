@@ -22,14 +22,15 @@ public final class QueryCompiler {
     IndexSearcher.setMaxClauseCount(wulan.api.query.Query.MAX_CLAUSE_COUNT);
   }
 
+  private final String indexName;
   private final IndexSchema schema;
   private final long nowMillis;
-  private volatile boolean nowRead;
 
   /**
    * @param nowMillis the value of {@code now} in date math, the same on all nodes
    */
-  public QueryCompiler(IndexSchema schema, long nowMillis) {
+  public QueryCompiler(String indexName, IndexSchema schema, long nowMillis) {
+    this.indexName = indexName;
     this.schema = schema;
     this.nowMillis = nowMillis;
   }
@@ -82,26 +83,21 @@ public final class QueryCompiler {
     return schema;
   }
 
-  /** Returns whether anything compiled so far depends on the current time. */
-  public boolean dependsOnNow() {
-    return nowRead;
-  }
-
   /** Evaluates a date or date math; {@code timeZone} null is UTC. */
   public long parseDate(
       Object value, DateFormat format, @Nullable String timeZone, boolean roundUp) {
     String text =
         value instanceof Double number ? Long.toString(number.longValue()) : value.toString();
     return DateMath.parseMillis(
-        text,
-        format,
-        DateMath.usesNow(text) ? getNowMillis() : 0,
-        DateMath.parseZone(timeZone == null ? "Z" : timeZone),
-        roundUp);
+        text, format, nowMillis, DateMath.parseZone(timeZone == null ? "Z" : timeZone), roundUp);
+  }
+
+  String getIndexName() {
+    return indexName;
   }
 
   long getNowMillis() {
-    nowRead = true;
+
     return nowMillis;
   }
 

@@ -1,7 +1,5 @@
 package wulan.engine.search;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.search.IndexSearcher;
@@ -12,6 +10,7 @@ import wulan.api.search.SearchBody;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.coordinator.search.SearchJob;
 import wulan.engine.aggregation.Aggregator;
+import wulan.engine.aggregation.Segment;
 import wulan.engine.column.DocBits;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
@@ -84,7 +83,6 @@ final class ArraySearch {
     if (postFilter != null) {
       postFilter.bindShard(shard);
     }
-    IndexSearcher searcher = aggregator == null ? null : createSearcher(shard.getSnapshot());
     Workspace workspace = Workspace.getCurrent();
     SearchSegment[] segments = shard.getSegments();
     // The newest segments hold the latest times, and the oldest and largest ones the most top
@@ -98,8 +96,13 @@ final class ArraySearch {
       plan.findMatches(index, docs);
       if (aggregator != null) {
         aggregator.beginSegment(
-            ordinal, shard.getSnapshot(), requireNonNull(searcher), segment.getLeaf());
-        aggregator.collect(docs, segment.getWordCount());
+            new Segment(
+                ordinal,
+                shard.getSnapshot(),
+                () -> createSearcher(shard.getSnapshot()),
+                segment.getLeaf(),
+                shard));
+        aggregator.collect(segment, docs);
       }
       if (postFilter != null) {
         postFilter.findMatches(index, docs);

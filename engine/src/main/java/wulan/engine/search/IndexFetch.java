@@ -34,7 +34,7 @@ final class IndexFetch {
   IndexFetch(SearchJob job, Shard shard, IndexSchemas schemas) {
     SearchBody body = job.body();
     IndexSchema schema = schemas.getSchema(shard.index());
-    QueryCompiler compiler = new QueryCompiler(schema, job.nowMillis());
+    QueryCompiler compiler = new QueryCompiler(shard.index().name(), schema, job.nowMillis());
     this.job = job;
     this.fetcher =
         new HitFetcher(

@@ -51,7 +51,7 @@ final class IndexSearch {
     this.body = job.body();
     this.indexName = shard.index().name();
     this.schema = schemas.getSchema(shard.index());
-    this.compiler = new QueryCompiler(schema, job.nowMillis());
+    this.compiler = new QueryCompiler(shard.index().name(), schema, job.nowMillis());
     this.ranker = new HitRanker(body.hits(), schema);
     Query filtered =
         addFilter(

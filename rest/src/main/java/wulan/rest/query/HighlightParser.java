@@ -24,7 +24,8 @@ public final class HighlightParser {
           Highlight.BoundaryScanner.SENTENCE,
           "",
           null,
-          null);
+          null,
+          List.of());
 
   private HighlightParser() {}
 
@@ -78,6 +79,7 @@ public final class HighlightParser {
         options.findNode("max_analyzer_offset") == null
             ? defaults.maxAnalyzerOffset()
             : Integer.valueOf(options.getInt("max_analyzer_offset", 1, 1)),
-        query == null ? defaults.query() : QueryParser.parseQuery(query));
+        query == null ? defaults.query() : QueryParser.parseQuery(query),
+        options.getStrings("matched_fields"));
   }
 }

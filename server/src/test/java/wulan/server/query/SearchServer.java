@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Map;
 import wulan.runtime.Json;
 
@@ -21,26 +22,30 @@ record SearchServer(URI uri) {
   /** Accepts duplicate keys, which keyed buckets have if their format is ambiguous. */
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
+  private static final int BULK_SIZE = 5000;
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   /** Recreates an index with documents whose IDs are in the field {@code id}. */
-  void loadIndex(String index, String definition, Iterable<? extends JsonNode> documents) {
+  void loadIndex(String index, String definition, List<? extends JsonNode> documents) {
     send("DELETE", "/" + index, "");
     assertThat(send("PUT", "/" + index, definition).path("error").toString()).isEmpty();
-    StringBuilder bulk = new StringBuilder();
-    for (JsonNode document : documents) {
-      bulk.append("{\"index\":{\"_id\":")
-          .append(document.get("id"))
-          .append("}}\n")
-          .append(document)
-          .append('\n');
+    for (int start = 0; start < documents.size(); start += BULK_SIZE) {
+      StringBuilder bulk = new StringBuilder();
+      for (JsonNode document :
+          documents.subList(start, Math.min(documents.size(), start + BULK_SIZE))) {
+        bulk.append("{\"index\":{\"_id\":")
+            .append(document.get("id"))
+            .append("}}\n")
+            .append(document)
+            .append('\n');
+      }
+      assertThat(
+              send("POST", "/" + index + "/_bulk?refresh=true", bulk.toString())
+                  .path("errors")
+                  .asBoolean(true))
+          .isFalse();
     }
-    assertThat(
-            send("POST", "/" + index + "/_bulk?refresh=true", bulk.toString())
-                .path("errors")
-                .asBoolean(true))
-        .isFalse();
   }
 
   /**
