@@ -27,5 +27,6 @@ it. A concurrent write through a node that has applied the index can be acknowle
 through a lagging node would then answer 404. The first fix made a get of a missing index catch up with
 the master, and use its own state if no master answered within 1 s. The simulator showed that this still
 returned 404 on a partitioned node (about 1 seed in 1,000), and searches and deletes had no such step.
-So the writer waits instead (`NewIndexGate`): a node's first write to an index that it has known for less
-than one state lease waits for the master's acknowledgement, or for the rest of that lease.
+So the writer waits instead (`NewIndexGate`). Waiting at most one state lease was the next wrong guess:
+an index that only a minority has applied does not end the majority's leases. Now each node asks the
+master for the acknowledgement as soon as it sees a new index, and writes to that index wait for it.

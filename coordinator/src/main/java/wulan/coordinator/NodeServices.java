@@ -47,6 +47,7 @@ public final class NodeServices {
    * What a node needs besides its runtime.
    *
    * @param masters the transport addresses of all master-eligible nodes
+   * @param entriesPerSnapshot the number of entries after which a master compacts its Raft log
    * @param filterParser converts the JSON of an alias filter
    * @param maxInFlightBytes the size of the writes that the node coordinates at once
    * @param storage null unless {@code localNode} is a data node
@@ -54,6 +55,7 @@ public final class NodeServices {
   public record Dependencies(
       NodeInfo localNode,
       List<NodeAddress> masters,
+      int entriesPerSnapshot,
       IndexValidator validator,
       Function<JsonNode, Query> filterParser,
       long maxInFlightBytes,
@@ -75,6 +77,7 @@ public final class NodeServices {
             ? new MasterService(
                 runtime,
                 dependencies.masters,
+                dependencies.entriesPerSnapshot,
                 context ->
                     List.of(
                         new MetadataComponent(context, dependencies.validator),

@@ -114,6 +114,12 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   }
 
   @Override
+  public void awaitAcknowledgement(
+      long version, long timeoutNanos, Callback<ClusterState> callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public <R extends Message> void query(
       Request<R> request, long timeoutNanos, Callback<R> callback) {
     throw new AssertionError("unexpected query " + request);

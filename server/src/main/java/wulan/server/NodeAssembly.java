@@ -75,6 +75,7 @@ final class NodeAssembly implements Closeable {
             new NodeServices.Dependencies(
                 localNode,
                 options.getMasterAddresses(),
+                MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                 new SchemaValidator(schemas),
                 QueryParser::parseQuery,
                 heapBytes / 8,

@@ -49,6 +49,7 @@ public final class SimulatedNetwork {
   private final List<DelayRule> delayRules = new ArrayList<>();
   private Conditions conditions = Conditions.RELIABLE;
   private boolean encodingMessages = true;
+  private long lastArrivalNanos;
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -90,6 +91,11 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Returns the time by which every message sent so far has arrived. */
+  public long getLastArrivalNanos() {
+    return lastArrivalNanos;
+  }
+
   /** Ends all partitions. Filters and conditions stay. */
   public void heal() {
     blockedDirections.clear();
@@ -115,6 +121,7 @@ public final class SimulatedNetwork {
         heldNanos += delayRules.get(i).computeDelayNanos(sourceAddress, destination, message);
       }
       link.unreadCount++;
+      lastArrivalNanos = Math.max(lastArrivalNanos, link.lastArrivalNanos + heldNanos);
       simulation.schedule(
           link.lastArrivalNanos + heldNanos - simulation.getNanos(),
           () -> deliver(source, link, destination, message));

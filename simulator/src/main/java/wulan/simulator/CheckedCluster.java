@@ -125,6 +125,8 @@ final class CheckedCluster {
    */
   void verifyPromises(Supplier<List<IndexMetadata>> indices) {
     DamageTracker damage = checker.getDamage();
+    simulation.runFor(
+        Math.max(0, simulation.getNetwork().getLastArrivalNanos() - simulation.getNanos()));
     waitUntilGreen(
         shardId ->
             !damage.getLostShards().contains(shardId)

@@ -121,6 +121,7 @@ final class RandomRun {
             random.nextInt(2, 6),
             tightLimits ? 24_000 : 1 << 20,
             tightLimits ? 8_000 : 1 << 20),
-        random.nextBoolean() ? random.nextInt(1, 20) : 1_000);
+        random.nextBoolean() ? random.nextInt(1, 20) : 1_000,
+        random.nextBoolean() ? random.nextInt(2, 30) : 1_000);
   }
 }

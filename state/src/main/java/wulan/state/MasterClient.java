@@ -29,6 +29,11 @@ public interface MasterClient {
       long timeoutNanos,
       Callback<ClusterState> callback);
 
+  /**
+   * Calls back once no node can serve clients from a state before the committed {@code version}.
+   */
+  void awaitAcknowledgement(long version, long timeoutNanos, Callback<ClusterState> callback);
+
   /** Sends a read-only {@code request} to the elected master, on the state lane. */
   <R extends Message> void query(Request<R> request, long timeoutNanos, Callback<R> callback);
 }

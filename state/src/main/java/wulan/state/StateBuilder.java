@@ -89,7 +89,10 @@ public final class StateBuilder {
         indices =
             indices.plus(
                 shardId.index(),
-                new IndexState(index.metadata(), index.shards().with(shardId.number(), routing)));
+                new IndexState(
+                    index.metadata(),
+                    index.shards().with(shardId.number(), routing),
+                    index.createdVersion()));
       }
       case StateChange.RecordRequest(long requestId) -> {
         recentRequestIds = recentRequestIds.plus(requestId);
@@ -124,7 +127,7 @@ public final class StateBuilder {
   }
 
   /** Adds or replaces an index without recording a change. */
-  void putIndex(IndexMetadata metadata, PVector<ShardRouting> shards) {
+  void putIndex(IndexMetadata metadata, PVector<ShardRouting> shards, long createdVersion) {
     IndexUuid uuid = metadata.uuid();
     Mapping mapping = mappingPool.getSharedInstance(metadata.mapping());
     IndexState existing = indices.get(uuid);
@@ -132,7 +135,8 @@ public final class StateBuilder {
       removeIndex(existing.metadata());
     }
     mappingPool = mappingPool.addReference(mapping);
-    indices = indices.plus(uuid, new IndexState(metadata.withMapping(mapping), shards));
+    indices =
+        indices.plus(uuid, new IndexState(metadata.withMapping(mapping), shards, createdVersion));
     indexNames = indexNames.plus(metadata.name(), uuid);
     for (String aliasName : metadata.aliases().keySet()) {
       aliasIndices =
@@ -147,8 +151,8 @@ public final class StateBuilder {
         metadata,
         existing != null
             ? existing.shards()
-            : TreePVector.from(
-                Collections.nCopies(metadata.shardCount(), ShardRouting.UNASSIGNED)));
+            : TreePVector.from(Collections.nCopies(metadata.shardCount(), ShardRouting.UNASSIGNED)),
+        existing != null ? existing.createdVersion() : baseState.version() + 1);
   }
 
   private void removeIndex(IndexMetadata metadata) {

@@ -25,7 +25,8 @@ public record StateSnapshot(
     List<Mapping> mappings,
     List<IndexEntry> indices) {
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
-  public record IndexEntry(IndexMetadata metadata, int mappingOrdinal, List<ShardRouting> shards) {}
+  public record IndexEntry(
+      IndexMetadata metadata, int mappingOrdinal, List<ShardRouting> shards, long createdVersion) {}
 
   public static StateSnapshot of(ClusterState state) {
     Map<Mapping, Integer> mappingOrdinals = new LinkedHashMap<>();
@@ -34,7 +35,12 @@ public record StateSnapshot(
       IndexMetadata metadata = index.metadata();
       int ordinal =
           mappingOrdinals.computeIfAbsent(metadata.mapping(), _ -> mappingOrdinals.size());
-      indices.add(new IndexEntry(metadata.withMapping(Mapping.EMPTY), ordinal, index.shards()));
+      indices.add(
+          new IndexEntry(
+              metadata.withMapping(Mapping.EMPTY),
+              ordinal,
+              index.shards(),
+              index.createdVersion()));
     }
     return new StateSnapshot(
         state.term(),
@@ -64,7 +70,8 @@ public record StateSnapshot(
     for (IndexEntry index : indices) {
       builder.putIndex(
           index.metadata().withMapping(mappings.get(index.mappingOrdinal())),
-          TreePVector.from(index.shards()));
+          TreePVector.from(index.shards()),
+          index.createdVersion());
     }
     return builder.build(term, version, hash);
   }

@@ -72,7 +72,8 @@ final class RetryingMasterClient implements MasterClient {
     stateLoop.execute(() -> caller.call(query, timeoutNanos, bindToDataLoop(onResult)));
   }
 
-  private void awaitAcknowledgement(
+  @Override
+  public void awaitAcknowledgement(
       long version, long timeoutNanos, Callback<ClusterState> callback) {
     Callback<Unit> onAcknowledged =
         Callback.of(

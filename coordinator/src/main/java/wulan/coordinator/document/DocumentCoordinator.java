@@ -85,9 +85,11 @@ public final class DocumentCoordinator {
                     creationFailures ->
                         newIndexGate.awaitKnownIndices(
                             writes,
-                            () ->
-                                new WriteDispatch(context, deadlineNanos, options, admitted)
-                                    .start(writes, creationFailures)))));
+                            deadlineNanos,
+                            admitted.onResult(
+                                _ ->
+                                    new WriteDispatch(context, deadlineNanos, options, admitted)
+                                        .start(writes, creationFailures))))));
   }
 
   /** Reads the latest acknowledged value of each document. */

@@ -1,101 +1,119 @@
 package wulan.coordinator.document;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import wulan.api.document.DocumentWrite;
-import wulan.master.protocol.Leases;
 import wulan.runtime.Callback;
-import wulan.runtime.IndexUuid;
-import wulan.runtime.Json;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
-import wulan.state.IndexMetadata;
 import wulan.state.IndexState;
 import wulan.state.MasterClient;
-import wulan.state.MasterRequest;
-import wulan.state.PutMappingRequest;
-import wulan.state.StateChange;
 
 /**
- * Holds back writes to an index while another node may still serve from a state without it, and
- * would answer a later get or search with a 404. The wait ends when the master acknowledges the
- * state, or when every lease on an earlier state has expired. Data loop only.
+ * Holds back writes to an index until its creation is acknowledged. Before that, another node may
+ * serve from a state without it, and would answer a later get or search with a 404. The master is
+ * asked as soon as an index appears, so that writes do not depend on it later. Data loop only.
  */
 final class NewIndexGate {
-  private static final long LEASE_WAIT_NANOS = Leases.addClockDrift(Leases.STATE_LEASE_NANOS);
-
-  /** Changes nothing, and completes once the master's current version is acknowledged. */
-  private static final MasterRequest EMPTY_CHANGE =
-      new PutMappingRequest(List.of(), Json.createObject());
+  private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+  private static final long RETRY_NANOS = Nanos.ofMillis(100);
+  private static final long MIN_WAIT_NANOS = Nanos.ofSeconds(1);
 
   private final Scheduler scheduler;
   private final ClusterView clusterView;
   private final MasterClient masterClient;
-  private final Set<IndexUuid> newIndices = new TreeSet<>();
-  private final List<Runnable> waitingChecks = new ArrayList<>();
+
+  /** Each waiting request's next check, and its timeout. */
+  private final Map<Runnable, Cancellable> waiters = new LinkedHashMap<>();
+
+  private long latestCreationVersion;
+  private long acknowledgedVersion;
   private boolean requestInFlight;
 
   NewIndexGate(Scheduler scheduler, ClusterView clusterView, MasterClient masterClient) {
     this.scheduler = scheduler;
     this.clusterView = clusterView;
     this.masterClient = masterClient;
-    clusterView.addListener(this::recordNewIndices);
+    clusterView.addListener(
+        (previous, current, _) -> {
+          if (previous.indexNames() != current.indexNames()) {
+            current
+                .indices()
+                .values()
+                .forEach(
+                    index ->
+                        latestCreationVersion =
+                            Math.max(latestCreationVersion, index.createdVersion()));
+            requestAcknowledgement();
+          }
+        });
   }
 
-  /** Runs {@code action} once none of {@code writes} addresses a new index; inline if none does. */
-  void awaitKnownIndices(List<DocumentWrite> writes, Runnable action) {
-    if (newIndices.isEmpty() || writes.stream().noneMatch(this::addressesNewIndex)) {
-      action.run();
+  /**
+   * Calls back once none of {@code writes} addresses an unacknowledged index; inline if none does.
+   */
+  void awaitKnownIndices(List<DocumentWrite> writes, long deadlineNanos, Callback<Unit> callback) {
+    DocumentWrite blocked =
+        acknowledgedVersion >= latestCreationVersion
+            ? null
+            : writes.stream().filter(this::addressesNewIndex).findFirst().orElse(null);
+    if (blocked == null) {
+      callback.onSuccess(Unit.INSTANCE);
       return;
     }
-    waitingChecks.add(() -> awaitKnownIndices(writes, action));
-    if (!requestInFlight) {
-      requestInFlight = true;
-      List<IndexUuid> indices = List.copyOf(newIndices);
-      masterClient.submit(
-          EMPTY_CHANGE,
-          MasterClient.Completion.ACKNOWLEDGED,
-          LEASE_WAIT_NANOS,
-          Callback.of(
-              _ -> {
-                requestInFlight = false;
-                releaseIndices(indices);
-              },
-              _ -> requestInFlight = false));
-    }
+    Runnable check = () -> awaitKnownIndices(writes, deadlineNanos, callback);
+    waiters.put(
+        check,
+        scheduler.schedule(
+            Math.max(MIN_WAIT_NANOS, deadlineNanos - scheduler.getNanos()),
+            () -> {
+              waiters.remove(check);
+              callback.onFailure(
+                  new WulanException(
+                      503,
+                      "cluster_block_exception",
+                      "the creation of index ["
+                          + blocked.index()
+                          + "] was not acknowledged within the timeout; nothing was written"));
+            }));
   }
 
   private boolean addressesNewIndex(DocumentWrite write) {
     ClusterState state = clusterView.getState();
     IndexState index = state.getIndex(write.index());
     return (index != null ? List.of(index) : state.getAliasedIndices(write.index()))
-        .stream().anyMatch(target -> newIndices.contains(target.metadata().uuid()));
+        .stream().anyMatch(target -> target.createdVersion() > acknowledgedVersion);
   }
 
-  private void recordNewIndices(
-      ClusterState previous, ClusterState current, @Nullable List<StateChange> changes) {
-    List<IndexUuid> indices =
-        new ArrayList<>(changes == null ? current.indices().keySet() : List.of());
-    for (StateChange change : Objects.requireNonNullElse(changes, List.<StateChange>of())) {
-      if (change instanceof StateChange.PutIndex(IndexMetadata metadata)) {
-        indices.add(metadata.uuid());
-      }
+  private void requestAcknowledgement() {
+    if (requestInFlight || acknowledgedVersion >= latestCreationVersion) {
+      return;
     }
-    indices.removeIf(uuid -> previous.getIndex(uuid) != null);
-    if (newIndices.addAll(indices)) {
-      scheduler.schedule(LEASE_WAIT_NANOS, () -> releaseIndices(indices));
-    }
-  }
-
-  private void releaseIndices(List<IndexUuid> indices) {
-    indices.forEach(newIndices::remove);
-    List<Runnable> checks = List.copyOf(waitingChecks);
-    waitingChecks.clear();
-    checks.forEach(Runnable::run);
+    requestInFlight = true;
+    long version = latestCreationVersion;
+    Runnable finishRequest =
+        () -> {
+          requestInFlight = false;
+          requestAcknowledgement();
+        };
+    masterClient.awaitAcknowledgement(
+        version,
+        REQUEST_TIMEOUT_NANOS,
+        Callback.of(
+            _ -> {
+              acknowledgedVersion = version;
+              finishRequest.run();
+              waiters.values().forEach(Cancellable::cancel);
+              List<Runnable> checks = List.copyOf(waiters.keySet());
+              waiters.clear();
+              checks.forEach(Runnable::run);
+            },
+            _ -> scheduler.schedule(RETRY_NANOS, finishRequest)));
   }
 }

@@ -89,7 +89,11 @@ final class ControlPlaneCluster {
       runtime = machine.start();
       master =
           masterEligible
-              ? new MasterService(runtime, masterAddresses, TestComponent::create)
+              ? new MasterService(
+                  runtime,
+                  masterAddresses,
+                  MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
+                  TestComponent::create)
               : null;
       NodeInfo info =
           new NodeInfo(

@@ -96,6 +96,7 @@ class DocumentCoordinatorTest {
   /** Holds each request until the test completes it. */
   private static final class ManualMaster implements MasterClient {
     final List<Callback<ClusterState>> callbacks = new ArrayList<>();
+    boolean holdsAcknowledgements;
 
     @Override
     public void submit(
@@ -104,6 +105,16 @@ class DocumentCoordinatorTest {
         long timeoutNanos,
         Callback<ClusterState> callback) {
       callbacks.add(callback);
+    }
+
+    @Override
+    public void awaitAcknowledgement(
+        long version, long timeoutNanos, Callback<ClusterState> callback) {
+      if (holdsAcknowledgements) {
+        callbacks.add(callback);
+      } else {
+        callback.onSuccess(ClusterState.EMPTY);
+      }
     }
 
     @Override
@@ -257,6 +268,7 @@ class DocumentCoordinatorTest {
   @Test
   void holdsWritesToANewIndexUntilTheMasterAcknowledgesIt() {
     IndexMetadata index = view.getState().getIndex(SHARD_ID.index()).metadata();
+    master.holdsAcknowledgements = true;
     view.applyChange(new StateChange.RemoveIndex(index.uuid()));
     view.applyChange(new StateChange.PutIndex(index));
     promoteCopy(0, 1);

@@ -16,7 +16,7 @@ import wulan.state.StateDelta;
 /** The cluster state that a master builds from the committed Raft log. State loop only. */
 final class CommittedState {
   private static final long MAX_HISTORY_BYTES = 16L << 20;
-  private static final int ENTRIES_PER_SNAPSHOT = 1000;
+
   private static final long LOG_BYTES_PER_SNAPSHOT = 8L << 20;
   private static final Codec<EntryData> ENTRY_CODEC = RecordCodec.of(EntryData.class);
 
@@ -24,9 +24,14 @@ final class CommittedState {
   record EntryData(List<StateChange> changes) {}
 
   private final DeltaHistory history = new DeltaHistory(MAX_HISTORY_BYTES);
+  private final int entriesPerSnapshot;
   private ClusterState state = ClusterState.EMPTY;
   private long snapshotVersion;
   private long bytesSinceSnapshot;
+
+  CommittedState(int entriesPerSnapshot) {
+    this.entriesPerSnapshot = entriesPerSnapshot;
+  }
 
   static byte[] encodeChanges(List<StateChange> changes) {
     return ENTRY_CODEC.encode(new EntryData(changes));
@@ -61,7 +66,7 @@ final class CommittedState {
   /** Returns whether the log has grown enough to be compacted, and if so starts counting again. */
   boolean takeSnapshotDue() {
     boolean due =
-        state.version() - snapshotVersion >= ENTRIES_PER_SNAPSHOT
+        state.version() - snapshotVersion >= entriesPerSnapshot
             || bytesSinceSnapshot >= LOG_BYTES_PER_SNAPSHOT;
     if (due) {
       resetSnapshotCounters();

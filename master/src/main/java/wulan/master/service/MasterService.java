@@ -32,13 +32,15 @@ import wulan.state.ClusterState;
  * loop the committed state and, while this node leads, a {@link MasterTerm}.
  */
 public final class MasterService {
+  public static final int DEFAULT_ENTRIES_PER_SNAPSHOT = 1000;
+
   private static final long TICK_NANOS = Nanos.ofMillis(100);
 
   private final Scheduler controlLoop;
   private final Scheduler stateLoop;
   private final BlockingExecutor backgroundExecutor;
   private final Function<MasterContext, List<MasterComponent>> componentFactory;
-  private final CommittedState committed = new CommittedState();
+  private final CommittedState committed;
   private final ProgressLedger ledger;
   private final SnapshotServer snapshotServer;
   private final RaftNode raft;
@@ -55,17 +57,20 @@ public final class MasterService {
    * Reads the Raft log and starts to take part in elections.
    *
    * @param masters the transport addresses of all master-eligible nodes, this one included
+   * @param entriesPerSnapshot the number of entries after which the Raft log is compacted
    * @param componentFactory creates the components at the start of each term of leadership
    */
   public MasterService(
       NodeRuntime runtime,
       List<NodeAddress> masters,
+      int entriesPerSnapshot,
       Function<MasterContext, List<MasterComponent>> componentFactory) {
     Lane stateLane = runtime.getLane(Lane.Kind.STATE);
     this.controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
     this.stateLoop = stateLane.scheduler();
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, controlLoop);
     this.componentFactory = componentFactory;
+    this.committed = new CommittedState(entriesPerSnapshot);
     List<NodeAddress> otherMasters =
         masters.stream()
             .filter(address -> !address.equals(runtime.getIdentity().address()))

@@ -104,7 +104,11 @@ public final class DamageTracker {
     }
   }
 
-  private boolean isIntact(ShardCopy copy) {
-    return copy.isInSync() && !detectabilityByBootId.containsKey(Math.abs(copy.inSyncBootId()));
+  boolean isDamaged(long bootId) {
+    return detectabilityByBootId.containsKey(bootId);
+  }
+
+  boolean isIntact(ShardCopy copy) {
+    return copy.isInSync() && !isDamaged(Math.abs(copy.inSyncBootId()));
   }
 }

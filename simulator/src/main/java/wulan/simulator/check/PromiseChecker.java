@@ -22,6 +22,7 @@ import wulan.simulator.history.GetCall;
 import wulan.simulator.history.SearchCall;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
+import wulan.state.ShardRouting;
 import wulan.state.StateChange;
 
 /**
@@ -32,11 +33,13 @@ public final class PromiseChecker implements ClusterObserver {
   private final StateChecker states = new StateChecker();
   private final DurabilityChecker durability = new DurabilityChecker();
   private final DamageTracker damage;
+  private final DiskChecker disks;
   private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Operation> operationsByToken = new HashMap<>();
 
   public PromiseChecker(Simulation simulation) {
     damage = new DamageTracker(simulation);
+    disks = new DiskChecker(damage);
   }
 
   public ClusterState getLatestState() {
@@ -55,6 +58,10 @@ public final class PromiseChecker implements ClusterObserver {
       for (StateChange change : Objects.requireNonNullElse(changes, List.<StateChange>of())) {
         if (change instanceof StateChange.PutShard put) {
           checkDurability(put.shardId(), -1);
+          disks.checkRouting(
+              put.shardId(),
+              Objects.requireNonNullElse(previous.getShard(put.shardId()), ShardRouting.UNASSIGNED),
+              Objects.requireNonNullElse(current.getShard(put.shardId()), put.routing()));
         }
       }
     }
@@ -79,6 +86,7 @@ public final class PromiseChecker implements ClusterObserver {
   @Override
   public void onProcessStarted(NodeProcess process) {
     durability.addProcess(process);
+    disks.checkRestart(process);
   }
 
   /** Checks that every in-sync copy holds {@code seqNo}, which is known to be committed. */

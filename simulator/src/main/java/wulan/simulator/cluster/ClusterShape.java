@@ -1,5 +1,6 @@
 package wulan.simulator.cluster;
 
+import wulan.master.service.MasterService;
 import wulan.replication.ReplicationOptions;
 
 /**
@@ -14,7 +15,8 @@ public record ClusterShape(
     boolean mastersHoldData,
     int zoneCount,
     ReplicationOptions replication,
-    int commitThreshold) {
+    int commitThreshold,
+    int entriesPerSnapshot) {
   /**
    * Returns three dedicated masters and {@code dataNodeCount} data nodes with small WAL segments.
    */
@@ -25,6 +27,7 @@ public record ClusterShape(
         false,
         zoneCount,
         new ReplicationOptions(16 << 10, 4, 1 << 20, 1 << 20),
-        100);
+        100,
+        MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT);
   }
 }

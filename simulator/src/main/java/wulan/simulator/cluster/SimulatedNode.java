@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.api.query.Query;
 import wulan.coordinator.NodeServices;
+import wulan.runtime.CorruptDataException;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
@@ -32,6 +33,7 @@ public final class SimulatedNode {
   private final boolean dataNode;
   private final List<NodeIdentity> identities = new ArrayList<>();
   private @Nullable NodeProcess process;
+  private boolean diskUnreadable;
 
   SimulatedNode(
       SimulatedCluster cluster,
@@ -75,6 +77,11 @@ public final class SimulatedNode {
     return List.copyOf(identities);
   }
 
+  /** Returns whether the last start failed because a file is corrupt. */
+  public boolean isDiskUnreadable() {
+    return diskUnreadable;
+  }
+
   /** Returns the running process, or null. */
   public @Nullable NodeProcess findProcess() {
     return machine.isRunning() ? process : null;
@@ -89,6 +96,7 @@ public final class SimulatedNode {
     if (machine.isRunning()) {
       return;
     }
+    diskUnreadable = false;
     try {
       process = createProcess(machine.start());
       cluster.getObserver().onProcessStarted(process);
@@ -98,6 +106,9 @@ public final class SimulatedNode {
       machine.losePower();
     } catch (IOException | UncheckedIOException failure) {
       LOG.info("{} cannot start: {}", getName(), failure.toString());
+      diskUnreadable =
+          failure instanceof CorruptDataException
+              || failure.getCause() instanceof CorruptDataException;
       machine.kill();
     }
   }
@@ -128,6 +139,7 @@ public final class SimulatedNode {
                     true,
                     false),
                 cluster.listMasters().stream().map(SimulatedNode::getAddress).toList(),
+                shape.entriesPerSnapshot(),
                 _ -> {},
                 _ -> Query.MATCH_ALL,
                 4 * shape.replication().maxInFlightBytes(),

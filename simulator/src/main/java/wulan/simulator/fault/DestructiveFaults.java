@@ -3,7 +3,6 @@ package wulan.simulator.fault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -14,7 +13,7 @@ import org.slf4j.LoggerFactory;
 import wulan.replication.ReplicationService;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
-import wulan.runtime.NodeIdentity;
+import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulator.check.PromiseChecker;
 import wulan.simulator.cluster.ClusterHealth;
@@ -22,8 +21,6 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.engine.MemoryEngine;
-import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
 import wulan.wal.Positions;
 
 /**
@@ -34,9 +31,6 @@ import wulan.wal.Positions;
 final class DestructiveFaults {
   private static final Logger LOG = LoggerFactory.getLogger(DestructiveFaults.class);
   private static final int BLOCK_BYTES = 4096;
-
-  /** A copy of a disk, and the processes that had run on the machine by then. */
-  private record Backup(SimulatedDisk disk, List<NodeIdentity> processes) {}
 
   /** A disk to return with; {@code detectable} is whether the damage leaves evidence. */
   private record Replacement(SimulatedDisk disk, boolean detectable) {}
@@ -53,7 +47,7 @@ final class DestructiveFaults {
   private final ClusterHealth health;
   private final RandomGenerator random;
   private final Consumer<String> eventCounter;
-  private final Map<SimulatedNode, Backup> backups = new HashMap<>();
+  private final Backups backups;
   private boolean masterRecovering = true;
   private boolean dataNodeRecovering;
 
@@ -66,6 +60,7 @@ final class DestructiveFaults {
     this.supervisor = supervisor;
     this.checker = checker;
     this.eventCounter = eventCounter;
+    this.backups = new Backups(cluster);
     this.health = new ClusterHealth(cluster);
     this.random = cluster.getSimulation().getRandom();
   }
@@ -75,22 +70,28 @@ final class DestructiveFaults {
     addFault(faults, "old disk", this::restoreBackup);
     addFault(faults, "corrupt WAL", this::corruptWal);
     addFault(faults, "corrupt store", node -> corruptFile(node, MemoryEngine.DIRECTORY_NAME));
-    addFault(faults, "corrupt Raft log", node -> corruptFile(node, "raft"));
+    addFault(
+        faults,
+        "corrupt Raft log",
+        node -> {
+          supervisor.expectCorruptRaftLog(node);
+          return corruptFile(node, "raft");
+        });
   }
 
-  /** Notices recoveries, and sometimes takes a backup. Call it often. */
-  void observeCluster() {
-    if ((masterRecovering || dataNodeRecovering) && health.findMasterProblem() == null) {
-      masterRecovering = false;
-      dataNodeRecovering &=
-          cluster.listProcesses().size() < cluster.listNodes().size()
-              || health.findNodeProblem() != null;
-    }
-    SimulatedNode node = cluster.drawElement(cluster.listNodes());
-    if (!node.listIdentities().isEmpty()
-        && (!backups.containsKey(node) || random.nextInt(4) == 0)) {
-      backups.put(node, new Backup(node.getMachine().getDisk().copy(), node.listIdentities()));
-    }
+  /**
+   * Notices recoveries, and takes backups. {@code calm} is whether no fault was active since the
+   * previous call.
+   */
+  void observeCluster(boolean calm) {
+    boolean mastersHealthy = health.findMasterProblem() == null;
+    boolean healthy =
+        mastersHealthy
+            && cluster.listProcesses().size() == cluster.listNodes().size()
+            && health.findNodeProblem() == null;
+    masterRecovering &= !mastersHealthy;
+    dataNodeRecovering &= !healthy;
+    backups.observeCluster(calm && healthy);
   }
 
   private void addFault(Map<String, Fault> faults, String name, Destruction destruction) {
@@ -129,22 +130,37 @@ final class DestructiveFaults {
     checker
         .getDamage()
         .recordDamage(node.listIdentities(), replacement.detectable, checker.getLatestState());
+    if (node.isMasterEligible()) {
+      backups.forgetStoredPositions();
+    }
+    if (random.nextBoolean()) {
+      delayPeers(node);
+    }
     return supervisor.holdNode(node);
   }
 
-  /** A backup is certain to be detected only if a later process has been registered since. */
-  private @Nullable Replacement restoreBackup(SimulatedNode node) {
-    Backup backup = backups.remove(node);
-    if (backup == null) {
-      return null;
+  /** Stops some nodes with the same role, so that the damaged disk is the first to return. */
+  private void delayPeers(SimulatedNode node) {
+    boolean stopsAll = node.isDataNode() && random.nextBoolean();
+    for (SimulatedNode peer : node.isDataNode() ? cluster.listDataNodes() : cluster.listMasters()) {
+      if (peer != node && (stopsAll || random.nextBoolean())) {
+        LOG.warn("{} stops as well", peer);
+        peer.getMachine().kill();
+        cluster
+            .getSimulation()
+            .schedule(
+                random.nextLong(Nanos.ofSeconds(random.nextBoolean() ? 10 : 50)),
+                supervisor.holdNode(peer));
+      }
     }
-    ClusterState state = checker.getLatestState();
-    NodeInfo registered = state.getNode(node.listIdentities().getLast().id());
-    boolean detectable =
-        registered != null
-            && registered.id().equals(backup.processes.getLast().id())
-            && !backup.processes.contains(registered.identity());
-    return new Replacement(backup.disk, detectable);
+  }
+
+  private @Nullable Replacement restoreBackup(SimulatedNode node) {
+    Backups.Backup backup = backups.takeBackup(node);
+    return backup == null
+        ? null
+        : new Replacement(
+            backup.disk(), backups.isDetectable(node, backup, checker.getLatestState()));
   }
 
   /** Damage in the last written segment can look like a torn tail. */

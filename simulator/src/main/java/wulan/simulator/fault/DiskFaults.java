@@ -26,7 +26,14 @@ final class DiskFaults {
         "failed fsync",
         node -> {
           supervisor.expectDiskErrors(node);
-          return ProcessFaults.toggle(node.getMachine().getDisk()::setNextSyncFails);
+          Runnable disarm = ProcessFaults.toggle(node.getMachine().getDisk()::setNextSyncFails);
+          // What a failed fsync did not write stays in the page cache until the power fails.
+          return random.nextBoolean()
+              ? disarm
+              : () -> {
+                disarm.run();
+                node.getMachine().losePower();
+              };
         });
     faults.put(
         "store failure",

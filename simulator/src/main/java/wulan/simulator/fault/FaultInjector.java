@@ -40,9 +40,13 @@ public final class FaultInjector {
   private final List<String> enabledNames = new ArrayList<>();
   private final List<Runnable> activeFaultEndings = new ArrayList<>();
   private final long meanIntervalNanos;
+  private final boolean destructive;
 
   /** The kind of message whose next use starts a fault on its sender or its receiver, or null. */
   private @Nullable String triggerKind;
+
+  /** Whether no fault has been active since the last observation. */
+  private boolean calm;
 
   private boolean stopped;
 
@@ -66,9 +70,8 @@ public final class FaultInjector {
     for (int i = cluster.drawElement(List.of(1, 2, 3, 5, 10, 30)); i > 0; i--) {
       enabledNames.add(cluster.drawElement(harmlessNames));
     }
-    for (int i = random.nextBoolean() ? 0 : random.nextInt(1, 2 + enabledNames.size() / 2);
-        i > 0;
-        i--) {
+    destructive = random.nextBoolean();
+    for (int i = destructive ? random.nextInt(1, 2 + enabledNames.size() / 2) : 0; i > 0; i--) {
       enabledNames.add(cluster.drawElement(destructiveNames));
     }
     meanIntervalNanos = Nanos.ofMillis(cluster.drawElement(List.of(700, 1_500, 4_000)));
@@ -82,7 +85,8 @@ public final class FaultInjector {
 
   public void start() {
     LOG.warn("enabled faults: {}", enabledNames);
-    scheduleNextFault();
+    simulation.schedule(
+        destructive ? random.nextLong(Nanos.ofSeconds(5)) : 0, this::scheduleNextFault);
     observeCluster();
   }
 
@@ -94,7 +98,11 @@ public final class FaultInjector {
 
   private void observeCluster() {
     if (!stopped) {
-      destructiveFaults.observeCluster();
+      destructiveFaults.observeCluster(calm);
+      calm =
+          activeFaultEndings.isEmpty()
+              && simulation.getNetwork().getLastArrivalNanos()
+                  < simulation.getNanos() + Nanos.ofMillis(10);
       simulation.schedule(Nanos.ofMillis(500), this::observeCluster);
     }
   }
@@ -141,6 +149,7 @@ public final class FaultInjector {
     if (stopped) {
       return;
     }
+    calm = false;
     String name = cluster.drawElement(enabledNames);
     LOG.warn("fault begins: {} on {}", name, node);
     Runnable undo = requireNonNull(faults.get(name)).inject(node);

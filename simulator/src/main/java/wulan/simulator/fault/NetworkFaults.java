@@ -7,9 +7,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
+import wulan.runtime.Rpc;
 import wulan.simulation.SimulatedNetwork;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
@@ -88,6 +90,17 @@ final class NetworkFaults {
                       selected.test(message) && random.nextBoolean() ? drawLongDelay() : 0)
               ::cancel;
         });
+    faults.put(
+        "late requests to the master",
+        node ->
+            network.addDelayRule(
+                    (source, _, message) ->
+                        source.equals(node.getAddress())
+                                && message instanceof Rpc.Call call
+                                && call.request() instanceof MasterCalls.Submit
+                            ? random.nextLong(Nanos.ofSeconds(30))
+                            : 0)
+                ::cancel);
     faults.put(
         "slow node",
         node ->

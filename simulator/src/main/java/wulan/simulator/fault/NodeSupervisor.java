@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import wulan.runtime.Nanos;
+import wulan.simulation.SimulatedDisk;
 import wulan.simulation.Simulation;
 import wulan.simulator.check.Checks;
 import wulan.simulator.cluster.SimulatedCluster;
@@ -18,6 +19,8 @@ public final class NodeSupervisor {
   private final SimulatedCluster cluster;
   private final List<SimulatedNode> heldNodes = new ArrayList<>();
   private final Set<SimulatedNode> nodesWithDiskErrors = new LinkedHashSet<>();
+
+  private final Set<SimulatedNode> nodesWithCorruptRaftLog = new LinkedHashSet<>();
 
   public NodeSupervisor(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -44,12 +47,21 @@ public final class NodeSupervisor {
     nodesWithDiskErrors.add(node);
   }
 
+  /** Permits {@code node} to refuse to start; its disk is then replaced, as an operator would. */
+  void expectCorruptRaftLog(SimulatedNode node) {
+    nodesWithCorruptRaftLog.add(node);
+  }
+
   private void startNode(SimulatedNode node) {
     String haltReason = node.getMachine().getHaltReason();
     Checks.check(
         haltReason == null
             || (nodesWithDiskErrors.contains(node) && haltReason.contains("IOException")),
         () -> node + " halted: " + haltReason);
+    if (node.isDiskUnreadable()) {
+      Checks.check(nodesWithCorruptRaftLog.contains(node), () -> node + " cannot read its disk");
+      node.getMachine().replaceDisk(new SimulatedDisk());
+    }
     if (!heldNodes.contains(node)) {
       node.start();
     }
