@@ -23,9 +23,9 @@ documents: under 1 µs. A get is three misses and a copy: under 1 µs.
 
 | µs | `IndexWriter` | tail segment |
 |---|---|---|
-| get with source | 99 to 104 | 2.5 to 2.9 |
+| get with source | 99 to 109 | 2.5 to 2.9 |
 | apply | 430 to 980 | 20 to 23 |
-| refresh | 2,400 to 3,200 | 1.4 to 2.5 |
+| refresh | 2,300 to 3,200 | 1.4 to 2.5 |
 | flush and merge, for each update | inside the above | 26 to 33 |
 | fetch up to 20 sources | 320 to 450 | 21 to 24 |
 | load a listing | 47 to 100 | 52 to 63 |

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,6 @@ final class LuceneShardStore implements ShardStore {
   /** Bounds how far a tail overshoots its limits, and how long the state's monitor is held. */
   private static final int MAX_CHUNK_OPERATION_COUNT = 128;
 
-  private static final long COMMIT_DUE_BYTES = 256 << 20;
-
   private final SegmentFiles files;
   private final IndexSchemas schemas;
   private final Consumer<LuceneShardStore> closeListener;
@@ -38,7 +36,7 @@ final class LuceneShardStore implements ShardStore {
   private final TailUsage usage;
   private final SegmentCompactor compactor;
   private final StoreMaintenance.Shard maintenance;
-  private final AtomicLong uncommittedBytes = new AtomicLong();
+
   private final Object commitLock = new Object();
   private volatile IndexMetadata index;
 
@@ -77,7 +75,7 @@ final class LuceneShardStore implements ShardStore {
     }
     usage = nodeMaintenance.createUsage();
     compactor = new SegmentCompactor(state, files, usage, this::getRetentionMillis);
-    maintenance = nodeMaintenance.registerShard(compactor, usage);
+    maintenance = nodeMaintenance.registerShard(compactor, usage, this::commitMergeOfIdleStore);
   }
 
   /** Returns null if the store is closed or has failed. */
@@ -118,10 +116,7 @@ final class LuceneShardStore implements ShardStore {
       List<Operation> chunk =
           operations.subList(from, Math.min(operations.size(), from + MAX_CHUNK_OPERATION_COUNT));
       state.applyOperations(chunk, schemas.getSchema(index), usage);
-      for (Operation operation : chunk) {
-        byte[] source = operation.source();
-        uncommittedBytes.addAndGet(source == null ? operation.id().length() : source.length);
-      }
+
       maintenance.recordWrite();
     }
   }
@@ -131,28 +126,45 @@ final class LuceneShardStore implements ShardStore {
     state.refresh();
   }
 
+  /** Never, because the store flushes its tail by itself. */
   @Override
   public boolean isCommitDue() {
-    return uncommittedBytes.get() > COMMIT_DUE_BYTES;
+    return false;
   }
 
   @Override
   public Commit commit(byte[] metadata) throws IOException {
     synchronized (commitLock) {
-      uncommittedBytes.set(0);
-      SegmentCompactor.FlushedFiles flushed = compactor.flushAndRetainFiles(maintenance.getGoal());
-      try {
+      commitIf(_ -> true, metadata);
+      maintenance.scheduleMerge();
+      return commitLog.getLastCommit();
+    }
+  }
+
+  /** Without new operations no other commit will come, and the merged files would stay on disk. */
+  private void commitMergeOfIdleStore() throws IOException {
+    synchronized (commitLock) {
+      Commit last = commitLog.getLastCommit();
+      if (state.getAppliedSeqNo() == last.seqNo()) {
+        commitIf(seqNo -> seqNo == last.seqNo(), last.metadata());
+      }
+    }
+  }
+
+  /** Flushes, and commits if {@code condition} accepts the flushed sequence number. */
+  private void commitIf(LongPredicate condition, byte[] metadata) throws IOException {
+    SegmentCompactor.FlushedFiles flushed = compactor.flushAndRetainFiles(maintenance.getGoal());
+    try {
+      if (condition.test(flushed.seqNo())) {
         commitLog.writeCommit(
             new CommitLog.Manifest(
                 flushed.seqNo(), flushed.wallMillis(), metadata, flushed.segments()));
-      } catch (IOException exception) {
-        // A second fsync can succeed without writing anything, so the commit is never retried.
-        throw state.fail(exception);
-      } finally {
-        compactor.releaseFiles(flushed);
       }
-      maintenance.scheduleMerge();
-      return commitLog.getLastCommit();
+    } catch (IOException exception) {
+      // A second fsync can succeed without writing anything, so the commit is never retried.
+      throw state.fail(exception);
+    } finally {
+      compactor.releaseFiles(flushed);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.MergePlanner.Goal;
@@ -77,8 +78,9 @@ final class StoreMaintenance implements Closeable {
     return new TailUsage(usedBytes, pinnedBytes);
   }
 
-  Shard registerShard(SegmentCompactor compactor, TailUsage usage) {
-    Shard shard = new Shard(compactor, usage);
+  /** {@code mergeListener} runs on the merge thread after each background merge. */
+  Shard registerShard(SegmentCompactor compactor, TailUsage usage, IORunnable mergeListener) {
+    Shard shard = new Shard(compactor, usage, mergeListener);
     shards.add(shard);
     return shard;
   }
@@ -150,6 +152,7 @@ final class StoreMaintenance implements Closeable {
   final class Shard {
     private final SegmentCompactor compactor;
     private final TailUsage usage;
+    private final IORunnable mergeListener;
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
     private volatile long mergeRetryTick;
@@ -157,7 +160,8 @@ final class StoreMaintenance implements Closeable {
     private volatile long lastWriteTick = tick;
     private volatile boolean idleCheckPending = true;
 
-    private Shard(SegmentCompactor compactor, TailUsage usage) {
+    private Shard(SegmentCompactor compactor, TailUsage usage, IORunnable mergeListener) {
+      this.mergeListener = mergeListener;
       this.compactor = compactor;
       this.usage = usage;
     }
@@ -258,6 +262,7 @@ final class StoreMaintenance implements Closeable {
       mergeScheduled.set(false);
       try {
         if (compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()))) {
+          mergeListener.run();
           scheduleMerge();
         }
       } catch (IOException exception) {

@@ -218,6 +218,10 @@ final class StoreState {
     return createClosedException();
   }
 
+  synchronized long getAppliedSeqNo() {
+    return appliedSeqNo;
+  }
+
   boolean isClosed() {
     return closed;
   }

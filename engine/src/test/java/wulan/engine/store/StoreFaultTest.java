@@ -209,6 +209,24 @@ class StoreFaultTest {
   }
 
   @Test
+  void commitsAMergeThatFollowsTheLastCommit() throws IOException {
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(directory, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      applyOperations(store, 0, ID_COUNT);
+      store.commit(new byte[0]);
+      applyOperations(store, ID_COUNT, ID_COUNT + 170);
+      store.commit(new byte[] {7});
+      // A search switches the shard to the policy that merges these two segments.
+      provider.acquireSnapshot(SHARD_ID).close();
+      while (listFiles(findShard(directory).getIndexPath()).size() > 2) {
+        store.refresh();
+      }
+      assertThat(store.getLastCommit().metadata()).containsExactly(7);
+    }
+    assertThat(verifyStore(directory)).isEqualTo(ID_COUNT + 169);
+  }
+
+  @Test
   void deletesReplacedFilesWhenTheirPinIsClosed() throws IOException {
     Path root = createStore("pinned", 100);
     Path indexPath = findShard(root).getIndexPath();
