@@ -23,6 +23,9 @@ final class RateController {
   private double deviationNanos;
   private long bytesPerSecond = INITIAL_BYTES_PER_SECOND;
 
+  /** The rate rises quickly below this, and slowly above it, as in TCP's slow start. */
+  private long cautionBytesPerSecond = Long.MAX_VALUE;
+
   long getBytesPerSecond() {
     return bytesPerSecond;
   }
@@ -33,6 +36,7 @@ final class RateController {
     if (usedBytesPerSecond == 0) {
       bytesPerSecond =
           Math.min(bytesPerSecond, Math.max(INITIAL_BYTES_PER_SECOND, bytesPerSecond * 9 / 10));
+      cautionBytesPerSecond = Long.MAX_VALUE;
       if (measured) {
         updateBaseline(tailNanos, BASELINE_WEIGHT);
       }
@@ -41,14 +45,16 @@ final class RateController {
     } else if (baselineNanos == 0
         || tailNanos <= baselineNanos * TOLERANCE + deviationNanos + NOISE_NANOS) {
       baselineNanos = baselineNanos == 0 ? tailNanos : baselineNanos;
-      raise(usedBytesPerSecond, 1.1);
+      raise(usedBytesPerSecond, bytesPerSecond < cautionBytesPerSecond ? 1.5 : 1.1);
     } else if (bytesPerSecond > MIN_BYTES_PER_SECOND) {
       bytesPerSecond =
           Math.max(MIN_BYTES_PER_SECOND, Math.min(bytesPerSecond, usedBytesPerSecond) * 7 / 10);
+      cautionBytesPerSecond = bytesPerSecond;
     } else {
       // Slow at the floor as well: the load has changed, as when this node inherits a lost one's
       // searches.
-      updateBaseline(tailNanos, BASELINE_WEIGHT * 2);
+      updateBaseline(tailNanos, BASELINE_WEIGHT * 3);
+      cautionBytesPerSecond = INITIAL_BYTES_PER_SECOND;
     }
   }
 

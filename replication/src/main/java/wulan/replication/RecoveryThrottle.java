@@ -13,6 +13,8 @@ import wulan.state.ClusterState;
 /** Limits the bytes per second of all file copies from and to this node. Data loop only. */
 final class RecoveryThrottle {
   private static final long WINDOW_NANOS = Nanos.ofMillis(500);
+  private static final long MAX_WINDOW_NANOS = Nanos.ofSeconds(2);
+  private static final int TARGET_SAMPLE_COUNT = 100;
   private static final int MAX_SAMPLE_COUNT = 4096;
   private static final double TAIL_QUANTILE = 0.95;
 
@@ -78,7 +80,10 @@ final class RecoveryThrottle {
 
   void tick() {
     long nowNanos = scheduler.getNanos();
-    if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+    // A percentile of few searches is mostly noise, so a window stretches to collect more.
+    int count = sampleCount.get();
+    if (nowNanos - windowStartNanos
+        < (count > 0 && count < TARGET_SAMPLE_COUNT ? MAX_WINDOW_NANOS : WINDOW_NANOS)) {
       return;
     }
     long[] latencies = new long[Math.min(MAX_SAMPLE_COUNT, sampleCount.getAndSet(0))];

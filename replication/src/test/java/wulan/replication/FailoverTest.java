@@ -144,6 +144,22 @@ final class FailoverTest {
     assertThat(second.search("a")).isEqualTo("only-on-third");
   }
 
+  @Test
+  void newPrimaryCommitsItsTailOnlyAfterTheOtherCopiesHaveIt() {
+    startShard(3);
+    fixture.separate(first, third);
+    fixture.separate(second, third);
+    fixture.startWrite(first, createIndexItem("a", "only-on-second"));
+    fixture.runForMillis(100);
+    second.link.sendsRequests = false;
+
+    first.crash();
+    fixture.runForMillis(5000);
+
+    assertThat(fixture.findPrimary()).isSameAs(second);
+    assertThat(fixture.getStats(second).commitPoint()).isZero();
+  }
+
   /** Scenario 17. */
   @Test
   void restartedReplicaKeepsWritesAboveItsRememberedCommitPoint() {

@@ -192,6 +192,25 @@ final class RecoveryTest {
             Nanos.ofSeconds(recovery.totalBytes() - FileCopyTarget.CHUNK_BYTES) / (256 << 10));
   }
 
+  /** Scenario 38. */
+  @Test
+  void nodeKeepsFollowingTheStateWhileAStoreCannotClose() {
+    ShardId otherShard = new ShardId(new IndexUuid(8), 0);
+    fixture.createIndex(otherShard, List.of(second));
+    fixture.runForMillis(100);
+    second.machine.setDiskStalled(true);
+    fixture.master.commit(
+        builder -> builder.apply(new StateChange.RemoveIndex(otherShard.index())));
+
+    first.crash();
+    fixture.runForMillis(100);
+
+    assertThat(second.stores.findStore(otherShard)).as("still closing").isNotNull();
+    fixture.runForMillis(1000);
+    assertThat(second.service.getStats().primaryCount()).isEqualTo(1);
+    assertThat(second.link.getState()).isSameAs(fixture.master.getState());
+  }
+
   @Test
   void shardThatCannotCommitDoesNotPinTheWal() {
     ShardId otherShard = new ShardId(new IndexUuid(8), 0);

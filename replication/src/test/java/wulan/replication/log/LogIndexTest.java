@@ -1,0 +1,84 @@
+package wulan.replication.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import wulan.replication.Operation;
+import wulan.runtime.Nanos;
+
+/** Compares the term history and the request table with a plain list of entries. */
+final class LogIndexTest {
+  @Property(tries = 50)
+  void findsTheSameRequestsAsAScan(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    LogIndex index = new LogIndex();
+    List<LogEntry> entries = new ArrayList<>();
+    for (long nanos = 0; nanos < Nanos.ofSeconds(300); nanos += Nanos.ofSeconds(1)) {
+      if (random.nextInt(10) == 0) {
+        entries.subList(Math.max(0, entries.size() - random.nextInt(40)), entries.size()).clear();
+        index.truncateAfter(entries.size() - 1L);
+      }
+      long requestId = random.nextLong(200);
+      for (int item = random.nextInt(20); item >= 0; item--) {
+        entries.add(createEntry(1, entries.size(), requestId));
+        index.addEntries(List.of(entries.getLast()), 0, nanos);
+      }
+
+      long soughtId = random.nextLong(200);
+      assertThat(
+              index.requests.findMatches(soughtId).reversed().stream()
+                  .map(RequestTable.Match::seqNo))
+          .containsExactlyElementsOf(
+              entries.stream()
+                  .filter(entry -> entry.requestId() == soughtId)
+                  .map(entry -> entry.operation().seqNo())
+                  .filter(seqNo -> seqNo > index.requests.getHorizon())
+                  .toList());
+    }
+    assertThat(entries.size() - 1 - index.requests.getHorizon())
+        .isBetween((long) RequestTable.MIN_SIZE, 1300L);
+  }
+
+  @Property(tries = 300)
+  void matchPointIsTheEndOfTheCommonPrefix(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Long> first = extendLog(List.of(), 1, random);
+    List<Long> second = extendLog(first.subList(0, random.nextInt(first.size() + 1)), 100, random);
+    int commonLength = 0;
+    while (commonLength < Math.min(first.size(), second.size())
+        && first.get(commonLength).equals(second.get(commonLength))) {
+      commonLength++;
+    }
+
+    TermHistory primaryTerms = toHistory(second).extend(1000, second.size());
+
+    assertThat(toHistory(first).findMatchPoint(primaryTerms, first.size() - 1L))
+        .isEqualTo(commonLength - 1L);
+  }
+
+  private static List<Long> extendLog(List<Long> prefix, long firstTerm, SplittableRandom random) {
+    List<Long> terms = new ArrayList<>(prefix);
+    long term = firstTerm;
+    for (int remaining = random.nextInt(12); remaining > 0; remaining--) {
+      term += random.nextInt(3) / 2;
+      terms.add(term);
+    }
+    return terms;
+  }
+
+  private static TermHistory toHistory(List<Long> terms) {
+    TermHistory history = TermHistory.EMPTY;
+    for (int seqNo = 0; seqNo < terms.size(); seqNo++) {
+      history = history.extend(terms.get(seqNo), seqNo);
+    }
+    return history;
+  }
+
+  private static LogEntry createEntry(long term, long seqNo, long requestId) {
+    return new LogEntry(new Operation(term, seqNo, "id", null, 1, null, 0, 0), requestId, 0, false);
+  }
+}
