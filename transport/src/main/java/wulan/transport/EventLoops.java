@@ -3,6 +3,7 @@ package wulan.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -13,16 +14,24 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
 
 /** Creates Netty event loops and matching channel types: epoll where available, NIO elsewhere. */
 public final class EventLoops {
   private EventLoops() {}
 
   public static EventLoopGroup createGroup(String name, int threadCount) {
+    IoHandlerFactory factory =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    long pollIntervalNanos =
+        TimeUnit.MICROSECONDS.toNanos(
+            Long.getLong("wulan." + name + "_loop.poll_interval_micros", 0));
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(name),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        pollIntervalNanos <= 0
+            ? factory
+            : executor -> new CoalescingIoHandler(factory.newHandler(executor), pollIntervalNanos));
   }
 
   public static EventLoop createLoop(String name) {

@@ -1,0 +1,34 @@
+# JVM options, codecs and the event loop
+
+**Problem.** Once the tail segment and the array search were in, a CPU profile of `market` at 5,000
+operations/s was flat: the data loop 40%, searches 20%, the JIT compiler 16%, indexing 9%, fsync 6%,
+flushes 5%. Inside the data loop, the only items above 3% were the record codec (9% of the node) and
+system calls (11%). CPU time for each operation fell from 1.6 ms at 2,500 operations/s to 0.7 ms at
+7,000, which points at a fixed cost for each wake-up: cold caches on virtual machines.
+
+**Method.** Virtual machines differed by up to 2x from each other and from minute to minute, so runs on
+two machines, or one after the other, could not resolve 5%. Each pair below ran *at the same time* on
+one 8-core machine: two 3-node clusters, `market` at 2,000 operations/s each, 75 s of warm-up, then the
+CPU time of all threads but the compilers' over 20 s. One pair each, so differences under about 3% mean
+nothing.
+
+| change | cores before | after | kept |
+|---|---|---|---|
+| one composed method handle for each record, in place of a loop over boxed components | 1.98 (data loop 1.09) | 2.00 (1.04) | yes; 5% of the data loop, and nothing measurable in all |
+| transparent huge pages | 2.01 | 1.86 | yes |
+| compact object headers | 1.87 | 1.77 | yes |
+| ParallelGC in place of G1 | 2.14 | 2.03 | no: a full collection of a large heap outlasts the 1.5 s failure detector |
+| less inlining | 2.16 | 2.22 | no, though compilation fell from 192 to 127 CPU seconds |
+| C1 only | 2.05 | 3.09 | no, though compilation fell to 9 s |
+| compiler threads at the lowest priority | 1.87 | 1.84 | no: write p99 rose from 52 to 211 ms |
+| data loop polls every 1 ms | 1.84 | 1.75 | no |
+| data loop polls every 2 ms | 1.76 (`wide`: 2.01) | 1.65 (1.77) | behind `-Dwulan.data_loop.poll_interval_micros` |
+
+**Wrong guesses.** I expected the codec's 9% to vanish; most of it was cache misses on the objects, not
+dispatch. I expected polling at an interval to halve the data loop's time; it saved 15 to 18% of it,
+because writes were already paced and most of the cost is for each request.
+
+**What is left.** Each node spends about 55 CPU seconds in C2 during its first two minutes. That, and not
+steady-state cost, decides how a cold node behaves, and it is why every benchmark here warms up for
+minutes. A first comparison with a 60 s warm-up put OpenSearch at 150 operations/s with all cores busy
+compiling; that figure was thrown away.
