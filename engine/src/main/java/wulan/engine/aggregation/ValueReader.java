@@ -3,7 +3,6 @@ package wulan.engine.aggregation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.text.DecimalFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -89,11 +88,11 @@ final class ValueReader {
   ValueReader(AggregationContext context, ValueSource source, String aggregationType, Usage usage) {
     this.context = context;
     this.usage = usage;
-    field = findField(context, source.field(), aggregationType, usage);
+    field = ValueSources.findField(context, source.field(), aggregationType, usage);
     numericKey = new NumericColumn.Key(field == null ? "" : field.getPath());
     keywordKey = new KeywordColumn.Key(field == null ? "" : field.getPath());
     Object missing = source.missing();
-    Kind kind = resolveKind(missing);
+    Kind kind = ValueSources.resolveKind(field, missing, usage);
     convertsToDouble =
         kind == Kind.LONG
             && missing != null
@@ -107,7 +106,7 @@ final class ValueReader {
       DateFormat.of(pattern);
       DateMath.parseZone(Objects.requireNonNullElse(source.timeZone(), "Z"));
     } else if (pattern != null && kind != Kind.UNMAPPED) {
-      checkDecimalPattern(source.field(), kind, pattern);
+      ValueSources.checkDecimalPattern(source.field(), kind, pattern);
     }
     format =
         new ValueFormat(
@@ -361,70 +360,5 @@ final class ValueReader {
     context.reserveBytes(100L + key.length());
     strings.add(key);
     return strings.size() - 1L;
-  }
-
-  private Kind resolveKind(@Nullable Object missing) {
-    if (usage == Usage.DATES) {
-      return Kind.DATE;
-    } else if (field == null) {
-      return missing == null ? Kind.UNMAPPED : usage == Usage.NUMBERS ? Kind.DOUBLE : Kind.STRING;
-    }
-    return switch (field.getType()) {
-      case KEYWORD, TEXT -> Kind.STRING;
-      case IP -> Kind.IP;
-      case DATE -> Kind.DATE;
-      case BOOLEAN -> Kind.BOOLEAN;
-      default -> field.getType().isFloatingPoint() ? Kind.DOUBLE : Kind.LONG;
-    };
-  }
-
-  private static @Nullable SchemaField findField(
-      AggregationContext context, String path, String aggregationType, Usage usage) {
-    SchemaField field = context.compiler.getSchema().findField(path);
-    if (field == null && path.matches("_(id|index|routing|seq_no|version|source)")) {
-      throw WulanException.illegalArgument(
-          "aggregations are not supported on field [" + path + "]");
-    } else if (field == null || field.getType().isContainer()) {
-      return null;
-    }
-    FieldType type = field.getType();
-    if (!field.hasDocValues()) {
-      throw WulanException.illegalArgument(
-          type == FieldType.TEXT
-              ? "Text fields are not optimised for operations that require per-document field data like"
-                  + " aggregations and sorting. Use a keyword field instead of ["
-                  + path
-                  + "]."
-              : "Can't load fielddata on [" + path + "] because it has no doc values.");
-    }
-    boolean isNumber = type.isNumeric() || type == FieldType.DATE || type == FieldType.BOOLEAN;
-    boolean isSupported =
-        switch (usage) {
-          case NUMBERS, DATES -> isNumber;
-          case KEYS -> type != FieldType.GEO_POINT && type != FieldType.BINARY;
-          case HASHES, PRESENCE -> type != FieldType.BINARY;
-        };
-    if (!isSupported) {
-      throw WulanException.illegalArgument(
-          "Field ["
-              + path
-              + "] of type ["
-              + type.getTypeName()
-              + "] is not supported for aggregation ["
-              + aggregationType
-              + "]");
-    }
-    return field;
-  }
-
-  private static void checkDecimalPattern(String path, Kind kind, String pattern) {
-    if (kind != Kind.LONG && kind != Kind.DOUBLE) {
-      throw WulanException.illegalArgument("Field [" + path + "] does not support custom formats");
-    }
-    try {
-      new DecimalFormat().applyPattern(pattern);
-    } catch (IllegalArgumentException exception) {
-      throw WulanException.illegalArgument("invalid [format]: " + exception.getMessage());
-    }
   }
 }

@@ -1,0 +1,79 @@
+package wulan.engine.aggregation;
+
+import java.text.DecimalFormat;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.ValueFormat.Kind;
+import wulan.engine.aggregation.ValueReader.Usage;
+import wulan.engine.document.SchemaField;
+import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldType;
+
+/** Checks an aggregation's field and format against the mapping; a mismatch is a 400. */
+final class ValueSources {
+  private ValueSources() {}
+
+  static Kind resolveKind(@Nullable SchemaField field, @Nullable Object missing, Usage usage) {
+    if (usage == Usage.DATES) {
+      return Kind.DATE;
+    } else if (field == null) {
+      return missing == null ? Kind.UNMAPPED : usage == Usage.NUMBERS ? Kind.DOUBLE : Kind.STRING;
+    }
+    return switch (field.getType()) {
+      case KEYWORD, TEXT -> Kind.STRING;
+      case IP -> Kind.IP;
+      case DATE -> Kind.DATE;
+      case BOOLEAN -> Kind.BOOLEAN;
+      default -> field.getType().isFloatingPoint() ? Kind.DOUBLE : Kind.LONG;
+    };
+  }
+
+  static @Nullable SchemaField findField(
+      AggregationContext context, String path, String aggregationType, Usage usage) {
+    SchemaField field = context.compiler.getSchema().findField(path);
+    if (field == null && path.matches("_(id|index|routing|seq_no|version|source)")) {
+      throw WulanException.illegalArgument(
+          "aggregations are not supported on field [" + path + "]");
+    } else if (field == null || field.getType().isContainer()) {
+      return null;
+    }
+    FieldType type = field.getType();
+    if (!field.hasDocValues()) {
+      throw WulanException.illegalArgument(
+          type == FieldType.TEXT
+              ? "Text fields are not optimised for operations that require per-document field data like"
+                  + " aggregations and sorting. Use a keyword field instead of ["
+                  + path
+                  + "]."
+              : "Can't load fielddata on [" + path + "] because it has no doc values.");
+    }
+    boolean isNumber = type.isNumeric() || type == FieldType.DATE || type == FieldType.BOOLEAN;
+    boolean isSupported =
+        switch (usage) {
+          case NUMBERS, DATES -> isNumber;
+          case KEYS -> type != FieldType.GEO_POINT && type != FieldType.BINARY;
+          case HASHES, PRESENCE -> type != FieldType.BINARY;
+        };
+    if (!isSupported) {
+      throw WulanException.illegalArgument(
+          "Field ["
+              + path
+              + "] of type ["
+              + type.getTypeName()
+              + "] is not supported for aggregation ["
+              + aggregationType
+              + "]");
+    }
+    return field;
+  }
+
+  static void checkDecimalPattern(String path, Kind kind, String pattern) {
+    if (kind != Kind.LONG && kind != Kind.DOUBLE) {
+      throw WulanException.illegalArgument("Field [" + path + "] does not support custom formats");
+    }
+    try {
+      new DecimalFormat().applyPattern(pattern);
+    } catch (IllegalArgumentException exception) {
+      throw WulanException.illegalArgument("invalid [format]: " + exception.getMessage());
+    }
+  }
+}
