@@ -172,7 +172,11 @@ final class ScatterRound {
       if (state.triedPeers.contains(peer) || (!preferred && targets.preference().isExclusive())) {
         continue;
       }
-      int penalty = (peer == avoidedPeer || peer.isAvoided(nowNanos) ? 2 : 0) + (preferred ? 0 : 1);
+      int penalty =
+          (peer == avoidedPeer || peer.isAvoided(nowNanos, services.hedgeDelay().getNanos())
+                  ? 2
+                  : 0)
+              + (preferred ? 0 : 1);
       if (penalty < bestPenalty) {
         bestPenalty = penalty;
         peers.clear();
@@ -244,6 +248,9 @@ final class ScatterRound {
         Callback.of(
             response -> {
               peer.recordQueueLength(response.queueLength());
+              if (!completed) {
+                services.hedgeDelay().recordLatency(lane.scheduler().getNanos() - nowNanos);
+              }
               maxDelayNanos =
                   Math.max(
                       maxDelayNanos,
@@ -329,13 +336,14 @@ final class ScatterRound {
     hedgeTimer =
         lane.scheduler()
             .schedule(
-                SearchPeer.SILENCE_NANOS,
+                HedgeDelay.MIN_NANOS,
                 () -> {
                   long nowNanos = lane.scheduler().getNanos();
                   List<ShardState> stalledStates = new ArrayList<>();
                   attempts.removeIf(
                       attempt ->
-                          (attempt.peer().isSilent(nowNanos) || nowNanos >= attempt.hedgeNanos())
+                          (attempt.peer().isSilent(nowNanos, services.hedgeDelay().getNanos())
+                                  || nowNanos >= attempt.hedgeNanos())
                               && stalledStates.addAll(attempt.states()));
                   dispatch(stalledStates.stream().distinct().toList());
                   scheduleHedge();

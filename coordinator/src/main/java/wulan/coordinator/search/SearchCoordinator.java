@@ -50,7 +50,8 @@ public final class SearchCoordinator {
         new SearchServices(
             lane,
             new CopyDirectory(runtime.getIdentity().id(), clusterView),
-            new SearchAdmission(lane.scheduler()));
+            new SearchAdmission(lane.scheduler()),
+            new HedgeDelay());
     this.contexts = new SearchContexts(runtime.getIdentity().id(), services, clusterView);
   }
 

@@ -251,9 +251,12 @@ final class SearchExecution {
       silenceTimer =
           lane.scheduler()
               .schedule(
-                  SearchPeer.SILENCE_NANOS,
+                  HedgeDelay.MIN_NANOS,
                   () -> {
-                    if (nodeResult.part.peer().isSilent(lane.scheduler().getNanos())) {
+                    if (nodeResult
+                        .part
+                        .peer()
+                        .isSilent(lane.scheduler().getNanos(), services.hedgeDelay().getNanos())) {
                       settle(this::searchOtherCopies);
                     } else {
                       watchSilence();

@@ -11,8 +11,6 @@ import wulan.state.NodeInfo;
 
 /** What a coordinator has observed of one data node's search service. Data loop only. */
 final class SearchPeer {
-  /** A node that has requests and answers none for this long may be frozen or cut off. */
-  static final long SILENCE_NANOS = Nanos.ofMillis(60);
 
   /** How long a silent or disconnected node is avoided before one more search probes it. */
   private static final long PROBE_INTERVAL_NANOS = Nanos.ofSeconds(1);
@@ -78,13 +76,15 @@ final class SearchPeer {
         outstandingCount, nowNanos - lastResponseNanos < REPORT_LIFETIME_NANOS ? queueLength : 0);
   }
 
-  boolean isSilent(long nowNanos) {
-    return outstandingCount > 0 && nowNanos - silenceStartNanos >= SILENCE_NANOS;
+  /** Returns whether the node has had requests and answered none for {@code silenceNanos}. */
+  boolean isSilent(long nowNanos, long silenceNanos) {
+    return outstandingCount > 0 && nowNanos - silenceStartNanos >= silenceNanos;
   }
 
   /** Returns whether other copies should be tried first. */
-  boolean isAvoided(long nowNanos) {
-    return (unreachable || isSilent(nowNanos)) && nowNanos - lastSendNanos < PROBE_INTERVAL_NANOS;
+  boolean isAvoided(long nowNanos, long silenceNanos) {
+    return (unreachable || isSilent(nowNanos, silenceNanos))
+        && nowNanos - lastSendNanos < PROBE_INTERVAL_NANOS;
   }
 
   private void recordCompletion(long nowNanos, boolean transportFailure) {

@@ -3,4 +3,5 @@ package wulan.coordinator.search;
 import wulan.runtime.Lane;
 
 /** What the searches of one coordinator share. Data loop only. */
-record SearchServices(Lane lane, CopyDirectory directory, SearchAdmission admission) {}
+record SearchServices(
+    Lane lane, CopyDirectory directory, SearchAdmission admission, HedgeDelay hedgeDelay) {}

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
@@ -28,6 +27,7 @@ import wulan.replication.ReadLeases;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
@@ -42,6 +42,13 @@ import wulan.state.ShardSearchCounter;
  * lease, and reduced to one result. Data loop only.
  */
 public final class ShardSearchService {
+  /**
+   * While searches take longer than this, one that finds the pool idle is split among its threads.
+   */
+  private static final long MIN_SPLIT_NANOS = Nanos.ofMillis(3);
+
+  private static final int MAX_TASK_COUNT = 8;
+
   private final Scheduler scheduler;
   private final ClusterView clusterView;
   private final ReadLeases leases;
@@ -51,6 +58,7 @@ public final class ShardSearchService {
   private final SearchQueue queue;
   private final ReaderContexts contexts;
   private final PendingFetches pendingFetches;
+  private long meanRunNanos;
 
   /** {@code latencyListener} receives the nanoseconds from each search's arrival to its answer. */
   public ShardSearchService(
@@ -108,6 +116,12 @@ public final class ShardSearchService {
     }
   }
 
+  private int chooseTaskCount(int shardCount) {
+    return meanRunNanos > MIN_SPLIT_NANOS && queue.getLength() == 0
+        ? Math.min(shardCount, MAX_TASK_COUNT)
+        : 1;
+  }
+
   private void fetchHits(FetchRequest request, Callback<FetchResponse> reply) {
     PendingFetches.Entry entry = pendingFetches.find(request.fetchId());
     if (entry == null) {
@@ -126,28 +140,22 @@ public final class ShardSearchService {
         reply);
   }
 
-  private record QueryOutcome(
-      SearchJob job, PartialResult result, boolean fullyFetched, boolean truncated) {}
-
-  /** Work on a list of shards that includes all of them or throws. */
-  @FunctionalInterface
-  private interface ShardsTask<T> {
-    T run(List<Shard> shards) throws IOException;
-  }
-
   /** One request. Its fields pass from the data loop to one pool task and back. */
   private final class Execution {
     private final ShardsRequest request;
     private final Callback<ShardsResponse> reply;
     private final long startNanos = scheduler.getNanos();
     private final List<Shard> shards = new ArrayList<>();
-    private final Map<Integer, Failure> failures = new TreeMap<>();
+    private final ShardsWork work;
+    private final Map<Integer, Failure> failures;
     private int pendingAcquireCount = 1;
-    private long serviceNanos;
+    private long leaseWaitNanos;
 
     Execution(ShardsRequest request, Callback<ShardsResponse> reply) {
       this.request = request;
       this.reply = reply;
+      this.work = new ShardsWork(scheduler, startNanos + request.timeoutNanos());
+      this.failures = work.getFailures();
     }
 
     void acquireShards() {
@@ -209,7 +217,7 @@ public final class ShardSearchService {
       if (--pendingAcquireCount > 0) {
         return;
       }
-      serviceNanos = scheduler.getNanos() - startNanos;
+      leaseWaitNanos = scheduler.getNanos() - startNanos;
       if (shards.isEmpty()) {
         sendResult(null);
         return;
@@ -217,13 +225,17 @@ public final class ShardSearchService {
       shards.sort(Comparator.comparingInt(Shard::ordinal));
       switch (request.operation()) {
         case RunQuery query ->
-            queue.submit(() -> runQuery(query), Callback.of(this::completeQuery, this::fail));
+            new NodeQuery(searcher, query, shards, work)
+                .run(
+                    queue,
+                    chooseTaskCount(shards.size()),
+                    Callback.of(this::completeQuery, this::fail));
         case CollectStatistics(SharedJob job) ->
             queue.submit(
                 () ->
                     ScoreStatistics.sum(
-                        runIsolatingFailures(
-                            subset -> searcher.collectStatistics(job.toJob(), subset))),
+                        work.runIsolatingFailures(
+                            shards, subset -> searcher.collectStatistics(job.toJob(), subset))),
                 Callback.of(
                     statistics -> {
                       releaseReaders(shards);
@@ -258,63 +270,8 @@ public final class ShardSearchService {
       sendResult(new ContextOpened());
     }
 
-    private QueryOutcome runQuery(RunQuery query) throws IOException {
-      long runStartNanos = scheduler.getNanos();
-      SearchJob fullJob = query.job().toJob();
-      HitQuota quota = query.quota();
-      boolean limited = quota.limit() < fullJob.body().hits().getLimit();
-      SearchJob job =
-          limited ? fullJob.withBody(fullJob.body().withHitLimit(quota.limit())) : fullJob;
-      PartialResult result =
-          PartialResult.merge(
-              job.body(),
-              runIsolatingFailures(subset -> searcher.search(job, subset, this::checkDeadline)));
-      List<Hit> hits = new ArrayList<>(result.hits().hits());
-      int fetchEnd = Math.min(quota.fetchEnd(), hits.size());
-      List<Hit> fetchedHits =
-          quota.fetchStart() >= fetchEnd
-              ? List.of()
-              : searcher.fetch(job, shards, hits.subList(quota.fetchStart(), fetchEnd));
-      for (int i = 0; i < fetchedHits.size(); i++) {
-        hits.set(quota.fetchStart() + i, fetchedHits.get(i));
-      }
-      serviceNanos += scheduler.getNanos() - runStartNanos;
-      return new QueryOutcome(
-          job,
-          result.withHits(hits),
-          fetchedHits.size() == hits.size(),
-          limited && hits.size() == quota.limit());
-    }
-
-    /** Runs {@code task} on all shards at once, or after a failure on each one by itself. */
-    private <T> List<T> runIsolatingFailures(ShardsTask<T> task) throws IOException {
-      checkDeadline();
-      try {
-        return List.of(task.run(shards));
-      } catch (IOException | RuntimeException exception) {
-        if (shards.size() == 1) {
-          throw exception;
-        }
-        checkDeadline();
-      }
-      List<T> results = new ArrayList<>();
-      for (Shard shard : shards) {
-        try {
-          results.add(task.run(List.of(shard)));
-        } catch (IOException | RuntimeException exception) {
-          failures.put(shard.ordinal(), WulanException.from(exception).getFailure());
-        }
-      }
-      return results;
-    }
-
-    private void checkDeadline() {
-      if (scheduler.getNanos() - startNanos > request.timeoutNanos()) {
-        throw SearchFailures.createTimeout().toException();
-      }
-    }
-
-    private void completeQuery(QueryOutcome outcome) {
+    private void completeQuery(NodeQuery.Outcome outcome) {
+      meanRunNanos += (work.getRunNanos() - meanRunNanos) / 4;
       long fetchId = 0;
       if (outcome.fullyFetched()) {
         releaseReaders(shards);
@@ -326,7 +283,9 @@ public final class ShardSearchService {
     }
 
     private void sendResult(@Nullable ShardsResult result) {
-      reply.onSuccess(new ShardsResponse(result, failures, queue.getLength(), serviceNanos));
+      reply.onSuccess(
+          new ShardsResponse(
+              result, failures, queue.getLength(), leaseWaitNanos + work.getRunNanos()));
     }
 
     private void fail(WulanException failure) {

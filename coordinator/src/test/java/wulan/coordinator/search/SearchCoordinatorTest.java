@@ -145,7 +145,7 @@ class SearchCoordinatorTest {
     }
     assertThat(tookMillis)
         .allMatch(millis -> millis < 200)
-        .filteredOn(millis -> millis >= 60)
+        .filteredOn(millis -> millis >= 50)
         .hasSize(1);
     cluster.nodes.get(1).machine.setPaused(false);
     assertAllReadersReleased();

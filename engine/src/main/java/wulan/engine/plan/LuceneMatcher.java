@@ -113,7 +113,7 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
   void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
     int index = 0;
     for (int i = 0; i < count; i++) {
-      index = TermPostings.findIndex(matchedDocs, index, matchCount, docs[i]);
+      index = TermPostings.findIndex(matchedDocs, index, matchCount, 1, docs[i]);
       scores[i] =
           index < matchCount && matchedDocs[index] == docs[i] ? matchedScores[index] : NO_MATCH;
     }

@@ -1,0 +1,105 @@
+package wulan.coordinator.search;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import wulan.api.search.Hit;
+import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.coordinator.search.SearchMessages.RunQuery;
+import wulan.runtime.Callback;
+
+/** Searches a node's shards for one request and fetches the hits of its quota. */
+final class NodeQuery {
+  /** {@code job} is the job as it was run, with the quota's limit. */
+  record Outcome(SearchJob job, PartialResult result, boolean fullyFetched, boolean truncated) {}
+
+  private final NodeSearcher searcher;
+  private final RunQuery query;
+  private final List<Shard> shards;
+  private final ShardsWork work;
+
+  NodeQuery(NodeSearcher searcher, RunQuery query, List<Shard> shards, ShardsWork work) {
+    this.searcher = searcher;
+    this.query = query;
+    this.shards = shards;
+    this.work = work;
+  }
+
+  /**
+   * Splits the shards among {@code taskCount} pool tasks. Calls back when no task is left running.
+   */
+  void run(SearchQueue queue, int taskCount, Callback<Outcome> callback) {
+    if (taskCount == 1) {
+      queue.submit(
+          () -> {
+            SearchJob job = query.job().toJob();
+            return fetchQuota(job, searchShards(job, shards));
+          },
+          callback);
+      return;
+    }
+    // Results are merged in shard order, so that floating-point sums do not depend on timing.
+    Map<Integer, List<PartialResult>> resultsByTask = new TreeMap<>();
+    for (int i = 0; i < taskCount; i++) {
+      int taskIndex = i;
+      List<Shard> subset =
+          shards.subList(i * shards.size() / taskCount, (i + 1) * shards.size() / taskCount);
+      Consumer<List<PartialResult>> addResults =
+          results -> {
+            resultsByTask.put(taskIndex, results);
+            if (resultsByTask.size() == taskCount) {
+              queue.submit(
+                  () ->
+                      fetchQuota(
+                          query.job().toJob(),
+                          resultsByTask.values().stream().flatMap(List::stream).toList()),
+                  callback);
+            }
+          };
+      queue.submit(
+          () -> searchShards(query.job().toJob(), subset),
+          Callback.of(
+              addResults,
+              failure -> {
+                subset.forEach(
+                    shard -> work.getFailures().put(shard.ordinal(), failure.getFailure()));
+                addResults.accept(List.of());
+              }));
+    }
+  }
+
+  private SearchJob applyQuota(SearchJob job) {
+    return query.quota().limit() < job.body().hits().getLimit()
+        ? job.withBody(job.body().withHitLimit(query.quota().limit()))
+        : job;
+  }
+
+  private List<PartialResult> searchShards(SearchJob fullJob, List<Shard> subset) {
+    SearchJob job = applyQuota(fullJob);
+    return work.runIsolatingFailures(
+        subset, someShards -> searcher.search(job, someShards, work::checkDeadline));
+  }
+
+  private Outcome fetchQuota(SearchJob fullJob, List<PartialResult> results) throws IOException {
+    SearchJob job = applyQuota(fullJob);
+    HitQuota quota = query.quota();
+    PartialResult result = PartialResult.merge(job.body(), results);
+    List<Hit> hits = new ArrayList<>(result.hits().hits());
+    int fetchEnd = Math.min(quota.fetchEnd(), hits.size());
+    List<Hit> fetchedHits =
+        quota.fetchStart() >= fetchEnd
+            ? List.of()
+            : searcher.fetch(job, shards, hits.subList(quota.fetchStart(), fetchEnd));
+    for (int i = 0; i < fetchedHits.size(); i++) {
+      hits.set(quota.fetchStart() + i, fetchedHits.get(i));
+    }
+    return new Outcome(
+        job,
+        result.withHits(hits),
+        fetchedHits.size() == hits.size(),
+        job != fullJob && hits.size() == quota.limit());
+  }
+}

@@ -1,0 +1,59 @@
+package wulan.coordinator.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import wulan.api.query.Query;
+import wulan.api.search.FetchOptions;
+import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchBody;
+import wulan.api.search.ShardFailure;
+import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+import wulan.state.IndexMetadata;
+
+class NodeQueryTest {
+  @Test
+  void givesTheSameResultAndFailuresHoweverTheShardsAreSplit() {
+    SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);
+    SimulatedSearchCluster.Node node = cluster.nodes.getFirst();
+    node.failingShards.add(4);
+    Scheduler scheduler = node.runtime.getLane(Lane.Kind.DATA).scheduler();
+    SearchQueue queue =
+        new SearchQueue(scheduler, node.runtime.getExecutor(NodeRuntime.Pool.SEARCH, scheduler));
+    IndexMetadata index = node.getState().getIndex("listings").metadata();
+    List<Shard> shards =
+        IntStream.range(0, SimulatedSearchCluster.SHARD_COUNT)
+            .mapToObj(number -> new ShardId(index.uuid(), number))
+            .map(id -> new Shard(id.number(), id, index, null, node.acquireReader(id)))
+            .toList();
+    SearchBody body =
+        SearchBody.of(
+            new Query.MatchAll(), new HitsRequest(0, 20, List.of(), false, FetchOptions.DEFAULT));
+    SearchMessages.RunQuery query =
+        new SearchMessages.RunQuery(
+            SharedJob.of(new SearchJob(body, 0, null)), new HitQuota(20, 0, 20));
+    List<String> expectedIds =
+        cluster.listExpectedIds(
+            List.of(new ShardFailure("listings", 4, null, SearchFailures.createTimeout())), 0, 20);
+    for (int taskCount : List.of(1, 2, 5, 12)) {
+      ShardsWork work = new ShardsWork(scheduler, Long.MAX_VALUE);
+      NodeQuery.Outcome outcome =
+          cluster.simulation.awaitResult(
+              callback -> new NodeQuery(node, query, shards, work).run(queue, taskCount, callback),
+              Nanos.ofSeconds(1));
+      assertThat(outcome.result().hits().hits())
+          .extracting(hit -> hit.content().id())
+          .isEqualTo(expectedIds);
+      assertThat(outcome.result().hits().totalCount())
+          .isEqualTo(11 * SimulatedSearchCluster.DOCUMENTS_PER_SHARD);
+      assertThat(work.getFailures()).containsOnlyKeys(4);
+    }
+  }
+}
