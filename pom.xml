@@ -162,6 +162,11 @@
         <version>3.5.0</version>
       </dependency>
       <dependency>
+        <groupId>org.opensearch.client</groupId>
+        <artifactId>opensearch-rest-client-sniffer</artifactId>
+        <version>3.5.0</version>
+      </dependency>
+      <dependency>
         <groupId>com.code-intelligence</groupId>
         <artifactId>jazzer-junit</artifactId>
         <version>0.30.0</version>

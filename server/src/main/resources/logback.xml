@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="io.netty" level="WARN"/>
+  <!-- The thresholds of each index decide which of these lines exist. -->
+  <logger name="wulan.coordinator.search.SlowQueryLog" level="TRACE"/>
   <root level="${WULAN_LOG_LEVEL:-INFO}">
     <appender-ref ref="console"/>
   </root>

@@ -26,6 +26,7 @@ import wulan.rest.http.RestRouter;
 import wulan.rest.query.QueryParser;
 import wulan.rest.search.SearchRoutes;
 import wulan.rest.security.CredentialRoutes;
+import wulan.rest.ui.StatusPageRoutes;
 import wulan.runtime.Lane;
 import wulan.server.metrics.NodeMetrics;
 import wulan.server.runtime.FileDisk;
@@ -139,6 +140,7 @@ final class NodeAssembly implements Closeable {
         options.name,
         Version.LATEST.toString(),
         options.getMaxBodyBytes());
+    StatusPageRoutes.register(router, adminContext);
     SearchRoutes.register(router, searches);
     AnalyzeHandler.register(router, runtime, view, new SchemaTextAnalyzer(schemas));
     if (options.securityDirectory != null) {

@@ -8,11 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.hc.core5.http.HttpHost;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.opensearch.client.RestClient;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch._helpers.bulk.BulkIngester;
 import org.opensearch.client.opensearch._types.FieldValue;
 import org.opensearch.client.opensearch._types.HealthStatus;
 import org.opensearch.client.opensearch._types.Refresh;
@@ -23,8 +26,10 @@ import org.opensearch.client.opensearch.core.BulkResponse;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.UpdateRequest;
 import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.sniff.OpenSearchNodesSniffer;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
+import org.opensearch.client.transport.rest_client.RestClientTransport;
 
 /** Uses a cluster through OpenSearch's official Java client. */
 class JavaClientTest {
@@ -48,6 +53,34 @@ class JavaClientTest {
       editListings(client);
       searchListings(client);
       scrollListings(client);
+    }
+  }
+
+  @Test
+  void ingestsThroughSniffedNodes(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 2);
+        RestClient restClient =
+            RestClient.builder(HttpHost.create(cluster.getUri(1)))
+                .setCompressionEnabled(true)
+                .build()) {
+      restClient.setNodes(
+          new OpenSearchNodesSniffer(restClient, 60_000, OpenSearchNodesSniffer.Scheme.HTTP)
+              .sniff());
+      OpenSearchClient client =
+          new OpenSearchClient(new RestClientTransport(restClient, new JacksonJsonpMapper()));
+      assertThat(List.of(client.info().name(), client.info().name()))
+          .containsExactlyInAnyOrder("node-0", "node-1");
+
+      createIndex(client);
+      try (BulkIngester<Void> ingester =
+          BulkIngester.of(options -> options.client(client).maxOperations(7))) {
+        for (int i = 0; i < LISTING_COUNT; i++) {
+          Listing listing = new Listing("Dijual sepeda", "Depok", i);
+          ingester.add(operation -> operation.index(index -> index.index(INDEX).document(listing)));
+        }
+      }
+      client.indices().refresh(refresh -> refresh.index(INDEX));
+      assertThat(client.count(count -> count.index(INDEX)).count()).isEqualTo(LISTING_COUNT);
     }
   }
 

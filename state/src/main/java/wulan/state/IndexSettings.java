@@ -82,6 +82,16 @@ public final class IndexSettings {
   public static final Setting<Integer> MAX_TERMS_COUNT =
       REGISTRY.register(ofInt("index.max_terms_count", 65_536, 1));
 
+  // The slow-query log: the duration from which a search is logged at each level, or -1 for never.
+  public static final Setting<Long> SLOW_QUERY_WARN =
+      REGISTRY.register(ofNanos("index.search.slowlog.threshold.query.warn", "1s"));
+  public static final Setting<Long> SLOW_QUERY_INFO =
+      REGISTRY.register(ofNanos("index.search.slowlog.threshold.query.info", "-1"));
+  public static final Setting<Long> SLOW_QUERY_DEBUG =
+      REGISTRY.register(ofNanos("index.search.slowlog.threshold.query.debug", "-1"));
+  public static final Setting<Long> SLOW_QUERY_TRACE =
+      REGISTRY.register(ofNanos("index.search.slowlog.threshold.query.trace", "-1"));
+
   static {
     for (IndexBlock block : IndexBlock.values()) {
       REGISTRY.register(block.defineSetting());

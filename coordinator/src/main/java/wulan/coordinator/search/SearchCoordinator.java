@@ -39,6 +39,7 @@ public final class SearchCoordinator {
   private final Function<JsonNode, Query> filterParser;
   private final SearchServices services;
   private final SearchContexts contexts;
+  private final SlowQueryLog slowQueryLog;
 
   /** {@code filterParser} converts the JSON of an alias filter. */
   public SearchCoordinator(
@@ -53,20 +54,23 @@ public final class SearchCoordinator {
             new SearchAdmission(lane.scheduler()),
             new HedgeDelay());
     this.contexts = new SearchContexts(runtime.getIdentity().id(), services, clusterView);
+    this.slowQueryLog = new SlowQueryLog(lane.scheduler());
   }
 
   public void search(SearchRequest request, Callback<SearchResponse> callback) {
     admit(
         request.timeoutNanos(),
         callback,
-        (state, done) ->
-            new SearchExecution(
-                    services,
-                    resolveTargets(state, request),
-                    request,
-                    lane.scheduler().getWallMillis(),
-                    done)
-                .start());
+        (state, done) -> {
+          SearchTargets targets = resolveTargets(state, request);
+          new SearchExecution(
+                  services,
+                  targets,
+                  request,
+                  lane.scheduler().getWallMillis(),
+                  slowQueryLog.timeSearch(targets, request, done))
+              .start();
+        });
   }
 
   /** Returns the first page of a scroll, whose ID is the response's {@code contextId}. */
@@ -75,8 +79,11 @@ public final class SearchCoordinator {
     admit(
         request.timeoutNanos(),
         callback,
-        (state, done) ->
-            contexts.openScroll(request, resolveTargets(state, request), keepAliveNanos, done));
+        (state, done) -> {
+          SearchTargets targets = resolveTargets(state, request);
+          contexts.openScroll(
+              request, targets, keepAliveNanos, slowQueryLog.timeSearch(targets, request, done));
+        });
   }
 
   /** Returns the next page, which has no hits after the last one. A failed page can be retried. */

@@ -35,6 +35,11 @@ final class BulkHandler implements RestHandler {
   }
 
   @Override
+  public boolean parsesBodyByLine() {
+    return true;
+  }
+
+  @Override
   public Action prepare(RestRequest request) {
     long startNanos = System.nanoTime();
     WriteSpec defaults = new WriteSpec("index");

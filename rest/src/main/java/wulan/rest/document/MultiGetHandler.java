@@ -16,6 +16,9 @@ import wulan.runtime.WulanException;
 
 /** Serves {@code _mget}. */
 record MultiGetHandler(DocumentReader reader) implements RestHandler {
+  private static final int MAX_DOCUMENT_COUNT =
+      Integer.getInteger("wulan.document.max_multi_get_count", 65_536);
+
   /** The URL's parameters, which an element of {@code docs} can override. */
   private record Defaults(
       @Nullable String index,
@@ -37,6 +40,12 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
       if (!(ids || entry.getKey().equals("docs")) || !entry.getValue().isArray()) {
         throw WulanException.parsing(
             "unexpected key or value [" + entry.getKey() + "], expected an array [docs] or [ids]");
+      }
+      if (gets.size() + entry.getValue().size() > MAX_DOCUMENT_COUNT) {
+        throw WulanException.illegalArgument(
+            "a multi-get can name at most "
+                + MAX_DOCUMENT_COUNT
+                + " documents, the limit [wulan.document.max_multi_get_count]");
       }
       for (JsonNode element : entry.getValue()) {
         gets.add(

@@ -3,39 +3,102 @@ package wulan.rest.http;
 import java.util.concurrent.atomic.AtomicLong;
 import wulan.runtime.WulanException;
 
-/** Bounds the size of one request body, and of all bodies that a node holds. Thread-safe. */
+/**
+ * Bounds the size of one request body, and the heap that all bodies take once they are parsed. A
+ * body of tiny values takes up to 60 times its size, so the bound is on an estimate that is made
+ * before parsing; see journal/request-memory.md. Thread-safe.
+ */
 final class BodyBudget {
-  private final long maxBodyBytes;
-  private final long maxTotalBytes;
-  private final AtomicLong totalBytes = new AtomicLong();
+  /** The received bytes, the copies of the documents, and the messages that carry them. */
+  static final int HEAP_BYTES_PER_BODY_BYTE = 3;
 
-  BodyBudget(long maxBodyBytes, long maxTotalBytes) {
-    this.maxBodyBytes = Math.min(maxBodyBytes, maxTotalBytes);
-    this.maxTotalBytes = maxTotalBytes;
+  /** A JSON node, a Lucene field or an indexed term. */
+  private static final int HEAP_BYTES_PER_PARSED_TOKEN = 128;
+
+  /** A token of a bulk line that is not being parsed at the moment. */
+  private static final int HEAP_BYTES_PER_RETAINED_TOKEN = 8;
+
+  /** A bulk item with its outcome. */
+  private static final int HEAP_BYTES_PER_LINE = 512;
+
+  private final long maxBodyBytes;
+  private final long maxHeapBytes;
+  private final AtomicLong reservedHeapBytes = new AtomicLong();
+
+  BodyBudget(long maxBodyBytes, long maxHeapBytes) {
+    this.maxBodyBytes = Math.min(maxBodyBytes, maxHeapBytes / HEAP_BYTES_PER_BODY_BYTE);
+    this.maxHeapBytes = maxHeapBytes;
+  }
+
+  /**
+   * Estimates the heap that {@code body} takes besides {@link #HEAP_BYTES_PER_BODY_BYTE}. A token
+   * is a word, a number, a comma or an opening bracket.
+   */
+  static long estimateParsedBytes(byte[] body, boolean parsedByLine) {
+    long tokenCount = 0;
+    long lineCount = 0;
+    long lineStartTokenCount = 0;
+    long maxLineTokenCount = 0;
+    boolean previousInWord = false;
+    for (byte current : body) {
+      int lowerCase = current | 0x20;
+      boolean inWord =
+          current < 0
+              || (lowerCase >= 'a' && lowerCase <= 'z')
+              || (current >= '0' && current <= '9');
+      // '[' differs from '{' only in the case bit.
+      tokenCount += (inWord && !previousInWord) || lowerCase == '{' || current == ',' ? 1 : 0;
+      previousInWord = inWord;
+      if (current == '\n') {
+        lineCount++;
+        maxLineTokenCount = Math.max(maxLineTokenCount, tokenCount - lineStartTokenCount);
+        lineStartTokenCount = tokenCount;
+      }
+    }
+    return parsedByLine
+        ? lineCount * HEAP_BYTES_PER_LINE
+            + tokenCount * HEAP_BYTES_PER_RETAINED_TOKEN
+            + maxLineTokenCount * HEAP_BYTES_PER_PARSED_TOKEN
+        : tokenCount * HEAP_BYTES_PER_PARSED_TOKEN;
   }
 
   /** Throws a 413 if one body cannot have {@code bodyBytes}. */
   void checkBodySize(long bodyBytes) {
     if (bodyBytes > maxBodyBytes) {
-      throw new WulanException(
-          413,
-          "content_too_long_exception",
+      throw createTooLong(
           "request body exceeds "
               + maxBodyBytes
-              + " bytes, the smaller of [--max-content-length] and a quarter of the heap");
+              + " bytes, the smaller of [--max-content-length] and a third of [wulan.http.max_request_heap_bytes]");
     }
   }
 
-  /** Reserves {@code byteCount}, or throws a 429. */
-  void reserve(long byteCount) {
-    if (totalBytes.addAndGet(byteCount) > maxTotalBytes) {
-      release(byteCount);
+  /**
+   * Reserves {@code heapBytes} more for a request that holds {@code heldBytes}. Throws a 413 if the
+   * request can never fit, and a 429 if it does not fit beside the others.
+   */
+  void reserve(long heldBytes, long heapBytes) {
+    if (heldBytes + heapBytes > maxHeapBytes) {
+      throw createTooLong(
+          "the parsed request body would take about "
+              + (heldBytes + heapBytes)
+              + " bytes of heap, more than the "
+              + maxHeapBytes
+              + " of [wulan.http.max_request_heap_bytes]; send smaller requests");
+    }
+    if (reservedHeapBytes.addAndGet(heapBytes) > maxHeapBytes) {
+      release(heapBytes);
       throw WulanException.rejected(
-          "request bodies in flight exceed " + maxTotalBytes + " bytes, a quarter of the heap");
+          "the request bodies in flight would take more than the "
+              + maxHeapBytes
+              + " bytes of [wulan.http.max_request_heap_bytes]");
     }
   }
 
-  void release(long byteCount) {
-    totalBytes.addAndGet(-byteCount);
+  void release(long heapBytes) {
+    reservedHeapBytes.addAndGet(-heapBytes);
+  }
+
+  private static WulanException createTooLong(String reason) {
+    return new WulanException(413, "content_too_long_exception", reason);
   }
 }

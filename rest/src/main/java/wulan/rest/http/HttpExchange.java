@@ -82,12 +82,11 @@ final class HttpExchange {
     }
     try {
       budget.checkBodySize(newLength);
-      budget.reserve(chunk.readableBytes());
+      reserveHeap((long) chunk.readableBytes() * BodyBudget.HEAP_BYTES_PER_BODY_BYTE);
     } catch (WulanException refusal) {
       fail(refusal);
       return;
     }
-    reservedBytes = newLength;
     if (newLength > body.length) {
       // Grown as bytes arrive, so that a declared length alone cannot take memory.
       long capacity = Math.max(newLength, 2L * body.length);
@@ -138,6 +137,11 @@ final class HttpExchange {
     bodyLength = 0;
   }
 
+  private void reserveHeap(long heapBytes) {
+    budget.reserve(reservedBytes, heapBytes);
+    reservedBytes += heapBytes;
+  }
+
   private void admitRequest() {
     if (request.decoderResult().isFailure()) {
       throw WulanException.illegalArgument(
@@ -176,11 +180,15 @@ final class HttpExchange {
               + "] is not supported; send application/json or application/x-ndjson");
     }
     body = body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
+    RestHandler handler = requireNonNull(route).handler();
+    if (bodyLength > MAX_INLINE_BODY_BYTES) {
+      reserveHeap(BodyBudget.estimateParsedBytes(body, handler.parsesBodyByLine()));
+    }
     RestRequest restRequest =
         new RestRequest(request.method().name(), path, parameters, body, authorizer);
     body = new byte[0];
     format = ResponseFormat.parse(restRequest);
-    RestHandler.Action action = requireNonNull(route).handler().prepare(restRequest);
+    RestHandler.Action action = handler.prepare(restRequest);
     restRequest.checkFullyRead();
     return action;
   }

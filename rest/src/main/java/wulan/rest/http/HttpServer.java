@@ -33,13 +33,15 @@ public record HttpServer(
     ActiveRequests activeRequests,
     @Nullable SslContext sslContext,
     long maxBodyBytes) {
+  private static final long MAX_REQUEST_HEAP_BYTES =
+      Long.getLong("wulan.http.max_request_heap_bytes", Runtime.getRuntime().maxMemory() / 2);
   private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
   private static final int MIN_COMPRESSED_RESPONSE_BYTES = 32 * 1024;
 
   /** Starts to accept connections. The port closes with {@code loops}. */
   public ChannelFuture bind(
       NodeAddress address, EventLoopGroup loops, Class<? extends ServerChannel> channelType) {
-    BodyBudget budget = new BodyBudget(maxBodyBytes, Runtime.getRuntime().maxMemory() / 4);
+    BodyBudget budget = new BodyBudget(maxBodyBytes, MAX_REQUEST_HEAP_BYTES);
     return new ServerBootstrap()
         .group(loops)
         .channel(channelType)

@@ -32,6 +32,11 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
   private static final AsciiString JSON_TYPE =
       AsciiString.cached("application/json; charset=UTF-8");
 
+  private static final AsciiString CONTENT_SECURITY_POLICY =
+      AsciiString.cached(
+          "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+              + "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'");
+
   /** Reads back a rendered response, keeping its numbers as they were written. */
   private static final ObjectReader EXACT_READER =
       new ObjectMapper()
@@ -52,10 +57,19 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
   FullHttpResponse render(RestResponse response, ByteBufAllocator allocator) throws IOException {
     return switch (response) {
       case RestResponse.RawBody(int status, String contentType, byte[] body) ->
-          createResponse(status, contentType, Unpooled.wrappedBuffer(body));
+          restrictBrowser(createResponse(status, contentType, Unpooled.wrappedBuffer(body)));
       case RestResponse.JsonBody(int status, RestResponse.JsonWriter writer) ->
           createResponse(status, JSON_TYPE, renderJson(status, writer, allocator));
     };
+  }
+
+  /** A browser may load only this node's files for a raw body, and may not guess its type. */
+  private static FullHttpResponse restrictBrowser(FullHttpResponse response) {
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+        .set("x-content-type-options", "nosniff");
+    return response;
   }
 
   private ByteBuf renderJson(int status, RestResponse.JsonWriter writer, ByteBufAllocator allocator)

@@ -16,4 +16,9 @@ public interface RestHandler {
    * 400, and so is a body that was not read.
    */
   Action prepare(RestRequest request);
+
+  /** Returns whether the body's lines are parsed one at a time, which takes far less heap. */
+  default boolean parsesBodyByLine() {
+    return false;
+  }
 }

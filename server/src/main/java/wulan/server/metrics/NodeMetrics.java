@@ -38,7 +38,8 @@ public final class NodeMetrics implements RequestObserver {
           .labelNames("method", "route", "status")
           .classicOnly()
           .withoutExemplars()
-          .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
+          .classicUpperBounds(
+              0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
           .register(registry);
 
   public NodeMetrics(ProcessRuntime runtime) {

@@ -1,0 +1,112 @@
+package wulan.coordinator.search;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+import wulan.api.search.SearchResponse;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.Scheduler;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexSettings;
+import wulan.state.Setting;
+import wulan.state.Settings;
+
+/**
+ * Logs each search that takes longer than a threshold of one of its indices, on the coordinating
+ * node. Data loop only.
+ */
+final class SlowQueryLog {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowQueryLog.class);
+
+  /** An overloaded node finds every search slow; further lines are counted and not written. */
+  private static final int MAX_LINES_PER_SECOND = 10;
+
+  private static final int MAX_TEXT_LENGTH = 1_000;
+
+  private record Threshold(Level level, String key, long defaultNanos) {
+    Threshold(Level level, Setting<Long> setting) {
+      this(level, setting.key(), setting.get(Settings.EMPTY));
+    }
+
+    boolean isReached(IndexMetadata index, long elapsedNanos) {
+      long thresholdNanos = index.settings().getNanos(key, defaultNanos);
+      return thresholdNanos >= 0 && elapsedNanos >= thresholdNanos;
+    }
+  }
+
+  /** From the most to the least severe. */
+  private static final List<Threshold> THRESHOLDS =
+      List.of(
+          new Threshold(Level.WARN, IndexSettings.SLOW_QUERY_WARN),
+          new Threshold(Level.INFO, IndexSettings.SLOW_QUERY_INFO),
+          new Threshold(Level.DEBUG, IndexSettings.SLOW_QUERY_DEBUG),
+          new Threshold(Level.TRACE, IndexSettings.SLOW_QUERY_TRACE));
+
+  private final Scheduler scheduler;
+  private long windowStartNanos;
+  private int windowLineCount;
+  private long suppressedCount;
+
+  SlowQueryLog(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Returns a callback that logs the search if it was slow, and then calls {@code callback}. */
+  Callback<SearchResponse> timeSearch(
+      SearchTargets targets, SearchRequest request, Callback<SearchResponse> callback) {
+    long startNanos = scheduler.getNanos();
+    return Callback.of(
+        response -> {
+          checkThresholds(
+              targets, request, startNanos, response.failures().isEmpty() ? "complete" : "partial");
+          callback.onSuccess(response);
+        },
+        failure -> {
+          checkThresholds(targets, request, startNanos, "failed");
+          callback.onFailure(failure);
+        });
+  }
+
+  private void checkThresholds(
+      SearchTargets targets, SearchRequest request, long startNanos, String outcome) {
+    long elapsedNanos = scheduler.getNanos() - startNanos;
+    for (Threshold threshold : THRESHOLDS) {
+      for (SearchTargets.Index index : targets.indices()) {
+        if (threshold.isReached(index.metadata(), elapsedNanos)) {
+          if (acquireLinePermit()) {
+            LOG.atLevel(threshold.level())
+                .log(
+                    "slow query: index={} took_millis={} shards={} outcome={} suppressed={} search={}",
+                    quoteText(index.metadata().name()),
+                    Nanos.toMillis(elapsedNanos),
+                    targets.shards().size(),
+                    outcome,
+                    suppressedCount,
+                    quoteText(request.body().toString()));
+            suppressedCount = 0;
+          } else {
+            suppressedCount++;
+          }
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean acquireLinePermit() {
+    long nowNanos = scheduler.getNanos();
+    if (windowLineCount == 0 || nowNanos - windowStartNanos >= Nanos.ofSeconds(1)) {
+      windowStartNanos = nowNanos;
+      windowLineCount = 0;
+    }
+    return ++windowLineCount <= MAX_LINES_PER_SECOND;
+  }
+
+  /** Returns the start of {@code text} as a JSON string, so that it cannot forge a log line. */
+  private static String quoteText(String text) {
+    return TextNode.valueOf(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH))).toString();
+  }
+}

@@ -1,0 +1,36 @@
+# Bounding the heap of request bodies
+
+## Problem
+
+The HTTP layer bounded raw bytes: 100 MB a body, and a quarter of the heap for all bodies. `LimitsTest`
+sends 90 MB and 12 MB bodies of eight shapes to a 512 MB node. Only the bulk of 1 KB documents was
+survived. Bulks of empty documents or invalid items, a document of six million numbers, and update,
+search, multi-get and multi-search bodies each ended in `OutOfMemoryError`. The large document appears
+to have reached the WAL first, because the node ran out of memory again seconds after each restart,
+so the later failures of that run are not independent evidence.
+
+The cause is amplification: `{},` is 3 bytes on the wire and about 85 as a Jackson node, and a
+16-byte bulk item becomes several objects.
+
+## Options
+
+| option | verdict |
+|---|---|
+| A count limit in each parser | Bounds one request, not the sum of concurrent ones; every new handler must remember it |
+| Jackson's `maxTokenCount` | The same, and it is per parser, so per line of a bulk |
+| Reject when measured heap use is high | Reacts after the allocation, and cannot tell garbage from live data |
+| Estimate before parsing, and reserve from one budget | Chosen: one class, all routes, and no allocation before the decision |
+
+## The estimate
+
+Three bytes for each received byte are reserved as the body arrives. A body over 64 KB is then scanned
+once, off the event loop, for tokens (words, numbers, commas, opening brackets) at 128 bytes each. A
+bulk is parsed line by line, so only its longest line counts at 128; other tokens count 8, and each
+line 512. The budget is half of the heap. The constants come from object sizes and are not fitted.
+
+`_mget` also got a count limit, because each ID becomes a request and an outcome.
+
+## Cost
+
+A 512 MB node used to serve a 90 MB bulk of 1 KB documents, and now refuses it with a 413. It serves
+40 MB. The scan's CPU cost was not measured.

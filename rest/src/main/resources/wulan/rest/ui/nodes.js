@@ -1,0 +1,74 @@
+/** @import { NodeStatus, Status } from "./model.js" */
+import { createElement, formatCount, getElement } from "./dom.js";
+
+/** Above this many data nodes, most are drawn as squares with a tooltip. */
+const MAX_LABELLED_NODE_COUNT = 24;
+
+/**
+ * @param {NodeStatus} node
+ * @param {number} clusterVersion
+ */
+function describeNode(node, clusterVersion) {
+  if (!node.online) return { state: "offline", text: "offline" };
+  if (node.version === null) return { state: "unresponsive", text: "no response" };
+  return node.version < clusterVersion
+    ? { state: "lagging", text: `v${node.version}, ${clusterVersion - node.version} behind` }
+    : { state: "current", text: `v${node.version}` };
+}
+
+/**
+ * Shows each node with its applied state version.
+ * @param {Status} status
+ * @param {string | null} selectedName
+ * @param {(name: string) => void} toggleSelection
+ */
+export function renderNodes(status, selectedName, toggleSelection) {
+  const collator = new Intl.Collator("en", { numeric: true });
+  const nodes = status.nodes
+    .map((node) => ({ ...node, ...describeNode(node, status.version) }))
+    .sort((first, second) => collator.compare(first.name, second.name));
+  const focusedName = document.activeElement?.getAttribute("data-node");
+
+  /**
+   * @param {(typeof nodes)[number]} node
+   * @param {boolean} labelled
+   */
+  function createButton(node, labelled) {
+    const role =
+      node.name === status.master ? "elected master, " : node.masterEligible ? "voter, " : "";
+    const button = labelled
+      ? createElement(
+          "button",
+          `node ${node.state}`,
+          node.name,
+          createElement("small", "", role + node.text),
+        )
+      : createElement("button", `node compact ${node.state}`);
+    button.title = `${node.name}${node.zone && ` in zone ${node.zone}`}: ${node.text}`;
+    button.dataset.node = node.name;
+    button.ariaPressed = String(node.name === selectedName);
+    button.addEventListener("click", () => toggleSelection(node.name));
+    return button;
+  }
+
+  const dataNodes = nodes.filter((node) => !node.masterEligible);
+  const labelled = dataNodes.length <= MAX_LABELLED_NODE_COUNT;
+  const abnormalNodes = labelled ? [] : dataNodes.filter((node) => node.state !== "current");
+  const labelledButtons = [
+    ...nodes.filter((node) => node.masterEligible),
+    ...abnormalNodes.slice(0, MAX_LABELLED_NODE_COUNT),
+  ].map((node) => createButton(node, true));
+  const dataButtons = dataNodes.map((node) => createButton(node, labelled));
+  getElement("masters").replaceChildren(...labelledButtons);
+  getElement("data-nodes").replaceChildren(...dataButtons);
+  [...dataButtons, ...labelledButtons]
+    .find((button) => button.dataset.node === focusedName)
+    ?.focus({ preventScroll: true });
+
+  const counts = ["current", "lagging", "unresponsive", "offline"]
+    .map((state) => ({ state, count: nodes.filter((node) => node.state === state).length }))
+    .filter(({ count }) => count > 0)
+    .map(({ state, count }) => `${formatCount(count)} ${state}`);
+  getElement("node-summary").textContent =
+    `${counts.join(", ")}. Select a node to highlight its copies.`;
+}

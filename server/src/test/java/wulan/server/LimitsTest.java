@@ -1,0 +1,288 @@
+package wulan.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.Json;
+import wulan.server.launcher.ClusterLauncher;
+import wulan.server.launcher.ClusterOptions;
+import wulan.server.launcher.Manifest;
+import wulan.server.launcher.NodeProcess;
+
+/** Exceeds each limit of a node process with a 512 MB heap, which must keep serving. */
+class LimitsTest {
+  private static final int MEGABYTE = 1 << 20;
+  private static final int LISTING_COUNT = 20_000;
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private static Manifest manifest;
+
+  @BeforeAll
+  static void startNode(@TempDir Path directory) throws Exception {
+    ClusterOptions options = new ClusterOptions();
+    options.directory = directory;
+    options.masterCount = 0;
+    options.dataNodeCount = 1;
+    options.heapSize = "512m";
+    options.processorCount = 2;
+    options.firstHttpPort = TestCluster.findFreePortRange(1);
+    manifest = ClusterLauncher.startCluster(options);
+    assertSuccess(
+        send(
+            "PUT",
+            "/cars",
+            "{\"mappings\": {\"properties\": {\"seller\": {\"type\": \"keyword\"}}}}"));
+    assertSuccess(
+        send(
+            "POST",
+            "/cars/_bulk?refresh",
+            joinItems(
+                LISTING_COUNT,
+                "",
+                i -> "{\"index\":{}}\n{\"seller\":\"s%d\",\"price\":%d}\n".formatted(i, i))));
+  }
+
+  @AfterAll
+  static void stopNode() {
+    manifest.killAll();
+  }
+
+  @AfterEach
+  void assertNodeKeepsServing() throws Exception {
+    NodeProcess node = manifest.nodes().getFirst();
+    boolean running = node.findProcess().isPresent();
+    String log = Files.readString(Path.of(node.logFile()));
+    if (!running) {
+      // Keeps one failure from failing all later tests.
+      node.awaitExit();
+      node.start();
+      TestCluster.waitUntil(
+          () ->
+              sendAsync("GET", "/cars/_count", new byte[0], "identity")
+                  .handle((response, _) -> response != null && response.statusCode() == 200)
+                  .join());
+    }
+    assertThat(running)
+        .as(
+            "whether the node runs; its log ends with: %s",
+            log.substring(Math.max(0, log.length() - 300)))
+        .isTrue();
+    assertThat(Json.parse(send("GET", "/cars/_count", "").body()).path("count").asInt())
+        .isEqualTo(LISTING_COUNT);
+    TestCluster.waitUntil(
+        () -> send("PUT", "/notes/_doc/1", "{\"text\": \"served\"}").statusCode() < 300);
+  }
+
+  static Stream<Arguments> listExcessiveRequests() {
+    String search = "/cars/_search";
+    return Stream.of(
+        Arguments.of(
+            "JSON depth",
+            "/deep/_doc",
+            "{\"a\":" + "[".repeat(10_000) + "]".repeat(10_000) + "}",
+            "100"),
+        Arguments.of(
+            "query depth",
+            search,
+            "{\"query\":"
+                + "{\"bool\":{\"must\":".repeat(101)
+                + "{\"match_all\":{}}"
+                + "}}".repeat(101)
+                + "}",
+            "100"),
+        Arguments.of(
+            "clauses",
+            search,
+            "{\"query\":{\"bool\":{\"should\":["
+                + joinItems(1_025, ",", i -> "{\"term\":{\"seller\":\"s" + i + "\"}}")
+                + "]}}}",
+            "1024"),
+        Arguments.of(
+            "terms",
+            search,
+            "{\"query\":{\"terms\":{\"price\":["
+                + joinItems(65_537, ",", Integer::toString)
+                + "]}}}",
+            "65536"),
+        Arguments.of(
+            "buckets",
+            search,
+            "{\"aggs\":{\"a\":{\"histogram\":{\"field\":\"price\",\"interval\":0.0001}}}}",
+            "65535"),
+        Arguments.of(
+            "from + size", search, "{\"from\":9991,\"size\":10}", "index.max_result_window"),
+        Arguments.of(
+            "fields",
+            "/wide/_doc",
+            "{" + joinItems(1_001, ",", i -> "\"f" + i + "\":1") + "}",
+            "1000"),
+        Arguments.of("ID length", "/notes/_doc/" + "i".repeat(513), "{}", "512"),
+        Arguments.of(
+            "aggregation memory",
+            search,
+            "{\"aggs\":{\"a\":{\"terms\":{\"field\":\"seller\",\"size\":20000},\"aggs\":{"
+                + joinItems(
+                    900,
+                    ",",
+                    i ->
+                        "\"m"
+                            + i
+                            + "\":{\"cardinality\":{\"field\":\"price\",\"precision_threshold\":40000}}")
+                + "}}}}",
+            "wulan.search.max_"),
+        Arguments.of(
+            "wildcard length",
+            search,
+            "{\"query\":{\"wildcard\":{\"seller\":\"" + "*a".repeat(100_000) + "\"}}}",
+            "1000"),
+        Arguments.of(
+            "wildcard automaton size",
+            search,
+            "{\"query\":{\"wildcard\":{\"seller\":\"*a" + "?".repeat(500) + "\"}}}",
+            "10000 effort"));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listExcessiveRequests")
+  void refusesRequestAndNamesLimit(
+      String limitName, String path, String body, String expectedText) {
+    HttpResponse<String> response = send("POST", path, body);
+    assertThat(response.statusCode()).as(limitName).isBetween(400, 499);
+    assertThat(response.body()).contains(expectedText);
+  }
+
+  @ParameterizedTest(name = "Content-Encoding: {0}")
+  @ValueSource(strings = {"identity", "gzip"})
+  void refusesBodyOver100Megabytes(String encoding) throws IOException {
+    byte[] body = encoding.equals("gzip") ? compressSpaces(1_024) : new byte[101 * MEGABYTE];
+    HttpResponse<String> response = sendAsync("POST", "/notes/_bulk", body, encoding).join();
+    assertThat(response.statusCode()).isEqualTo(413);
+    assertThat(response.body()).contains("--max-content-length");
+  }
+
+  @Test
+  void refusesScrollsOverLimitUntilTheyAreCleared() {
+    for (int i = 0; i < 1_000; i++) {
+      assertSuccess(send("POST", "/cars/_search?scroll=10m&size=1", ""));
+    }
+    HttpResponse<String> response = send("POST", "/cars/_search?scroll=10m&size=1", "");
+    assertThat(response.statusCode()).isEqualTo(429);
+    assertThat(response.body()).contains("wulan.search.max_open_contexts");
+    assertSuccess(send("DELETE", "/_search/scroll/_all", ""));
+    assertSuccess(send("POST", "/cars/_search?scroll=1s&size=1", ""));
+    assertSuccess(send("DELETE", "/_search/scroll/_all", ""));
+  }
+
+  /** The request line, and the prefix, repeated element and suffix of the body. */
+  static Stream<Arguments> listLargeBodies() {
+    return Stream.of(
+        Arguments.of(
+            "bulk of 1 KB documents",
+            "/large/_bulk",
+            "",
+            "{\"index\":{}}\n{\"text\":\"" + "sepeda ".repeat(140) + "\"}\n",
+            ""),
+        Arguments.of(
+            "bulk of documents with many values",
+            "/large/_bulk",
+            "",
+            "{\"index\":{}}\n{\"n\":[" + "1,".repeat(100_000) + "1]}\n",
+            ""),
+        Arguments.of("bulk of empty documents", "/large/_bulk", "", "{\"index\":{}}\n{}\n", ""),
+        Arguments.of("bulk of invalid items", "/large/_bulk", "", "{\"delete\":{}}\n", ""),
+        Arguments.of("document with many values", "/large/_doc", "{\"n\":[", "1,", "1]}"),
+        Arguments.of(
+            "update with many objects", "/notes/_update/1", "{\"doc\":{\"o\":[", "{},", "{}]}}"),
+        Arguments.of("search with many objects", "/cars/_search", "{\"sort\":[", "{},", "{}]}"),
+        Arguments.of("multi-get", "/cars/_mget", "{\"ids\":[", "\"1\",", "\"1\"]}"),
+        Arguments.of("multi-search", "/cars/_msearch", "", "{}\n{}\n", ""));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listLargeBodies")
+  void servesOrRefusesLargeBodies(
+      String name, String path, String prefix, String element, String suffix) {
+    for (int megabytes : new int[] {90, 12, 1}) {
+      byte[] body =
+          (prefix + element.repeat(megabytes * MEGABYTE / element.length()) + suffix)
+              .getBytes(UTF_8);
+      List<CompletableFuture<HttpResponse<String>>> responses =
+          IntStream.range(0, 4).mapToObj(_ -> sendAsync("POST", path, body, "identity")).toList();
+      assertThat(responses.stream().map(response -> response.join().statusCode()))
+          .as("%s, %s MB, concurrent", name, megabytes)
+          .allMatch(status -> status < 500);
+      assertThat(sendAsync("POST", path, body, "identity").join().statusCode())
+          .as("%s, %s MB, alone", name, megabytes)
+          .isLessThan(500);
+    }
+  }
+
+  @Test
+  void servesBulkOf40Megabytes() {
+    String item = "{\"index\":{}}\n{\"text\":\"" + "sepeda ".repeat(140) + "\"}\n";
+    assertSuccess(
+        send(
+            "POST", "/large/_bulk?filter_path=errors", item.repeat(40 * MEGABYTE / item.length())));
+  }
+
+  private static byte[] compressSpaces(int megabytes) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    byte[] spaces = " ".repeat(MEGABYTE).getBytes(UTF_8);
+    try (GZIPOutputStream gzip = new GZIPOutputStream(output)) {
+      for (int i = 0; i < megabytes; i++) {
+        gzip.write(spaces);
+      }
+    }
+    return output.toByteArray();
+  }
+
+  private static String joinItems(int count, String separator, IntFunction<String> createItem) {
+    return IntStream.range(0, count).mapToObj(createItem).collect(Collectors.joining(separator));
+  }
+
+  private static void assertSuccess(HttpResponse<String> response) {
+    assertThat(response.statusCode()).as(response::body).isEqualTo(200);
+  }
+
+  private static HttpResponse<String> send(String method, String path, String body) {
+    return sendAsync(method, path, body.getBytes(UTF_8), "identity").join();
+  }
+
+  private static CompletableFuture<HttpResponse<String>> sendAsync(
+      String method, String path, byte[] body, String encoding) {
+    return CLIENT.sendAsync(
+        HttpRequest.newBuilder(URI.create(manifest.nodes().getFirst().http() + path))
+            .timeout(Duration.ofMinutes(2))
+            .header("Content-Type", "application/json")
+            .header("Content-Encoding", encoding)
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+}

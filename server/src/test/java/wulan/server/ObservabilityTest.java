@@ -1,0 +1,131 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+
+/** Reads the metrics, the slow-query log and the data of the status page of a two-node cluster. */
+class ObservabilityTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 2);
+    cluster.sendOk("PUT", "/cars", "{\"settings\": {\"number_of_shards\": 3}}");
+    cluster.sendOk("PUT", "/cars/_doc/1?refresh", "{\"title\": \"sedan\"}");
+    cluster.waitForGreen();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void countsRequestsByRouteAndReportsCopies() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      cluster.sendOk("GET", "/cars/_doc/1", null);
+    }
+    cluster.send("PATCH", "/client/chosen/path", null);
+
+    String labels = "{method=\"GET\",route=\"/{index}/_doc/{id}\",status=\"200\"";
+    assertThat(readMetrics())
+        .containsEntry("wulan_http_request_duration_seconds_count" + labels + "}", 3.0)
+        .containsEntry("wulan_http_request_duration_seconds_bucket" + labels + ",le=\"+Inf\"}", 3.0)
+        .containsEntry("wulan_state_lease_valid", 1.0);
+    assertThat(readMetrics().keySet())
+        .noneMatch(key -> key.contains("chosen") || key.contains("PATCH"));
+    TestCluster.waitUntil(() -> readMetrics().get("wulan_shard_copies_in_sync") == 3);
+  }
+
+  @Test
+  void documentsEveryMetric() throws IOException {
+    String manual =
+        Files.readString(Path.of(System.getProperty("wulan.home"), "docs", "observability.md"));
+    assertThat(
+            cluster
+                .send("GET", "/_metrics", null)
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("# TYPE ")))
+        .isNotEmpty()
+        .allSatisfy(
+            line ->
+                assertThat(manual.contains("`" + line.split(" ", -1)[2] + "`")).as(line).isTrue());
+  }
+
+  @Test
+  void logsSearchOnOneLineAtMostSevereReachedLevel() {
+    List<ILoggingEvent> events = new CopyOnWriteArrayList<>();
+    AppenderBase<ILoggingEvent> appender =
+        new AppenderBase<>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            events.add(event);
+          }
+        };
+    Logger logger = (Logger) LoggerFactory.getLogger("wulan.coordinator.search.SlowQueryLog");
+    appender.start();
+    logger.addAppender(appender);
+    try {
+      String query = "{\"query\": {\"match\": {\"title\": \"sedan\\nforged line\"}}}";
+      cluster.sendOk("PUT", "/cars/_settings", "{\"search.slowlog.threshold.query.warn\": \"-1\"}");
+      cluster.sendOk("POST", "/cars/_search", query);
+      assertThat(events).isEmpty();
+
+      cluster.sendOk(
+          "PUT",
+          "/cars/_settings",
+          "{\"search.slowlog.threshold.query\": {\"info\": \"1h\", \"debug\": \"0ms\", \"trace\": \"0ms\"}}");
+      cluster.sendOk("POST", "/cars/_search", query);
+      assertThat(events).extracting(ILoggingEvent::getLevel).containsExactly(Level.DEBUG);
+      assertThat(events.getFirst().getFormattedMessage())
+          .contains("index=\"cars\"", "shards=3", "outcome=complete", "sedan\\nforged line")
+          .doesNotContain("\n");
+    } finally {
+      logger.detachAppender(appender);
+    }
+  }
+
+  @Test
+  void reportsMasterVersionsAndCopiesToStatusPage() {
+    JsonNode status = cluster.sendOk(1, "GET", "/_ui/status", null);
+    assertThat(status.path("localNode").asText()).isEqualTo("node-1");
+    assertThat(status.path("master").asText()).isEqualTo("node-0");
+    assertThat(status.path("activeCount").asInt()).isEqualTo(6);
+    assertThat(status.path("nodes")).hasSize(2).allMatch(node -> node.path("version").asLong() > 0);
+
+    JsonNode index = cluster.sendOk(1, "GET", "/_ui/shards", null).path("indices").path(0);
+    assertThat(index.path("states")).extracting(JsonNode::asText).containsExactly("SS", "SS", "SS");
+    assertThat(index.path("nodes"))
+        .allMatch(nodes -> nodes.path(0).asInt() + nodes.path(1).asInt() == 1);
+  }
+
+  private static Map<String, Double> readMetrics() {
+    Map<String, Double> samples = new TreeMap<>();
+    for (String line : cluster.send("GET", "/_metrics", null).body().lines().toList()) {
+      int separatorIndex = line.lastIndexOf(' ');
+      if (!line.startsWith("#")) {
+        samples.put(
+            line.substring(0, separatorIndex), Double.valueOf(line.substring(separatorIndex + 1)));
+      }
+    }
+    return samples;
+  }
+}
