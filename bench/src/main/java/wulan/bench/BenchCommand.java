@@ -82,6 +82,13 @@ public final class BenchCommand implements Callable<Integer> {
   int maxStepCount = 12;
 
   @Option(
+      names = "--search-time",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "The time after which --find-max starts no further step. Default: unlimited.")
+  @Nullable Duration searchTime;
+
+  @Option(
       names = "--duration",
       paramLabel = "TIME",
       converter = DurationConverter.class,
@@ -295,7 +302,9 @@ public final class BenchCommand implements Callable<Integer> {
     Duration stepDuration = Objects.requireNonNullElse(duration, Duration.ofSeconds(10));
     MaxRateSearch.findMaxRate(
         rate,
-        maxStepCount,
+        () ->
+            steps.size() < maxStepCount
+                && (searchTime == null || Instant.now().isBefore(start.plus(searchTime))),
         stepRate -> {
           boolean isFirst = steps.isEmpty();
           Measurement step =

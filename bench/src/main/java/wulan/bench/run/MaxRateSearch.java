@@ -1,49 +1,42 @@
 package wulan.bench.run;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.DoublePredicate;
 
 /**
- * Finds the highest rate that passes a test: doubles or halves until the limit is bracketed, then
- * bisects. The lowest failed rate is tested a second time before it is accepted as the limit,
- * because a server that is still compiling, or one pause, fails a step that it can hold.
+ * Finds the highest rate within the bounds with an adaptive staircase.
+ *
+ * <p>Each step tests the highest rate that has passed, times a factor. A failure reduces the factor
+ * and two consecutive passes increase it. A failed rate never becomes an upper bound, so neither a
+ * noisy step nor a server that is still compiling its code limits the result.
  */
 public final class MaxRateSearch {
-  private static final double PRECISION_FACTOR = 1.1;
-  private static final double RESUME_FACTOR = 1.4;
+  private static final double MAX_FACTOR = 2;
+  private static final double MIN_FACTOR = 1.05;
 
   private MaxRateSearch() {}
 
-  /** Returns the highest rate that passed within {@code maxStepCount} tests, or 0. */
+  /**
+   * Returns the highest rate that passed {@code isWithinBounds}, or 0 if none did. Tests {@code
+   * startRate}, and then further rates while {@code hasNextStep} returns true.
+   */
   public static double findMaxRate(
-      double startRate, int maxStepCount, DoublePredicate isSustainable) {
-    double passedRate = 0;
-    double failedRate = Double.POSITIVE_INFINITY;
-    double growthFactor = 2;
+      double startRate, BooleanSupplier hasNextStep, DoublePredicate isWithinBounds) {
+    double highestPassedRate = 0;
+    double factor = Math.sqrt(MAX_FACTOR);
     double rate = startRate;
-    for (int step = 0; step < maxStepCount; step++) {
-      boolean isRepetition = rate == failedRate;
-      if (isSustainable.test(rate)) {
-        passedRate = rate;
-        if (isRepetition) {
-          failedRate = Double.POSITIVE_INFINITY;
-          growthFactor = RESUME_FACTOR;
-        }
-      } else if (isRepetition) {
-        break;
-      } else {
-        failedRate = rate;
+    boolean previousStepPassed = false;
+    do {
+      boolean passed = isWithinBounds.test(rate);
+      if (passed) {
+        highestPassedRate = rate;
+        factor = previousStepPassed ? Math.min(factor * factor, MAX_FACTOR) : factor;
+      } else if (highestPassedRate > 0) {
+        factor = Math.max(Math.sqrt(factor), MIN_FACTOR);
       }
-      if (Double.isInfinite(failedRate)) {
-        rate = passedRate * growthFactor;
-      } else if (passedRate == 0) {
-        rate = failedRate / 2;
-      } else {
-        rate =
-            failedRate / passedRate <= PRECISION_FACTOR
-                ? failedRate
-                : Math.sqrt(passedRate * failedRate);
-      }
-    }
-    return passedRate;
+      previousStepPassed = passed;
+      rate = highestPassedRate > 0 ? highestPassedRate * factor : rate / factor;
+    } while (hasNextStep.getAsBoolean());
+    return highestPassedRate;
   }
 }

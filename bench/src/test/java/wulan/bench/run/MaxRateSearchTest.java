@@ -3,29 +3,35 @@ package wulan.bench.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.constraints.IntRange;
+import java.util.function.DoublePredicate;
 import org.junit.jupiter.api.Test;
 
 class MaxRateSearchTest {
-  @Property
-  void findsTheLimitWithinTenPercent(@ForAll @IntRange(min = 20, max = 30_000) int limit) {
-    assertThat(MaxRateSearch.findMaxRate(500, 12, rate -> rate <= limit))
-        .isBetween(limit / 1.1, (double) limit);
+  private final AtomicInteger stepCount = new AtomicInteger(1);
+
+  @Test
+  void convergesFromBelow() {
+    assertThat(findMaxRate(500, rate -> rate <= 7000)).isBetween(7000 / 1.05, 7000.0);
   }
 
   @Test
-  void continuesPastOneSpuriousFailure() {
-    AtomicInteger stepCount = new AtomicInteger();
-    double maxRate =
-        MaxRateSearch.findMaxRate(
-            500, 14, rate -> stepCount.incrementAndGet() != 2 && rate <= 1800);
-    assertThat(maxRate).isBetween(1800 / 1.1, 1800.0);
+  void convergesFromAbove() {
+    assertThat(findMaxRate(500, rate -> rate <= 70)).isBetween(70 / 1.05, 70.0);
+  }
+
+  @Test
+  void exceedsRatesThatFailedWhileTheServerWasCold() {
+    assertThat(findMaxRate(500, rate -> rate <= (stepCount.get() < 6 ? 510 : 1000)))
+        .isBetween(1000 / 1.05, 1000.0);
   }
 
   @Test
   void returnsZeroIfNoRatePasses() {
-    assertThat(MaxRateSearch.findMaxRate(500, 5, _ -> false)).isZero();
+    assertThat(findMaxRate(500, _ -> false)).isZero();
+  }
+
+  private double findMaxRate(double startRate, DoublePredicate isWithinBounds) {
+    return MaxRateSearch.findMaxRate(
+        startRate, () -> stepCount.getAndIncrement() < 16, isWithinBounds);
   }
 }
