@@ -73,7 +73,7 @@ final class Compilation {
     this.schema = compiler.getSchema();
     this.nestedPath = nestedPath;
     this.values = new ValueQueries(compiler);
-    this.patterns = new PatternQueries();
+    this.patterns = compiler.patterns;
   }
 
   static Query applyBoost(Query query, float boost) {
@@ -134,7 +134,7 @@ final class Compilation {
       case Fuzzy fuzzy ->
           compileLeaf(
               fuzzy.field(),
-              field -> PatternQueries.createFuzzyQuery(field, fuzzy.value(), fuzzy.fuzziness()));
+              field -> patterns.createFuzzyQuery(field, fuzzy.value(), fuzzy.fuzziness()));
       case Match match -> compileMatch(match);
       case MultiMatch match -> new MultiFieldMatch(this, match).compile();
       case QueryString queryString -> new QueryStringCompiler(this, queryString).compile();

@@ -95,7 +95,7 @@ class FieldMatch extends QueryBuilder {
   /** Returns the query for one analyzed term. */
   Query createTermQuery(Term term) {
     if (options.fuzziness() != null) {
-      return PatternQueries.createFuzzyQuery(field, term.text(), options.fuzziness());
+      return compilation.patterns.createFuzzyQuery(field, term.text(), options.fuzziness());
     }
     return PatternQueries.supportsPatterns(field)
         ? ValueQueries.createTermQuery(field, term.bytes())

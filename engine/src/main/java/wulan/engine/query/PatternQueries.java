@@ -2,6 +2,7 @@ package wulan.engine.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
@@ -27,7 +28,7 @@ import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
-/** Creates the prefix, wildcard, regexp and fuzzy queries of one compilation, in bounded memory. */
+/** Creates the prefix, wildcard, regexp and fuzzy queries of one search, in bounded memory. */
 final class PatternQueries {
   private static final int MAX_PATTERN_LENGTH =
       Integer.getInteger("wulan.query.max_pattern_length", 1000);
@@ -38,7 +39,11 @@ final class PatternQueries {
   private static final Pattern WILDCARD_LITERAL =
       Pattern.compile("[^\\\\?*]+|(\\\\.|[?*])", Pattern.DOTALL);
 
-  private long automatonBytes;
+  /** The automaton of a fuzzy term grows with the square of its length; this limits their sum. */
+  private static final long MAX_FUZZY_COST = 200_000;
+
+  private final AtomicLong automatonBytes = new AtomicLong();
+  private final AtomicLong fuzzyCost = new AtomicLong();
 
   static void checkLength(int length) {
     if (length > MAX_PATTERN_LENGTH) {
@@ -55,7 +60,7 @@ final class PatternQueries {
     return field.getType() == FieldType.TEXT || field.getType() == FieldType.KEYWORD;
   }
 
-  static Query createFuzzyQuery(SchemaField field, String value, Fuzziness fuzziness) {
+  Query createFuzzyQuery(SchemaField field, String value, Fuzziness fuzziness) {
     checkType(field, "fuzzy");
     if (value.length() > MAX_FUZZY_LENGTH) {
       throw WulanException.illegalArgument(
@@ -63,6 +68,12 @@ final class PatternQueries {
               + MAX_FUZZY_LENGTH
               + " characters, but had "
               + value.length());
+    }
+    if (fuzzyCost.addAndGet((long) value.length() * value.length()) > MAX_FUZZY_COST) {
+      throw WulanException.illegalArgument(
+          "the fuzzy terms are too complex: the squares of their lengths exceed "
+              + MAX_FUZZY_COST
+              + " in total");
     }
     return new FuzzyQuery(
         new Term(field.getPath(), field.toTerm(value)),
@@ -161,8 +172,7 @@ final class PatternQueries {
   }
 
   private Query countBytes(AutomatonQuery query) {
-    automatonBytes += query.ramBytesUsed();
-    if (automatonBytes > MAX_AUTOMATON_BYTES) {
+    if (automatonBytes.addAndGet(query.ramBytesUsed()) > MAX_AUTOMATON_BYTES) {
       throw WulanException.illegalArgument(
           "the query's patterns are too complex: they need more than "
               + MAX_AUTOMATON_BYTES

@@ -22,6 +22,9 @@ public final class QueryCompiler {
     IndexSearcher.setMaxClauseCount(wulan.api.query.Query.MAX_CLAUSE_COUNT);
   }
 
+  /** Shared by all compilations, so that its limits apply to the search as a whole. */
+  final PatternQueries patterns = new PatternQueries();
+
   private final String indexName;
   private final IndexSchema schema;
   private final long nowMillis;

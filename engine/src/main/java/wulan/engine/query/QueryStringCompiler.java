@@ -157,7 +157,7 @@ final class QueryStringCompiler extends QueryParser {
     return createPerField(
         field,
         target ->
-            PatternQueries.createFuzzyQuery(
+            compilation.patterns.createFuzzyQuery(
                 target, QuerySyntax.normalize(compilation, target, options, text), fuzziness));
   }
 

@@ -60,7 +60,7 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
         fields,
         1,
         field ->
-            PatternQueries.createFuzzyQuery(
+            compilation.patterns.createFuzzyQuery(
                 field, QuerySyntax.normalize(compilation, field, options, text), fuzziness));
   }
 

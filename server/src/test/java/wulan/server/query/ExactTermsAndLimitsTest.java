@@ -139,6 +139,12 @@ class ExactTermsAndLimitsTest {
 
   @Test
   void refusesPatternsWithHugeAutomata() {
+    String fuzzyFilter = "{'fuzzy': {'tags': '" + "a".repeat(200) + "'}}";
+    checkRefusal(
+        "{'aggs': {'a': {'filters': {'filters': ["
+            + String.join(",", Collections.nCopies(6, fuzzyFilter))
+            + "]}}}}",
+        "too complex");
     checkRefusal("{'query': {'regexp': {'tags': '((a{1000}){1000}){1000}'}}}", "too complex");
     checkRefusal("{'query': {'regexp': {'tags': '[ab]*a[ab]{40}'}}}", "effort");
     checkRefusal("{'query': {'wildcard': {'tags': '*a" + "?".repeat(40) + "'}}}", "effort");
