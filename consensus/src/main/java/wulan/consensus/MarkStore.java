@@ -27,6 +27,9 @@ import wulan.runtime.WulanException;
  * ends before one of its marks has an old disk.
  */
 public final class MarkStore {
+  /** The failure type of a read from a holder whose file was corrupt. */
+  static final String MARKS_LOST = "witness_marks_lost_exception";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkStore.class);
 
   /** Each record holds all marks, so the file is rewritten only to bound its size. */
@@ -91,9 +94,7 @@ public final class MarkStore {
     StoredMark mark = marks.get(voter.id());
     if (!complete && mark == null) {
       throw new WulanException(
-          503,
-          "witness_marks_lost_exception",
-          "the mark of " + voter.id() + " was in a corrupt file");
+          503, MARKS_LOST, "the mark of " + voter.id() + " was in a corrupt file");
     }
     return new Mark(
         runtime.getIdentity().id(),

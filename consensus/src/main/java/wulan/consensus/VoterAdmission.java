@@ -72,6 +72,7 @@ final class VoterAdmission {
   private final Map<NodeAddress, Status> statuses = new TreeMap<>();
   private final Map<Member, Long> marks = new LinkedHashMap<>();
   private final Set<List<Object>> pendingCalls = new HashSet<>();
+  private final Set<NodeAddress> holdersWithLostMarks = new HashSet<>();
   private @Nullable LogCopy logCopy;
   private boolean admitted;
   private long startNanos;
@@ -179,7 +180,12 @@ final class VoterAdmission {
                     onReply.accept(reply);
                     evaluateReplies();
                   },
-                  _ -> pendingCalls.remove(callKey)));
+                  failure -> {
+                    pendingCalls.remove(callKey);
+                    if (failure.hasType(MarkStore.MARKS_LOST)) {
+                      holdersWithLostMarks.add(address);
+                    }
+                  }));
     }
   }
 
@@ -329,7 +335,10 @@ final class VoterAdmission {
     return 2 * missingVoters.size() < configuration.voters().size()
         && missingVoters.stream().allMatch(voter -> statuses.containsKey(voter.address()))
         && listUnreadHolders(startTargets).stream()
-            .allMatch(holder -> answeredAddresses.contains(holder.address()))
+            .allMatch(
+                holder ->
+                    answeredAddresses.contains(holder.address())
+                        || holdersWithLostMarks.contains(holder.address()))
         && !storage.isDamaged()
         && getHighestMark() <= startSequence;
   }

@@ -53,6 +53,11 @@ public final class SimulatedDisk {
     operationsUntilPowerLoss = operationCount;
   }
 
+  /** Inverts one byte of a simulated file, both in the page cache and on the medium. */
+  public static void corruptByte(DiskFile file, long position) {
+    ((SimulatedFile) file).flipByte(position);
+  }
+
   /** Returns a disk with the current content, all of it durable: a backup to restore later. */
   public SimulatedDisk copy() {
     SimulatedDisk copy = new SimulatedDisk();

@@ -81,6 +81,14 @@ final class SimulatedFile implements DiskFile {
   @Override
   public void close() {}
 
+  void flipByte(long position) {
+    content[(int) position] ^= (byte) 0xFF;
+    byte[] durableBlock = durableBlocks.get((int) (position / BLOCK_BYTES));
+    if (durableBlock != null) {
+      durableBlock[(int) (position % BLOCK_BYTES)] ^= (byte) 0xFF;
+    }
+  }
+
   byte[] copyContent() {
     return Arrays.copyOf(content, size);
   }

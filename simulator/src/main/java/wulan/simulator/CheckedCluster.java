@@ -31,6 +31,7 @@ import wulan.simulator.cluster.ClusterHealth;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.NodeSupervisor;
 import wulan.simulator.history.ClientHistory;
 import wulan.state.ClusterSettings;
@@ -48,6 +49,9 @@ final class CheckedCluster {
   private static final Logger LOG = LoggerFactory.getLogger(CheckedCluster.class);
   private static final long RECOVERY_TIMEOUT_NANOS = Nanos.ofSeconds(180);
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(50);
+
+  /** Longer than an election and the longest timeout of the failure detector. */
+  private static final long FAILOVER_TIMEOUT_NANOS = Nanos.ofSeconds(15);
 
   /** Longer than the master waits for absent in-sync copies. */
   private static final long OPERATOR_DELAY_NANOS = Nanos.ofSeconds(45);
@@ -141,6 +145,22 @@ final class CheckedCluster {
     waitUntilSolved(this::findLeakedResource);
   }
 
+  /**
+   * After {@link #verifyPromises}: checks that replicated indices serve while one node stays away.
+   */
+  void verifyAvailabilityWithout(SimulatedNode node, List<IndexMetadata> indices) {
+    supervisor.holdNode(node);
+    node.getMachine().losePower();
+    simulation.runFor(FAILOVER_TIMEOUT_NANOS);
+    for (IndexMetadata index : indices) {
+      if (requireNonNull(checker.getLatestState().getIndex(index.uuid())).metadata().replicaCount()
+          > 0) {
+        probeIndex(index);
+      }
+    }
+    checker.checkHistory(history);
+  }
+
   /** Acts as the operator for the shards that have lost every in-sync copy. */
   private void acceptDataLoss() {
     simulation.tryRunUntil(
@@ -160,21 +180,21 @@ final class CheckedCluster {
    * Requires every node to serve every kind of request, and every copy to hold the same documents.
    */
   private void probeIndex(IndexMetadata index) {
+    List<NodeProcess> processes = cluster.listProcesses();
     Map<ShardId, String> idsByShard = findIdsByShard(index);
     idsByShard.keySet().removeIf(shardId -> !checker.isChecked(shardId));
     List<String> ids = List.copyOf(idsByShard.values());
     documents.takeFailures();
-    cluster
-        .listProcesses()
-        .forEach(process -> documents.indexDocuments(process, index, ids, WriteOptions.DEFAULT));
+    processes.forEach(
+        process -> documents.indexDocuments(process, index, ids, WriteOptions.DEFAULT));
     waitUntilAnswered();
     documents.refreshShards(
-        cluster.drawElement(cluster.listProcesses()),
+        cluster.drawElement(processes),
         index,
         ids,
         () -> idsByShard.keySet().forEach(this::checkConvergence));
     waitUntilAnswered();
-    for (NodeProcess process : cluster.listProcesses()) {
+    for (NodeProcess process : processes) {
       documents.getDocuments(process, index, ids);
       if (ids.size() == index.shardCount()) {
         documents.searchIndex(

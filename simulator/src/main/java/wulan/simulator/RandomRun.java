@@ -13,6 +13,7 @@ import wulan.simulation.Simulation;
 import wulan.simulator.client.RandomWorkload;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.FaultInjector;
 
 /** The run of one seed, which determines the cluster, the workload, the faults and every delay. */
@@ -89,6 +90,11 @@ final class RandomRun {
     simulation.runFor(random.nextLong(Nanos.ofSeconds(2)));
     workload.stop();
     checked.verifyPromises(workload::listIndices);
+    SimulatedNode lostNode = cluster.drawElement(cluster.listNodes());
+    if (random.nextInt(4) == 0
+        && !(lostNode.isMasterEligible() && cluster.getShape().masterCount() == 1)) {
+      checked.verifyAvailabilityWithout(lostNode, workload.listIndices());
+    }
     faults.listMessageKinds().forEach(kind -> checked.history.countEvent("runs that sent " + kind));
     checked
         .checker

@@ -2,6 +2,7 @@ package wulan.coordinator.cluster;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.master.protocol.DeltaCodec;
 import wulan.master.protocol.DeltaHistory;
 import wulan.master.protocol.Publication;
 import wulan.runtime.Lane;
@@ -10,8 +11,6 @@ import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
-import wulan.runtime.codec.Codec;
-import wulan.runtime.codec.RecordCodec;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
@@ -21,7 +20,7 @@ import wulan.state.StateDelta;
  * loop. Stops the node if a delta does not continue its hash chain. State loop only, unless noted.
  */
 final class StateApplier {
-  private static final Codec<StateDelta> DELTA_CODEC = RecordCodec.of(StateDelta.class);
+
   private static final long MAX_HISTORY_BYTES = 2L << 20;
 
   /** Asks a witness for the deltas after {@code version}; it answers with a publication. */
@@ -118,7 +117,7 @@ final class StateApplier {
         index++) {
       long startNanos = lane.scheduler().getNanos();
       byte[] bytes = deltas.deltas().get((int) index);
-      StateDelta delta = DELTA_CODEC.decode(bytes);
+      StateDelta delta = DeltaCodec.decodeDelta(bytes);
       if (delta.previousHash() != state.hash()) {
         runtime.halt("delta " + delta.version() + " does not continue this node's cluster state");
         return;

@@ -8,10 +8,10 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.master.protocol.DeltaCodec;
 import wulan.master.protocol.Publication;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.codec.RecordCodec;
 import wulan.simulation.SimulatedNetwork;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
@@ -92,8 +92,8 @@ class PublicationTest {
     Node node = cluster.dataNodes.getFirst();
     ClusterState state = node.getState();
     byte[] delta =
-        RecordCodec.of(StateDelta.class)
-            .encode(new StateDelta(state.term(), state.version() + 1, state.hash() + 1, List.of()));
+        DeltaCodec.encodeDelta(
+            new StateDelta(state.term(), state.version() + 1, state.hash() + 1, List.of()));
     cluster
         .awaitLeader()
         .runtime

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import wulan.consensus.LogEntry;
 import wulan.consensus.Snapshot;
+import wulan.master.protocol.DeltaCodec;
 import wulan.master.protocol.DeltaHistory;
 import wulan.master.protocol.SnapshotCodec;
 import wulan.runtime.codec.Codec;
@@ -59,7 +60,7 @@ final class CommittedState {
         entry.data().length == 0 ? List.of() : ENTRY_CODEC.decode(entry.data()).changes();
     StateDelta delta = new StateDelta(entry.term(), entry.index(), state.hash(), changes);
     state = state.apply(delta);
-    history.addDelta(delta.version(), RecordCodec.of(StateDelta.class).encode(delta));
+    history.addDelta(delta.version(), DeltaCodec.encodeDelta(delta));
     bytesSinceSnapshot += entry.data().length;
   }
 

@@ -26,6 +26,7 @@ import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
 
 /**
  * The control plane of a master-eligible node: a Raft voter on the control loop, and on the state
@@ -171,11 +172,7 @@ public final class MasterService {
     }
     if (state.nodes() != witnessedState.nodes() || state.term() != witnessedState.term()) {
       witnessedState = state;
-      List<Member> witnesses =
-          state.nodes().values().stream()
-              .filter(node -> node.dataNode() && node.online())
-              .map(node -> new Member(node.id(), node.address()))
-              .toList();
+      List<Member> witnesses = listWitnesses(state);
       controlLoop.execute(() -> raft.setWitnesses(state.term(), witnesses));
     }
     if (committed.takeSnapshotDue()) {
@@ -188,6 +185,21 @@ public final class MasterService {
               }));
     }
     runInTerm(MasterTerm::handleCommit);
+  }
+
+  /**
+   * Returns the online data nodes. If all of them are masters, the other masters are added: one
+   * failure could otherwise leave a voter with neither a witness nor all other voters.
+   */
+  private static List<Member> listWitnesses(ClusterState state) {
+    List<NodeInfo> onlineNodes = state.nodes().values().stream().filter(NodeInfo::online).toList();
+    List<NodeInfo> dataNodes = onlineNodes.stream().filter(NodeInfo::dataNode).toList();
+    boolean onlyMastersHoldData =
+        !dataNodes.isEmpty() && dataNodes.stream().allMatch(NodeInfo::masterEligible);
+    return onlineNodes.stream()
+        .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
+        .map(node -> new Member(node.id(), node.address()))
+        .toList();
   }
 
   /** Moves Raft's events from the control loop to the state loop, in order. */

@@ -41,6 +41,9 @@ import wulan.state.StateChange;
  * next version. A batch that changes nothing adds no version: a quorum only confirms the term.
  */
 final class MasterTerm implements MasterContext {
+  /** Every version costs a message to each node, so a large cluster gets fewer and larger ones. */
+  private static final long BATCH_INTERVAL_NANOS_PER_NODE = 50_000;
+
   /** The parts of {@link MasterService} that outlive a term. */
   record Dependencies(
       NodeRuntime runtime,
@@ -64,6 +67,7 @@ final class MasterTerm implements MasterContext {
   private ComponentChain components = new ComponentChain(List.of());
   private boolean batchInFlight = true;
   private boolean batchScheduled;
+  private long nextBatchNanos;
   private boolean proposalNeeded;
   private boolean masterNamed;
   private boolean ended;
@@ -251,11 +255,17 @@ final class MasterTerm implements MasterContext {
   private void scheduleBatch() {
     if (!batchScheduled) {
       batchScheduled = true;
-      scheduler.execute(
+      Runnable batch =
           () -> {
             batchScheduled = false;
             runBatch();
-          });
+          };
+      long delayNanos = nextBatchNanos - scheduler.getNanos();
+      if (delayNanos > 0) {
+        scheduler.schedule(delayNanos, batch);
+      } else {
+        scheduler.execute(batch);
+      }
     }
   }
 
@@ -282,6 +292,7 @@ final class MasterTerm implements MasterContext {
     RaftNode raft = dependencies.raft();
     if (!builder.getChanges().isEmpty() || proposalNeeded) {
       batchInFlight = true;
+      nextBatchNanos = scheduler.getNanos() + state.nodes().size() * BATCH_INTERVAL_NANOS_PER_NODE;
       proposalNeeded = false;
       byte[] data = CommittedState.encodeChanges(builder.getChanges());
       controlLoop.execute(() -> raft.propose(term, data));

@@ -2,7 +2,6 @@ package wulan.simulator.fault;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -70,13 +69,12 @@ final class DestructiveFaults {
     addFault(faults, "old disk", this::restoreBackup);
     addFault(faults, "corrupt WAL", this::corruptWal);
     addFault(faults, "corrupt store", node -> corruptFile(node, MemoryEngine.DIRECTORY_NAME));
+    addFault(faults, "corrupt Raft log", node -> corruptMetadata(node, "raft"));
     addFault(
         faults,
-        "corrupt Raft log",
-        node -> {
-          supervisor.expectCorruptRaftLog(node);
-          return corruptFile(node, "raft");
-        });
+        "corrupt metadata file",
+        node ->
+            corruptMetadata(node, cluster.drawElement(List.of("cluster", "witness", "master"))));
   }
 
   /**
@@ -123,8 +121,14 @@ final class DestructiveFaults {
   private Runnable replaceDisk(String name, SimulatedNode node, Replacement replacement) {
     LOG.warn("{} gets a {} (detectable: {})", node, name, replacement.detectable);
     eventCounter.accept(name + (node.isMasterEligible() ? " on a master" : " on a data node"));
-    node.getMachine().kill();
-    node.getMachine().replaceDisk(replacement.disk);
+    // A dedicated data node can run on with its corrupt block, until it reads it or restarts.
+    if (replacement.disk != node.getMachine().getDisk()
+        || node.isMasterEligible()
+        || !name.equals("corrupt WAL")
+        || random.nextBoolean()) {
+      node.getMachine().kill();
+      node.getMachine().replaceDisk(replacement.disk);
+    }
     masterRecovering = node.isMasterEligible();
     dataNodeRecovering |= node.isDataNode();
     checker
@@ -168,7 +172,7 @@ final class DestructiveFaults {
     NodeProcess process = node.findProcess();
     ReplicationService replication =
         process == null ? null : process.services().getReplicationService();
-    SimulatedDisk disk = node.getMachine().getDisk().copy();
+    SimulatedDisk disk = node.getMachine().getDisk();
     Disk directory = disk.getRoot().openDirectory("wal");
     List<String> names =
         directory.listFiles().stream().filter(name -> name.startsWith("segment-")).toList();
@@ -181,15 +185,21 @@ final class DestructiveFaults {
     if (blockCount == 0) {
       return null;
     }
-    flipByte(file, random.nextLong(blockCount) * BLOCK_BYTES + random.nextInt(64));
+    SimulatedDisk.corruptByte(file, random.nextLong(blockCount) * BLOCK_BYTES + random.nextInt(64));
     long durableSegment = Positions.getSegment(replication.createNodeReport().walPosition());
     return new Replacement(
         disk, Long.parseLong(name.substring("segment-".length())) < durableSegment);
   }
 
+  private @Nullable Replacement corruptMetadata(SimulatedNode node, String directoryName)
+      throws IOException {
+    supervisor.expectCorruptMetadata(node);
+    return corruptFile(node, directoryName);
+  }
+
   private @Nullable Replacement corruptFile(SimulatedNode node, String directoryName)
       throws IOException {
-    SimulatedDisk disk = node.getMachine().getDisk().copy();
+    SimulatedDisk disk = node.getMachine().getDisk();
     Disk directory = disk.getRoot().openDirectory(directoryName);
     DiskFile file =
         directory.listFiles().isEmpty()
@@ -198,12 +208,7 @@ final class DestructiveFaults {
     if (file == null || file.getSize() == 0) {
       return null;
     }
-    flipByte(file, random.nextLong(file.getSize()));
+    SimulatedDisk.corruptByte(file, random.nextLong(file.getSize()));
     return new Replacement(disk, true);
-  }
-
-  private static void flipByte(DiskFile file, long position) throws IOException {
-    file.write(position, ByteBuffer.wrap(new byte[] {(byte) ~file.read(position, 1)[0]}));
-    file.sync();
   }
 }

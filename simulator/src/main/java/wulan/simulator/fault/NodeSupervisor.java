@@ -20,7 +20,7 @@ public final class NodeSupervisor {
   private final List<SimulatedNode> heldNodes = new ArrayList<>();
   private final Set<SimulatedNode> nodesWithDiskErrors = new LinkedHashSet<>();
 
-  private final Set<SimulatedNode> nodesWithCorruptRaftLog = new LinkedHashSet<>();
+  private final Set<SimulatedNode> nodesWithCorruptMetadata = new LinkedHashSet<>();
 
   public NodeSupervisor(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -48,8 +48,8 @@ public final class NodeSupervisor {
   }
 
   /** Permits {@code node} to refuse to start; its disk is then replaced, as an operator would. */
-  void expectCorruptRaftLog(SimulatedNode node) {
-    nodesWithCorruptRaftLog.add(node);
+  void expectCorruptMetadata(SimulatedNode node) {
+    nodesWithCorruptMetadata.add(node);
   }
 
   private void startNode(SimulatedNode node) {
@@ -59,7 +59,7 @@ public final class NodeSupervisor {
             || (nodesWithDiskErrors.contains(node) && haltReason.contains("IOException")),
         () -> node + " halted: " + haltReason);
     if (node.isDiskUnreadable()) {
-      Checks.check(nodesWithCorruptRaftLog.contains(node), () -> node + " cannot read its disk");
+      Checks.check(nodesWithCorruptMetadata.contains(node), () -> node + " cannot read its disk");
       node.getMachine().replaceDisk(new SimulatedDisk());
     }
     if (!heldNodes.contains(node)) {
