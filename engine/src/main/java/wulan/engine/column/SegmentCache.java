@@ -20,7 +20,9 @@ final class SegmentCache {
     final byte[] key;
     final Object value;
     final long byteCount;
-    boolean recentlyUsed = true;
+
+    /** False at first, so that a value that is needed only once leaves at the next sweep. */
+    boolean recentlyUsed;
 
     Entry(int hash, byte[] key, Object value, long byteCount) {
       this.hash = hash;

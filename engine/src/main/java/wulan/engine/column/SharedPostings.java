@@ -1,5 +1,6 @@
 package wulan.engine.column;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.tail.ArrayLeaf;
 
@@ -26,12 +27,23 @@ final class SharedPostings extends TermPostings {
 
   @Override
   public void retainIn(long[] docs, int wordCount) {
-    retainListed(
-        docs, wordCount, postings.entries(), postings.start(), postings.end(), postings.stride());
+    long[] docSet = postings.docSet();
+    if (docSet == null) {
+      retainListed(
+          docs, wordCount, postings.entries(), postings.start(), postings.end(), postings.stride());
+    } else {
+      int length = Math.min(wordCount, docSet.length);
+      DocBits.intersect(docs, docSet, length);
+      Arrays.fill(docs, length, wordCount, 0);
+    }
   }
 
   @Override
   public void addTo(long[] docs, int wordCount) {
+    if (postings.docSet() != null) {
+      DocBits.unite(docs, postings.docSet(), Math.min(wordCount, postings.docSet().length));
+      return;
+    }
     int[] entries = postings.entries();
     for (int index = postings.start(); index < postings.end(); index += postings.stride()) {
       DocBits.add(docs, entries[index]);

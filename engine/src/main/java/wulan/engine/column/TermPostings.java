@@ -71,7 +71,7 @@ public abstract sealed class TermPostings permits DecodedPostings, SharedPosting
   /** Removes from {@code docs} the documents without the term. */
   public abstract void retainIn(long[] docs, int wordCount);
 
-  /** Adds the documents with the term to {@code docs}. */
+  /** Adds the documents with the term to {@code docs}, and any bits past the segment's end. */
   public abstract void addTo(long[] docs, int wordCount);
 
   /**

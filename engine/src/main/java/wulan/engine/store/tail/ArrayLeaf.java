@@ -18,8 +18,11 @@ public interface ArrayLeaf {
   /**
    * The ascending doc IDs {@code entries[start]}, {@code entries[start + stride]} and so on, before
    * the index {@code end}.
+   *
+   * @param docSet for a frequent keyword, the same documents as bits; it can end before the last
+   *     word of the leaf, and its bits from {@code maxDoc} on are undefined
    */
-  record Postings(int[] entries, int start, int end, int stride) {
+  record Postings(int[] entries, int start, int end, int stride, long @Nullable [] docSet) {
     public int getCount() {
       return (end - start) / stride;
     }

@@ -2,6 +2,8 @@ package wulan.engine.store.tail;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The postings of one field, as a contiguous list for each term in one pool of ints. A full list is
@@ -19,7 +21,17 @@ final class PostingLists {
 
   private static final VarHandle LIST = MethodHandles.arrayElementVarHandle(long[].class);
 
+  private static final VarHandle DOC_SET = MethodHandles.arrayElementVarHandle(long[][].class);
+
+  /** A list without frequencies also has a bit set from this length on. */
+  private static final int MIN_DOC_SET_COUNT = 32;
+
   private final int entryLength;
+
+  /** For each term ID, null or the list's documents as bits, up to its last document. */
+  private volatile long[][] docSets = new long[0][];
+
+  private long docSetBytes;
 
   /** For each term ID, the list's address in the high half and its entry count in the low half. */
   private volatile long[] lists = new long[4];
@@ -37,6 +49,12 @@ final class PostingLists {
 
   long getList(int termId) {
     return (long) LIST.getAcquire(lists, termId);
+  }
+
+  /** Returns null for a short list or one with frequencies. Can include unpublished documents. */
+  long @Nullable [] findDocSet(int termId) {
+    long[][] sets = docSets;
+    return termId < sets.length ? (long[]) DOC_SET.getAcquire(sets, termId) : null;
   }
 
   int[] getPool() {
@@ -100,11 +118,36 @@ final class PostingLists {
       entries[address + length + 1] = position;
     }
     LIST.setRelease(lists, termId, (long) address << Integer.SIZE | (entryCount + 1));
+    if (entryLength == 1 && entryCount + 1 >= MIN_DOC_SET_COUNT) {
+      addToDocSet(termId, doc, address, entryCount);
+    }
     return true;
   }
 
   long getMemoryBytes() {
-    return (long) Long.BYTES * lists.length + (long) Integer.BYTES * pool.length;
+    return docSetBytes + (long) Long.BYTES * lists.length + (long) Integer.BYTES * pool.length;
+  }
+
+  /**
+   * {@code doc} is the last entry of the list at {@code address}, after {@code previousCount}
+   * others.
+   */
+  private void addToDocSet(int termId, int doc, int address, int previousCount) {
+    long[] words = findDocSet(termId);
+    if (words != null && doc >> 6 < words.length) {
+      words[doc >> 6] |= 1L << doc;
+      return;
+    }
+    long[] grown = new long[(doc >> 6) * 2 + 2];
+    int[] entries = pool;
+    for (int index = address; index <= address + previousCount; index++) {
+      grown[entries[index] >> 6] |= 1L << entries[index];
+    }
+    if (termId >= docSets.length) {
+      docSets = Arrays.copyOf(docSets, 2 * termId + 2);
+    }
+    docSetBytes += (long) Long.BYTES * (grown.length - (words == null ? 0 : words.length));
+    DOC_SET.setRelease(docSets, termId, grown);
   }
 
   private void addRepeat(int start, int end, int position) {

@@ -18,7 +18,8 @@ final class TailTerms extends Terms {
   /** The sums over the field's visible documents. */
   record Statistics(int docCount, long postingCount, long occurrenceCount) {}
 
-  private static final ArrayLeaf.Postings NO_POSTINGS = new ArrayLeaf.Postings(new int[0], 0, 0, 1);
+  private static final ArrayLeaf.Postings NO_POSTINGS =
+      new ArrayLeaf.Postings(new int[0], 0, 0, 1, null);
 
   private final TermDictionary.View dictionary;
   private final PostingLists lists;
@@ -53,7 +54,8 @@ final class TailTerms extends Terms {
     if (pool[end - entryLength] >= docLimit) {
       end = TailPostings.findEntry(pool, start, end, entryLength, docLimit);
     }
-    return new ArrayLeaf.Postings(pool, start, end, entryLength);
+    return new ArrayLeaf.Postings(
+        pool, start, end, entryLength, entryLength == 1 ? lists.findDocSet(termId) : null);
   }
 
   @Override

@@ -1,0 +1,42 @@
+package wulan.engine.column;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.util.SloppyMath;
+
+class DistanceBoundsTest {
+  /** Points are from centimeters to half the globe apart, at the poles and the antimeridian too. */
+  @Property(tries = 200)
+  void neverContradictsLucenesDistance(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    double latitude = Math.clamp(random.nextDouble(-100, 100), -90, 90);
+    double longitude = Math.clamp(random.nextDouble(-200, 200), -180, 180);
+    DistanceBounds bounds = new DistanceBounds(latitude, longitude);
+    for (int i = 0; i < 500; i++) {
+      double spread = Math.pow(10, random.nextDouble(-7, 2.5));
+      long point =
+          (long)
+                      GeoEncodingUtils.encodeLatitude(
+                          Math.clamp(latitude + random.nextDouble(-spread, spread), -90, 90))
+                  << 32
+              | (GeoEncodingUtils.encodeLongitude(
+                      Math.IEEEremainder(longitude + random.nextDouble(-spread, spread), 360))
+                  & 0xFFFFFFFFL);
+      double meters =
+          SloppyMath.haversinMeters(
+              latitude,
+              longitude,
+              DistanceBounds.decodeLatitude(point),
+              DistanceBounds.decodeLongitude(point));
+      assertThat(bounds.computeLowerBound(point))
+          .isLessThanOrEqualTo(DistanceBounds.computeOuterLimit(meters));
+      assertThat(bounds.computeUpperBound(point))
+          .isGreaterThanOrEqualTo(DistanceBounds.computeInnerLimit(meters));
+      assertThat(point).isBetween(bounds.computeMinPoint(meters), bounds.computeMaxPoint(meters));
+    }
+  }
+}

@@ -1,0 +1,282 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wulan.runtime.Json;
+
+/**
+ * The search endpoints on three nodes, and the ways in which they differ from OpenSearch on
+ * purpose.
+ */
+class SearchApiTest {
+  private static final int NODE_COUNT = 3;
+  private static final int DOCUMENT_COUNT = 240;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, NODE_COUNT);
+    createIndex(cluster, "listings", 1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  /**
+   * Document {@code i} has the price {@code i % 3}, the seller {@code s(i % 7)} and the address
+   * {@code 10.0.0.i}.
+   */
+  private static void createIndex(TestCluster target, String name, int replicaCount) {
+    target.sendOk(
+        "PUT",
+        "/" + name,
+        """
+        {"settings": {"number_of_shards": 6, "number_of_replicas": %d},
+         "mappings": {"properties": {"title": {"type": "text"}, "price": {"type": "long"},
+           "seller": {"type": "keyword"}, "address": {"type": "ip"}, "time": {"type": "date"}}}}"""
+            .formatted(replicaCount));
+    target.waitForGreen();
+    writeDocuments(target, name, IntStream.range(0, DOCUMENT_COUNT));
+  }
+
+  private static void writeDocuments(TestCluster target, String name, IntStream ids) {
+    String bulk =
+        ids.mapToObj(
+                id ->
+                    """
+        {"index": {"_id": "%d"}}
+        {"title": "%s", "price": %d, "seller": "s%d", "address": "10.0.0.%d", "time": "2025-01-0%d"}
+        """
+                        .formatted(
+                            id,
+                            id % 10 == 0 ? "sepeda lipat" : "sepeda",
+                            id % 3,
+                            id % 7,
+                            id,
+                            1 + id % 9))
+            .collect(Collectors.joining());
+    assertThat(
+            target
+                .sendOk("POST", "/" + name + "/_bulk?refresh=true", bulk)
+                .get("errors")
+                .asBoolean())
+        .isFalse();
+  }
+
+  private static JsonNode search(String body) {
+    return cluster.sendOk("POST", "/listings/_search", body);
+  }
+
+  private static List<String> listIds(JsonNode response) {
+    return response.at("/hits/hits").valueStream().map(hit -> hit.get("_id").asText()).toList();
+  }
+
+  @Test
+  void pagesOverTiesInTheSameOrderOnEveryCopy() {
+    createIndex(cluster, "ties", 1);
+    // Edits and a merge give the copies other doc IDs than their documents had at first.
+    writeDocuments(cluster, "ties", IntStream.range(0, DOCUMENT_COUNT).filter(id -> id % 4 == 0));
+    cluster.sendOk("POST", "/ties/_forcemerge?max_num_segments=1", null);
+    writeDocuments(cluster, "ties", IntStream.range(0, DOCUMENT_COUNT).filter(id -> id % 5 == 0));
+    for (String sort : List.of("\"price\"", "{\"seller\": \"desc\"}", "\"_score\"")) {
+      List<String> pagedIds = new ArrayList<>();
+      for (int page = 0; page < DOCUMENT_COUNT / 20; page++) {
+        pagedIds.addAll(
+            listIds(
+                cluster.sendOk(
+                    page % NODE_COUNT,
+                    "POST",
+                    "/ties/_search?preference=" + (page % 2 == 0 ? "_primary" : "_replica"),
+                    "{\"sort\": [%s], \"from\": %d, \"size\": 20}".formatted(sort, 20 * page))));
+      }
+      assertThat(pagedIds)
+          .hasSize(DOCUMENT_COUNT)
+          .doesNotHaveDuplicates()
+          .isEqualTo(
+              listIds(
+                  cluster.sendOk(
+                      "POST", "/ties/_search", "{\"sort\": [%s], \"size\": 500}".formatted(sort))));
+    }
+  }
+
+  @Test
+  void reportsMissingShardsAndRefusesToHideThem(@TempDir Path directory) throws Exception {
+    try (TestCluster damaged = new TestCluster(directory, NODE_COUNT)) {
+      createIndex(damaged, "single", 0);
+      String scrollId =
+          damaged.sendOk("POST", "/single/_search?scroll=1m", null).get("_scroll_id").asText();
+      damaged.stopNode(2);
+      JsonNode response = damaged.sendOk("POST", "/single/_search?size=500", null);
+      JsonNode shards = response.get("_shards");
+      assertThat(shards.get("failed").asInt())
+          .isPositive()
+          .isEqualTo(shards.get("failures").size());
+      assertThat(shards.get("failed").asInt() + shards.get("successful").asInt()).isEqualTo(6);
+      assertThat(shards.get("failures"))
+          .allSatisfy(failure -> assertThat(failure.at("/reason/reason").asText()).isNotEmpty());
+      assertThat(listIds(response)).hasSize(response.at("/hits/total/value").asInt());
+      assertThat(damaged.sendOk("POST", "/single/_count", null).at("/_shards/failed"))
+          .isEqualTo(shards.get("failed"));
+      assertThat(
+              damaged
+                  .sendOk("POST", "/single/_search?filter_path=_shards.failed", null)
+                  .at("/_shards/failed"))
+          .isEqualTo(shards.get("failed"));
+      for (String path :
+          List.of(
+              "/single/_search?filter_path=hits.hits",
+              "/single/_search?filter_path=-_shards",
+              "/single/_count?filter_path=count",
+              "/single/_search?allow_partial_search_results=false",
+              "/single/_search?scroll=1m",
+              "/single/_search/point_in_time?keep_alive=1m",
+              "/_search/scroll?scroll=1m&scroll_id=" + scrollId)) {
+        assertThat(damaged.send("POST", path, null).status()).as(path).isEqualTo(503);
+      }
+      assertThat(
+              damaged
+                  .sendOk("POST", "/single/_msearch?filter_path=responses.status", "{}\n{}\n")
+                  .at("/responses/0/status")
+                  .asInt())
+          .isEqualTo(503);
+    }
+  }
+
+  @Test
+  void keepsAScrollAndAPointInTimeFreeOfLaterWrites() {
+    createIndex(cluster, "export", 1);
+    String pointInTime =
+        cluster
+            .sendOk("POST", "/export/_search/point_in_time?keep_alive=1m", null)
+            .get("pit_id")
+            .asText();
+    JsonNode page =
+        cluster.sendOk("POST", "/export/_search?scroll=1m&size=50&sort=address:desc", null);
+    cluster.sendOk(
+        "POST", "/export/_delete_by_query?refresh=true", "{\"query\": {\"term\": {\"price\": 1}}}");
+    String nextPage = "{\"scroll\": \"1m\", \"scroll_id\": " + page.get("_scroll_id") + "}";
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; !listIds(page).isEmpty(); i++) {
+      ids.addAll(listIds(page));
+      page = cluster.sendOk(i % NODE_COUNT, "POST", "/_search/scroll", nextPage);
+    }
+    assertThat(ids)
+        .isEqualTo(
+            IntStream.range(0, DOCUMENT_COUNT).mapToObj(Integer::toString).toList().reversed());
+    String body = "{\"pit\": {\"id\": \"" + pointInTime + "\"}}";
+    assertThat(cluster.sendOk(1, "POST", "/_search", body).at("/hits/total/value").asInt())
+        .isEqualTo(DOCUMENT_COUNT);
+    cluster.sendOk(2, "DELETE", "/_search/point_in_time", "{\"pit_id\": \"" + pointInTime + "\"}");
+    cluster.sendOk(2, "DELETE", "/_search/scroll/" + page.get("_scroll_id").asText(), null);
+    assertThat(cluster.send("POST", "/_search", body).status()).isEqualTo(404);
+    assertThat(cluster.send("POST", "/_search/scroll", nextPage).status()).isEqualTo(404);
+  }
+
+  @Test
+  void pagesWithSearchAfterOnEveryKindOfKey() {
+    for (String sort :
+        List.of(
+            "\"price\", \"_id\"",
+            "{\"_id\": \"desc\"}",
+            "{\"time\": \"desc\"}, \"address\"",
+            "\"seller\", {\"address\": \"desc\"}")) {
+      JsonNode all = search("{\"sort\": [%s], \"size\": 60}".formatted(sort));
+      JsonNode rest =
+          search(
+              "{\"sort\": [%s], \"size\": 30, \"search_after\": %s}"
+                  .formatted(sort, all.at("/hits/hits/29/sort")));
+      assertThat(listIds(rest)).as(sort).isEqualTo(listIds(all).subList(30, 60));
+    }
+    assertThat(search("{\"sort\": \"address\"}").at("/hits/hits/2/sort/0").asText())
+        .isEqualTo("10.0.0.2");
+  }
+
+  @Test
+  void scoresEqualDocumentsEquallyOnlyWithGlobalStatistics() {
+    String body = "{\"query\": {\"match\": {\"title\": \"lipat\"}}, \"size\": 50}";
+    assertThat(Set.copyOf(search(body).findValues("_score"))).hasSizeGreaterThan(1);
+    assertThat(
+            Set.copyOf(
+                cluster
+                    .sendOk("POST", "/listings/_search?search_type=dfs_query_then_fetch", body)
+                    .findValues("_score")))
+        .hasSize(1);
+  }
+
+  @Test
+  void appliesMinScoreToFacetsButNotThePostFilter() {
+    JsonNode response =
+        search(
+            """
+        {"query": {"bool": {"must": {"match_all": {}}, "should": {"term": {"seller": "s0"}}}}, "min_score": 1.5,
+         "post_filter": {"term": {"price": 0}}, "aggs": {"count": {"value_count": {"field": "price"}}}}""");
+    assertThat(response.at("/aggregations/count/value").asInt()).isEqualTo(35);
+    assertThat(response.at("/hits/total/value").asInt()).isEqualTo(12);
+  }
+
+  @Test
+  void collapsesAcrossShardsWithInnerHits() {
+    JsonNode response =
+        search(
+            """
+        {"sort": "address", "from": 2, "size": 3, "docvalue_fields": ["time"],
+         "collapse": {"field": "seller", "inner_hits": {"name": "last", "size": 1, "sort": {"address": "desc"}}}}""");
+    assertThat(listIds(response)).containsExactly("2", "3", "4");
+    JsonNode first = response.at("/hits/hits/0");
+    assertThat(first.get("fields"))
+        .isEqualTo(Json.parse("{\"time\": [\"2025-01-03T00:00:00.000Z\"], \"seller\": [\"s2\"]}"));
+    assertThat(first.at("/inner_hits/last/hits/total/value").asInt()).isEqualTo(34);
+    assertThat(listIds(first.at("/inner_hits/last"))).containsExactly("233");
+  }
+
+  @Test
+  void countsExactlyUpToTheTrackingLimit() {
+    assertThat(search("{\"track_total_hits\": 239}").at("/hits/total"))
+        .isEqualTo(Json.parse("{\"value\": 239, \"relation\": \"gte\"}"));
+    assertThat(search("{\"track_total_hits\": 240}").at("/hits/total"))
+        .isEqualTo(Json.parse("{\"value\": 240, \"relation\": \"eq\"}"));
+    assertThat(search("{\"track_total_hits\": false}").get("hits").has("total")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      ?sise=5                  | {}                                                 | sise
+      ?preference=_nearest     | {}                                                 | _nearest
+      ?scroll=2d               | {}                                                 | 24h
+      ?size=2147483647&from=5  | {}                                                 | max_result_window
+      ?size=1                  | {"suggest": {}}                                    | suggest
+      ?size=1                  | {"sort": "title"}                                  | title
+      ?size=1                  | {"sort": "absent"}                                 | absent
+      ?size=1                  | {"sort": "price", "search_after": ["cheap"]}       | cheap
+      ?size=1                  | {"sort": "price", "search_after": [1, 2]}          | search_after
+      ?size=1                  | {"sort": {"_geo_distance": {"price": "0,0"}}}      | price
+      ?size=1                  | {"collapse": {"field": "time"}}                    | time
+      ?size=1                  | {"docvalue_fields": [{"field": "price", "format": "#.#.#"}]} | #.#.#
+      ?size=1                  | {"pit": {"id": "garbage"}}                         | garbage
+      """)
+  void refusesBadInputAndNamesTheCause(String parameters, String body, String expectedText) {
+    TestCluster.Response response = cluster.send("POST", "/listings/_search" + parameters, body);
+    assertThat(response.status()).as(response.body()).isEqualTo(400);
+    assertThat(response.body()).contains(expectedText);
+  }
+}
