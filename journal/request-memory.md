@@ -30,6 +30,18 @@ line 512. The budget is half of the heap. The constants come from object sizes a
 
 `_mget` also got a count limit, because each ID becomes a request and an outcome.
 
+Bodies sized just under the budget were then sent by hand to a 512 MB node: 900,000 numbers or 1.6
+million distinct words in one document, 220,000 empty documents, 76 MB of strings, an 80 MB bulk. All
+were served.
+
+## Responses
+
+The same probe found that a search for 600 documents of 1 MB ended the JVM, and that an `_mget` or
+`_msearch` of 2 GB never got a response. `SourceByteCounter` now bounds the sources of one response at
+an eighth of the heap where they are read. A cap on the rendered size was rejected: it would turn the
+large response of a bulk that was written into a 4xx, which promises that nothing was written. The
+counter is per request, so many concurrent large responses can still exhaust the heap.
+
 ## Cost
 
 A 512 MB node used to serve a 90 MB bulk of 1 KB documents, and now refuses it with a 413. It serves

@@ -9,6 +9,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.SourceByteCounter;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
@@ -133,6 +134,7 @@ final class Primary {
       ShardStore store, GetRequest.Shard request, List<@Nullable Operation> unapplied)
       throws IOException {
     List<@Nullable StoredDocument> documents = new ArrayList<>(unapplied.size());
+    SourceByteCounter sourceBytes = new SourceByteCounter();
     for (int i = 0; i < unapplied.size(); i++) {
       Operation operation = unapplied.get(i);
       StoredDocument document =
@@ -140,6 +142,8 @@ final class Primary {
               ? WriteResolver.toDocument(operation)
               : store.getDocument(request.ids().get(i), request.includeSource());
       documents.add(document == null || document.deleted() ? null : document);
+      StoredDocument added = documents.getLast();
+      sourceBytes.addSource(added == null ? null : added.source());
     }
     return documents;
   }

@@ -251,6 +251,35 @@ class LimitsTest {
             "POST", "/large/_bulk?filter_path=errors", item.repeat(40 * MEGABYTE / item.length())));
   }
 
+  @Test
+  void refusesResponsesWithTooManySourceBytes() {
+    String item = "{\"index\":{\"_id\":\"%d\"}}\n{\"text\":\"" + "a".repeat(MEGABYTE) + "\"}\n";
+    assertSuccess(send("PUT", "/photos", "{\"mappings\": {\"enabled\": false}}"));
+    for (int firstId : new int[] {0, 40}) {
+      assertSuccess(
+          send(
+              "POST",
+              "/photos/_bulk?refresh",
+              joinItems(40, "", i -> item.formatted(firstId + i))));
+    }
+    assertSuccess(send("POST", "/photos/_flush", ""));
+    assertSuccess(send("POST", "/photos/_search?size=80&_source=false", ""));
+
+    assertThat(
+            List.of(
+                send("POST", "/photos/_search?size=80", ""),
+                send(
+                    "POST",
+                    "/photos/_mget",
+                    "{\"ids\":[" + joinItems(2_000, ",", _ -> "\"0\"") + "]}"),
+                send("POST", "/photos/_msearch", "{}\n{}\n".repeat(100))))
+        .extracting(
+            response ->
+                response.statusCode() < 500
+                    && response.body().contains("wulan.response.max_source_bytes"))
+        .containsExactly(true, true, true);
+  }
+
   private static byte[] compressSpaces(int megabytes) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     byte[] spaces = " ".repeat(MEGABYTE).getBytes(UTF_8);

@@ -213,7 +213,8 @@ final class HttpExchange {
               response.status(),
               server.dataLoop().getNanos() - startNanos);
       return rendered;
-    } catch (IOException | RuntimeException exception) {
+    } catch (IOException | RuntimeException | OutOfMemoryError exception) {
+      // Exhausted direct memory does not end the JVM, and the client must still get a response.
       format = ResponseFormat.DEFAULT;
       return renderResponse(
           RestResponse.ofFailure(convertException(exception).getFailure()), allocator);

@@ -96,7 +96,7 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
     try (JsonGenerator generator =
         Json.MAPPER.createGenerator((OutputStream) new ByteBufOutputStream(buffer))) {
       writer.writeJson(generator);
-    } catch (IOException | RuntimeException exception) {
+    } catch (IOException | RuntimeException | OutOfMemoryError exception) {
       buffer.release();
       throw exception;
     }

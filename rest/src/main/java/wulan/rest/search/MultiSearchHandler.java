@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import wulan.api.search.Hit;
+import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.rest.http.FailureWriter;
@@ -16,6 +18,7 @@ import wulan.rest.search.SearchBodyParser.ParsedBody;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.runtime.SourceByteCounter;
 import wulan.runtime.WulanException;
 
 /** Serves {@code _msearch}: pairs of a header line and a body line, answered independently. */
@@ -132,6 +135,7 @@ final class MultiSearchHandler implements RestHandler {
     private final Callback<RestResponse> callback;
     private final RestResponse.JsonWriter[] responses;
     private final long startNanos = System.nanoTime();
+    private final SourceByteCounter sourceBytes = new SourceByteCounter();
     private int startedCount;
     private int completedCount;
     private int freeSlotCount;
@@ -160,22 +164,31 @@ final class MultiSearchHandler implements RestHandler {
             item.parsed(),
             item.search(),
             Callback.of(
-                response ->
-                    completeSearch(
-                        index,
-                        generator -> {
-                          generator.writeStartObject();
-                          writer.writeFields(generator, response, "pit_id");
-                          generator.writeNumberField("status", 200);
-                          generator.writeEndObject();
-                        }),
-                failure ->
-                    completeSearch(
-                        index,
-                        generator ->
-                            FailureWriter.writeErrorResponse(generator, failure.getFailure()))));
+                response -> completeSearch(index, retainResponse(response)),
+                failure -> completeSearch(index, createErrorWriter(failure))));
       }
       starting = false;
+    }
+
+    /** Returns the writer of {@code response}, or of an error if its sources exceed the limit. */
+    private RestResponse.JsonWriter retainResponse(SearchResponse response) {
+      try {
+        for (Hit hit : response.hits().hits()) {
+          sourceBytes.addSource(hit.content() == null ? null : hit.content().source());
+        }
+      } catch (WulanException failure) {
+        return createErrorWriter(failure);
+      }
+      return generator -> {
+        generator.writeStartObject();
+        writer.writeFields(generator, response, "pit_id");
+        generator.writeNumberField("status", 200);
+        generator.writeEndObject();
+      };
+    }
+
+    private static RestResponse.JsonWriter createErrorWriter(WulanException failure) {
+      return generator -> FailureWriter.writeErrorResponse(generator, failure.getFailure());
     }
 
     private void completeSearch(int index, RestResponse.JsonWriter response) {
