@@ -106,7 +106,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     }
     PrintWriter output = new PrintWriter(System.out, true, UTF_8);
     output.println(
-        "fault              longest_write_ms  search_p99_ms  requests  failed  partial  new_master_ms  next_metadata_change_ms  load_average");
+        "fault              longest_write_ms  longest_refresh_ms  search_p99_ms  requests  failed  partial  new_master_ms  next_metadata_change_ms  load_average");
     trials.stream()
         .sorted(Comparator.comparing(Trial::fault))
         .forEach(trial -> printTrial(output, trial, history));
@@ -138,7 +138,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     Trial trial =
         new Trial(
             fault,
-            cluster.getNodesExcept(targets).stream().map(NodeProcess::http).toList(),
+            cluster.getNodesExcept(fault == Fault.SEPARATE_PAIR ? List.of() : targets).stream().map(NodeProcess::http).toList(),
             startMicros,
             load.getTimeMicros(),
             ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
@@ -158,9 +158,9 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
             .masterId();
     History duringFault = measured.slice(trial.startMicros, trial.endMicros);
     output.printf(
-        "%-17s  %16d  %13d  %8d  %6d  %7d  %13s  %23s  %12.0f%n",
+        "%-17s  %16d  %18d  %13d  %8d  %6d  %7d  %13s  %23s  %12.0f%n",
         trial.fault,
-        statistics.longestWriteMicros() / 1000,
+        statistics.longestWriteMicros() / 1000, statistics.longestRefreshMicros() / 1000,
         statistics.searchP99Micros() / 1000,
         statistics.requestCount(),
         statistics.failures().size(),

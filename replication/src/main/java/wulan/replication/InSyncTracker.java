@@ -13,7 +13,8 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.ChangeInSyncRequest.Addition;
-import wulan.state.shard.ChangeInSyncRequest.Removal;
+import wulan.state.shard.ReportUnreachableRequest;
+import wulan.state.shard.ShardRequest;
 
 /**
  * Decides which copies a primary counts, and asks the master to change the in-sync set. The counted
@@ -21,6 +22,9 @@ import wulan.state.shard.ChangeInSyncRequest.Removal;
  */
 final class InSyncTracker {
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+
+  /** Longer than the failure detector needs to confirm that a node is in several unreachable pairs. */
+  private static final long REMOVAL_DELAY_NANOS = Nanos.ofMillis(1200);
 
   private final ReplicationContext context;
   private final ReplicationGroup group;
@@ -139,17 +143,26 @@ final class InSyncTracker {
       return;
     }
     List<Addition> additions = new ArrayList<>();
-    List<Removal> removals = new ArrayList<>();
+    List<Long> removals = new ArrayList<>();
+    List<ReplicaStream> unreportedStreams = new ArrayList<>();
     for (ReplicaStream stream : streams) {
       if (!stream.counted && stream.isCaughtUp()) {
         startCounting(stream);
       }
+      if (!stream.isOverdue()) {
+ stream.removalNanos = Long.MAX_VALUE;
+}
       if (!stream.counted) {
         continue;
       }
       if (isInSync(stream)) {
-        if (stream.isFailing() && (heldUp || stream.needsFiles())) {
-          removals.add(new Removal(stream.allocationId, stream.isSilent()));
+        if (!heldUp && !stream.needsFiles()) {
+          continue;
+        }
+        if (stream.isSilent() ? context.scheduler.getNanos() >= stream.removalNanos : stream.isFailing()) {
+          removals.add(stream.allocationId);
+        } else if (stream.isOverdue() && stream.removalNanos == Long.MAX_VALUE) {
+          unreportedStreams.add(stream);
         }
       } else if (!stream.isFailing()) {
         if (stream.isStreaming() && stream.getDurableSeqNo() >= group.getRequiredSeqNo()) {
@@ -157,7 +170,7 @@ final class InSyncTracker {
           additions.add(new Addition(stream.allocationId, stream.node.bootId()));
         }
       } else if (stream.additionEpoch >= 0) {
-        removals.add(new Removal(stream.allocationId, false)); // The new epoch voids the addition.
+        removals.add(stream.allocationId); // The new epoch voids the addition.
       } else {
         stopCounting(stream);
       }
@@ -167,16 +180,18 @@ final class InSyncTracker {
           || streams.stream()
               .anyMatch(
                   stream -> stream.allocationId == copy.allocationId() && stream.needsFiles())) {
-        removals.add(new Removal(copy.allocationId(), false));
+        removals.add(copy.allocationId());
       }
     }
     if (heldUp) {
-      offlineCopies.forEach(copy -> removals.add(new Removal(copy.allocationId(), false)));
+      offlineCopies.forEach(copy -> removals.add(copy.allocationId()));
     }
     if (!additions.isEmpty() || !removals.isEmpty()) {
       submit(
           new ChangeInSyncRequest(
-              group.shardId, group.primaryTerm, routing.epoch(), additions, removals));
+              group.shardId, group.primaryTerm, routing.epoch(), additions, removals), () -> {});
+    } else if (!unreportedStreams.isEmpty()) {
+      reportSilentStreams(unreportedStreams);
     }
   }
 
@@ -186,7 +201,18 @@ final class InSyncTracker {
     return !stream.counted && copy != null && !copy.isInSync();
   }
 
-  private void submit(ChangeInSyncRequest request) {
+  /**
+   * A primary cannot tell a silent copy from its own failure to receive. So it removes the copy only
+   * after the master has answered this report, and has had time to fail the primary's node instead.
+   * Otherwise the last in-sync copy could be the one that nobody reaches.
+   */
+  private void reportSilentStreams(List<ReplicaStream> silentStreams) {
+    submit(
+        new ReportUnreachableRequest(silentStreams.stream().map(stream -> stream.node.id()).toList()),
+        () -> silentStreams.forEach(stream -> stream.removalNanos = context.scheduler.getNanos() + REMOVAL_DELAY_NANOS));
+  }
+
+  private void submit(ShardRequest request, Runnable onSuccess) {
     requestInFlight = true;
     context.masterClient.submit(
         request,
@@ -195,6 +221,7 @@ final class InSyncTracker {
         Callback.of(
             _ -> {
               requestInFlight = false;
+onSuccess.run();
               group.update();
             },
             _ ->

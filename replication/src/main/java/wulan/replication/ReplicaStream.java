@@ -23,6 +23,7 @@ final class ReplicaStream {
   // Timeouts count ticks, not time, so that a pause of this process does not blame the other.
   private static final int RESEND_TICKS = 2;
   private static final int IDLE_RESEND_TICKS = 10;
+  private static final int OVERDUE_TICKS = 16;
   private static final int SILENCE_TICKS = 25;
   private static final int STALLED_LOG_TICKS = 50;
   private static final int STALLED_STORE_TICKS = 300;
@@ -45,6 +46,9 @@ final class ReplicaStream {
 
   /** The epoch at which its addition to the in-sync set was last requested, or -1. */
   long additionEpoch = -1;
+
+  /** When the silent copy may be removed; the maximum until the master has answered a report. */
+  long removalNanos = Long.MAX_VALUE;
 
   /** The commit point when it began to count; its searches must see that much. */
   long joinSeqNo = -1;
@@ -115,6 +119,11 @@ final class ReplicaStream {
 
   boolean isCongested() {
     return Math.min(durableSeqNo, log.getCommitPoint()) - appliedSeqNo > MAX_APPLY_LAG;
+  }
+
+  /** Returns whether the copy has not answered for long enough to tell the master. */
+  boolean isOverdue() {
+    return silentTicks >= OVERDUE_TICKS;
   }
 
   boolean isSilent() {

@@ -103,7 +103,7 @@ final class FailoverTest {
             routing.epoch(),
             List.of(),
             List.of(
-                new ChangeInSyncRequest.Removal(fixture.getCopy(second).allocationId(), false)));
+                fixture.getCopy(second).allocationId()));
     first.machine.losePower();
     fixture.master.commit(
         builder -> {

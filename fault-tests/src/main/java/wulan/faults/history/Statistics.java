@@ -1,5 +1,6 @@
 package wulan.faults.history;
 
+import wulan.faults.history.Event.Refresh;
 import java.util.List;
 import wulan.faults.history.Event.Get;
 import wulan.faults.history.Event.Search;
@@ -10,11 +11,12 @@ import wulan.faults.history.Event.Write;
  * that a node answered, with an error or not, and those that reached the client's timeout.
  *
  * @param failures the requests without a definite and complete answer; partial searches included
+ * @param longestRefreshMicros of the refreshes and the writes with {@code refresh}, which wait for read leases after a failover and do not count as writes
  */
 public record Statistics(
     int requestCount,
     List<Event> failures,
-    long longestWriteMicros,
+    long longestWriteMicros, long longestRefreshMicros,
     long searchP99Micros,
     long partialSearchCount) {
   public static Statistics compute(History history) {
@@ -23,12 +25,14 @@ public record Statistics(
             .filter(
                 event -> event instanceof Write || event instanceof Get || event instanceof Search)
             .toList();
-    long[] writeLatencies = sortLatencies(history.select(Write.class));
+    long[] writeLatencies = sortLatencies(history.select(Write.class).stream().filter(write -> !write.refreshed()).toList());
+    long[] refreshLatencies = sortLatencies(history.events().stream().filter(event -> event instanceof Refresh || (event instanceof Write write && write.refreshed())).toList());
     long[] searchLatencies = sortLatencies(history.select(Search.class));
     return new Statistics(
         requests.size(),
         requests.stream().filter(event -> !event.succeeded()).toList(),
         getPercentile(writeLatencies, 1),
+getPercentile(refreshLatencies, 1),
         getPercentile(searchLatencies, 0.99),
         history.select(Search.class).stream()
             .filter(search -> search.call().status() == 200 && !search.succeeded())

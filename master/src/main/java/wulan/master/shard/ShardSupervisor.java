@@ -1,5 +1,6 @@
 package wulan.master.shard;
 
+import wulan.state.shard.ReportUnreachableRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -116,6 +117,8 @@ public final class ShardSupervisor implements MasterComponent {
     }
     switch (shardRequest) {
       case ChangeInSyncRequest change -> changeInSync(builder, sender, change);
+      case ReportUnreachableRequest(List<NodeId> nodeIds) ->
+ nodeIds.forEach(nodeId -> context.reportUnreachablePeer(sender.id(), nodeId));
       case HandOverRequest handOver -> handOver(builder, sender, handOver);
       case ReportCopiesRequest(List<Report> reports) ->
           reports.forEach(report -> handleReport(builder, sender, report));
@@ -283,16 +286,13 @@ public final class ShardSupervisor implements MasterComponent {
       return;
     }
     ShardRouting updated = RoutingChanges.replaceCopies(routing, routing.copies());
-    for (ChangeInSyncRequest.Removal removal : request.removals()) {
-      ShardCopy copy = routing.findAllocation(removal.allocationId());
+    for (long allocationId : request.removedAllocationIds()) {
+      ShardCopy copy = routing.findAllocation(allocationId);
       if (copy != null && copy.isInSync() && copy.allocationId() != routing.primaryAllocationId()) {
         LOG.info(
             "shard {}: the copy on node {} leaves the in-sync set, because it holds up requests",
             request.shardId(),
             copy.nodeId());
-        if (removal.unreachable() && copy.isActive(state)) {
-          context.reportUnreachablePeer(sender.id(), copy.nodeId());
-        }
         updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
       }
     }

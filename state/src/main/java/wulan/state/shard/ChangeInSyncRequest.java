@@ -13,11 +13,8 @@ public record ChangeInSyncRequest(
     long primaryTerm,
     long expectedEpoch,
     List<Addition> additions,
-    List<Removal> removals)
+    List<Long> removedAllocationIds)
     implements ShardRequest {
   /** A copy that holds every committed operation, in the process with {@code bootId}. */
   public record Addition(long allocationId, long bootId) {}
-
-  /** A copy that holds up requests; {@code unreachable} if it does not answer the primary. */
-  public record Removal(long allocationId, boolean unreachable) {}
 }

@@ -4,4 +4,5 @@ import wulan.state.MasterRequest;
 
 /** A request to the master that concerns primary terms or in-sync sets. */
 public sealed interface ShardRequest extends MasterRequest
-    permits ChangeInSyncRequest, HandOverRequest, ReportCopiesRequest, AcceptDataLossRequest {}
+    permits ChangeInSyncRequest, HandOverRequest,
+ ReportUnreachableRequest, ReportCopiesRequest, AcceptDataLossRequest {}
