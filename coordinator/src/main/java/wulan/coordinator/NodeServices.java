@@ -88,6 +88,15 @@ public final class NodeServices {
     cluster = new ClusterService(runtime, dependencies.localNode, dependencies.masters);
     ClusterView view = cluster.getClusterView();
     MasterClient masterClient = cluster.getMasterClient();
+    runtime
+        .getLane(Lane.Kind.DATA)
+        .rpc()
+        .setRelayCandidates(
+            () ->
+                view.getState().nodes().values().stream()
+                    .filter(node -> node.online() && !node.id().equals(dependencies.localNode.id()))
+                    .map(NodeInfo::address)
+                    .toList());
     Storage storage = dependencies.storage;
     if (storage == null) {
       replication = null;

@@ -138,7 +138,9 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     Trial trial =
         new Trial(
             fault,
-            cluster.getNodesExcept(fault == Fault.SEPARATE_PAIR ? List.of() : targets).stream().map(NodeProcess::http).toList(),
+            cluster.getNodesExcept(fault == Fault.SEPARATE_PAIR ? List.of() : targets).stream()
+                .map(NodeProcess::http)
+                .toList(),
             startMicros,
             load.getTimeMicros(),
             ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
@@ -160,7 +162,8 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     output.printf(
         "%-17s  %16d  %18d  %13d  %8d  %6d  %7d  %13s  %23s  %12.0f%n",
         trial.fault,
-        statistics.longestWriteMicros() / 1000, statistics.longestRefreshMicros() / 1000,
+        statistics.longestWriteMicros() / 1000,
+        statistics.longestRefreshMicros() / 1000,
         statistics.searchP99Micros() / 1000,
         statistics.requestCount(),
         statistics.failures().size(),

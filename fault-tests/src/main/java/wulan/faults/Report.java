@@ -22,7 +22,8 @@ final class Report {
 
   /** Prints the statistics of the requests that started in each window. */
   static void printWindows(PrintWriter output, History history, Duration window) {
-    output.println("second  requests  failed  partial  longest_write_ms  longest_refresh_ms  search_p99_ms");
+    output.println(
+        "second  requests  failed  partial  longest_write_ms  longest_refresh_ms  search_p99_ms");
     long windowMicros = window.toNanos() / 1000;
     history.events().stream()
         .collect(
@@ -39,7 +40,8 @@ final class Report {
                   statistics.requestCount(),
                   statistics.failures().size(),
                   statistics.partialSearchCount(),
-                  statistics.longestWriteMicros() / 1000, statistics.longestRefreshMicros() / 1000,
+                  statistics.longestWriteMicros() / 1000,
+                  statistics.longestRefreshMicros() / 1000,
                   statistics.searchP99Micros() / 1000);
             });
   }

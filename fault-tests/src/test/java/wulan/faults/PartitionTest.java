@@ -44,8 +44,20 @@ class PartitionTest extends FaultScenario {
   void acceptsWritesWhenAPrimaryCannotReachItsReplica() throws Exception {
     startCluster(4);
     List<NodeProcess> pair = load.fetchCopyHolders(0);
+    long startMicros = load.getTimeMicros();
     cluster.blockBothWays(pair.subList(0, 1), pair.subList(1, 2));
-    runLoadAndRecover(cluster.getNodesExcept(pair));
+    runLoadAndRecover(cluster.getNodes());
+    expectNoFailedRequest(cluster.getNodes(), startMicros);
+  }
+
+  @Test
+  void acceptsWritesWhenAPrimaryReachesOnlyTheMasters() throws Exception {
+    startCluster(4);
+    List<NodeProcess> primary = load.fetchCopyHolders(0).subList(0, 1);
+    List<NodeProcess> otherDataNodes = new ArrayList<>(cluster.getDataNodes());
+    otherDataNodes.removeAll(primary);
+    cluster.blockBothWays(primary, otherDataNodes);
+    runLoadAndRecover(otherDataNodes);
   }
 
   @Test

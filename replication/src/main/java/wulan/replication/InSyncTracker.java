@@ -23,7 +23,9 @@ import wulan.state.shard.ShardRequest;
 final class InSyncTracker {
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
-  /** Longer than the failure detector needs to confirm that a node is in several unreachable pairs. */
+  /**
+   * Longer than the failure detector needs to confirm that a node is in several unreachable pairs.
+   */
   private static final long REMOVAL_DELAY_NANOS = Nanos.ofMillis(1200);
 
   private final ReplicationContext context;
@@ -150,8 +152,8 @@ final class InSyncTracker {
         startCounting(stream);
       }
       if (!stream.isOverdue()) {
- stream.removalNanos = Long.MAX_VALUE;
-}
+        stream.removalNanos = Long.MAX_VALUE;
+      }
       if (!stream.counted) {
         continue;
       }
@@ -159,7 +161,9 @@ final class InSyncTracker {
         if (!heldUp && !stream.needsFiles()) {
           continue;
         }
-        if (stream.isSilent() ? context.scheduler.getNanos() >= stream.removalNanos : stream.isFailing()) {
+        if (stream.isSilent()
+            ? context.scheduler.getNanos() >= stream.removalNanos
+            : stream.isFailing()) {
           removals.add(stream.allocationId);
         } else if (stream.isOverdue() && stream.removalNanos == Long.MAX_VALUE) {
           unreportedStreams.add(stream);
@@ -189,7 +193,8 @@ final class InSyncTracker {
     if (!additions.isEmpty() || !removals.isEmpty()) {
       submit(
           new ChangeInSyncRequest(
-              group.shardId, group.primaryTerm, routing.epoch(), additions, removals), () -> {});
+              group.shardId, group.primaryTerm, routing.epoch(), additions, removals),
+          () -> {});
     } else if (!unreportedStreams.isEmpty()) {
       reportSilentStreams(unreportedStreams);
     }
@@ -202,14 +207,18 @@ final class InSyncTracker {
   }
 
   /**
-   * A primary cannot tell a silent copy from its own failure to receive. So it removes the copy only
-   * after the master has answered this report, and has had time to fail the primary's node instead.
-   * Otherwise the last in-sync copy could be the one that nobody reaches.
+   * A primary cannot tell a silent copy from its own failure to receive. So it removes the copy
+   * only after the master has answered this report, and has had time to fail the primary's node
+   * instead. Otherwise the last in-sync copy could be the one that nobody reaches.
    */
   private void reportSilentStreams(List<ReplicaStream> silentStreams) {
     submit(
-        new ReportUnreachableRequest(silentStreams.stream().map(stream -> stream.node.id()).toList()),
-        () -> silentStreams.forEach(stream -> stream.removalNanos = context.scheduler.getNanos() + REMOVAL_DELAY_NANOS));
+        new ReportUnreachableRequest(
+            silentStreams.stream().map(stream -> stream.node.id()).toList()),
+        () ->
+            silentStreams.forEach(
+                stream ->
+                    stream.removalNanos = context.scheduler.getNanos() + REMOVAL_DELAY_NANOS));
   }
 
   private void submit(ShardRequest request, Runnable onSuccess) {
@@ -221,7 +230,7 @@ final class InSyncTracker {
         Callback.of(
             _ -> {
               requestInFlight = false;
-onSuccess.run();
+              onSuccess.run();
               group.update();
             },
             _ ->

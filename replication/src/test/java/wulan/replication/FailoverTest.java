@@ -102,8 +102,7 @@ final class FailoverTest {
             routing.primaryTerm(),
             routing.epoch(),
             List.of(),
-            List.of(
-                fixture.getCopy(second).allocationId()));
+            List.of(fixture.getCopy(second).allocationId()));
     first.machine.losePower();
     fixture.master.commit(
         builder -> {

@@ -2,9 +2,14 @@ package wulan.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.MessageTypes;
 
@@ -12,6 +17,10 @@ import wulan.runtime.codec.MessageTypes;
  * Requests and responses with timeouts over a {@link Network}, on its loop. Nothing is retried, and
  * one process handles a call at most once, but a repetition can reach a later process. After a
  * transport failure the outcome is unknown.
+ *
+ * <p>A call or its reply can be lost without a disconnect on the caller's side. So the destination
+ * of an overdue call is asked whether it is still handling it, and if not, the call fails as
+ * disconnected. The same probes find a route around a partial partition: see {@link RelayRouter}.
  */
 public final class Rpc {
   public static final String TIMEOUT = "receive_timeout_transport_exception";
@@ -32,24 +41,54 @@ public final class Rpc {
   public record Reply(long callId, @Nullable Message result, @Nullable Failure failure)
       implements Message {}
 
-  private record PendingCall(
-      NodeAddress destination, Callback<Message> callback, Cancellable timer) {}
+  /** Asks which of the sender's overdue calls the receiver is not handling. */
+  record Probe(List<Long> callIds) implements Message {}
 
-  private final Network network;
+  record ProbeReply(List<Long> lostCallIds) implements Message {}
+
+  private record PendingCall(
+      NodeAddress destination,
+      @Nullable NodeAddress relay,
+      long startTick,
+      Callback<Message> callback,
+      Cancellable timer) {
+    NodeAddress getNextHop() {
+      return relay == null ? destination : relay;
+    }
+  }
+
+  private static final long TICK_NANOS = Nanos.ofMillis(500);
+  private static final int OVERDUE_TICKS = 2;
+  private static final int MAX_PROBED_CALL_COUNT = 1024;
+
+  /** Bounds the IDs of calls whose handler never replies. Beyond it, the oldest count as lost. */
+  private static final int MAX_HANDLED_CALL_COUNT = 1 << 17;
+
+  private final RelayRouter router;
   private final Scheduler scheduler;
   private final Map<Class<?>, Handler<Message, Message>> handlers = new HashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
   private final RepeatedCallFilter repeatedCalls = new RepeatedCallFilter();
+  private final SequencedSet<Long> handledCallIds = new LinkedHashSet<>();
   private long nextCallId;
+  private long tick;
+  private boolean tickScheduled;
 
   /** Call IDs start at {@code bootId}, so that a reply to an earlier process matches no call. */
   public Rpc(Network network, Scheduler scheduler, long bootId) {
-    this.network = network;
+    this.router = new RelayRouter(network, bootId, this::handleMessage);
     this.scheduler = scheduler;
     this.nextCallId = bootId;
-    network.registerHandler(Call.class, this::handleCall);
-    network.registerHandler(Reply.class, (_, reply) -> handleReply(reply));
-    network.addDisconnectListener(this::failCallsTo);
+    for (Class<? extends Message> type :
+        List.of(Call.class, Reply.class, Probe.class, ProbeReply.class)) {
+      network.registerHandler(type, (sender, message) -> handleMessage(sender, null, message));
+    }
+    network.addDisconnectListener(this::handleDisconnect);
+  }
+
+  /** Sets the other nodes that may relay calls. Without any, calls take only direct connections. */
+  public void setRelayCandidates(Supplier<List<NodeAddress>> supplier) {
+    router.setCandidateSupplier(supplier);
   }
 
   /**
@@ -88,21 +127,48 @@ public final class Rpc {
                         + " within "
                         + Nanos.toMillis(timeoutNanos)
                         + " ms"));
-    pendingCalls.put(callId, new PendingCall(destination, (Callback<Message>) callback, timer));
-    network.send(destination, new Call(callId, request));
+    NodeAddress relay = router.selectRelay(destination);
+    pendingCalls.put(
+        callId, new PendingCall(destination, relay, tick, (Callback<Message>) callback, timer));
+    router.sendMessage(destination, relay, new Call(callId, request));
+    scheduleTick();
     return () -> removeCall(callId);
   }
 
-  private void handleCall(NodeIdentity sender, Call call) {
+  private void handleMessage(NodeIdentity sender, @Nullable NodeAddress relay, Message message) {
+    switch (message) {
+      case Call call -> handleCall(sender, relay, call);
+      case Reply reply -> {
+        handleReply(reply);
+        router.recordAnswer(sender.address(), relay);
+      }
+      case Probe(List<Long> callIds) -> handleProbe(sender, relay, callIds);
+      case ProbeReply(List<Long> lostCallIds) -> {
+        router.recordAnswer(sender.address(), relay);
+        lostCallIds.forEach(
+            callId ->
+                failCall(
+                    callId,
+                    DISCONNECTED,
+                    "the request to " + sender.address() + " or its response was lost"));
+      }
+      default -> {} // Only this class's messages are relayed.
+    }
+  }
+
+  private void handleCall(NodeIdentity sender, @Nullable NodeAddress relay, Call call) {
     long callId = call.callId();
     if (!repeatedCalls.acceptCall(sender.bootId(), callId)) {
       return;
     }
+    handledCallIds.add(callId);
+    if (handledCallIds.size() > MAX_HANDLED_CALL_COUNT) {
+      handledCallIds.removeFirst();
+    }
     Callback<Message> reply =
         Callback.of(
-            result -> network.send(sender.address(), new Reply(callId, result, null)),
-            failure ->
-                network.send(sender.address(), new Reply(callId, null, failure.getFailure())));
+            result -> sendReply(sender, relay, new Reply(callId, result, null)),
+            failure -> sendReply(sender, relay, new Reply(callId, null, failure.getFailure())));
     Handler<Message, Message> handler = handlers.get(call.request().getClass());
     try {
       if (handler == null) {
@@ -117,6 +183,19 @@ public final class Rpc {
     }
   }
 
+  /** A call that is reported as lost counts as seen, so that it cannot arrive after its retry. */
+  private void handleProbe(NodeIdentity sender, @Nullable NodeAddress relay, List<Long> callIds) {
+    List<Long> lostCallIds =
+        callIds.stream().filter(callId -> !handledCallIds.contains(callId)).toList();
+    lostCallIds.forEach(callId -> repeatedCalls.acceptCall(sender.bootId(), callId));
+    router.sendMessage(sender.address(), relay, new ProbeReply(lostCallIds));
+  }
+
+  private void sendReply(NodeIdentity caller, @Nullable NodeAddress relay, Reply reply) {
+    handledCallIds.remove(reply.callId());
+    router.sendMessage(caller.address(), relay, reply);
+  }
+
   private void handleReply(Reply reply) {
     Callback<Message> callback = removeCall(reply.callId());
     if (callback == null) {
@@ -129,13 +208,47 @@ public final class Rpc {
     }
   }
 
-  private void failCallsTo(NodeAddress destination) {
-    pendingCalls.entrySet().stream()
-        .filter(entry -> entry.getValue().destination().equals(destination))
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(
-            callId -> failCall(callId, DISCONNECTED, "connection to " + destination + " failed"));
+  private void scheduleTick() {
+    if (!tickScheduled) {
+      tickScheduled = true;
+      scheduler.schedule(TICK_NANOS, this::handleTick);
+    }
+  }
+
+  private void handleTick() {
+    tick++;
+    tickScheduled = false;
+    Map<NodeAddress, List<Long>> overdueCallIds = new HashMap<>();
+    for (Map.Entry<Long, PendingCall> entry : pendingCalls.entrySet()) {
+      PendingCall call = entry.getValue();
+      if (tick - call.startTick() < OVERDUE_TICKS) {
+        break;
+      }
+      router.addSuspect(call.destination());
+      List<Long> callIds =
+          overdueCallIds.computeIfAbsent(call.destination(), _ -> new ArrayList<>());
+      if (callIds.size() < MAX_PROBED_CALL_COUNT) {
+        callIds.add(entry.getKey());
+      }
+    }
+    router.probeSuspects(
+        destination -> new Probe(overdueCallIds.getOrDefault(destination, List.of())));
+    if (!pendingCalls.isEmpty() || router.hasSuspects()) {
+      scheduleTick();
+    }
+  }
+
+  private void handleDisconnect(NodeAddress address) {
+    List<Long> callIds =
+        pendingCalls.entrySet().stream()
+            .filter(entry -> entry.getValue().getNextHop().equals(address))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!callIds.isEmpty()) {
+      router.addSuspect(address);
+    }
+    callIds.forEach(
+        callId -> failCall(callId, DISCONNECTED, "connection to " + address + " failed"));
   }
 
   private void failCall(long callId, String type, String reason) {

@@ -11,6 +11,7 @@ import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
+import wulan.runtime.codec.MessageTypes;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
@@ -50,6 +51,8 @@ final class StateApplier {
     snapshotFetcher = new SnapshotFetcher(runtime);
     lane.network().registerHandler(Publication.class, this::handlePublication);
     lane.network().registerHandler(FetchDeltas.class, this::handleFetch);
+    // A node answers a witness's publication as it answers the master's.
+    MessageTypes.register(Publication.Applied.class);
   }
 
   /** Sets what runs on the state loop after a publication has reached the data loop. */

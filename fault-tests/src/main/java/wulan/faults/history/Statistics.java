@@ -1,8 +1,8 @@
 package wulan.faults.history;
 
-import wulan.faults.history.Event.Refresh;
 import java.util.List;
 import wulan.faults.history.Event.Get;
+import wulan.faults.history.Event.Refresh;
 import wulan.faults.history.Event.Search;
 import wulan.faults.history.Event.Write;
 
@@ -11,12 +11,14 @@ import wulan.faults.history.Event.Write;
  * that a node answered, with an error or not, and those that reached the client's timeout.
  *
  * @param failures the requests without a definite and complete answer; partial searches included
- * @param longestRefreshMicros of the refreshes and the writes with {@code refresh}, which wait for read leases after a failover and do not count as writes
+ * @param longestRefreshMicros of the refreshes and the writes with {@code refresh}, which wait for
+ *     read leases after a failover and do not count as writes
  */
 public record Statistics(
     int requestCount,
     List<Event> failures,
-    long longestWriteMicros, long longestRefreshMicros,
+    long longestWriteMicros,
+    long longestRefreshMicros,
     long searchP99Micros,
     long partialSearchCount) {
   public static Statistics compute(History history) {
@@ -25,14 +27,23 @@ public record Statistics(
             .filter(
                 event -> event instanceof Write || event instanceof Get || event instanceof Search)
             .toList();
-    long[] writeLatencies = sortLatencies(history.select(Write.class).stream().filter(write -> !write.refreshed()).toList());
-    long[] refreshLatencies = sortLatencies(history.events().stream().filter(event -> event instanceof Refresh || (event instanceof Write write && write.refreshed())).toList());
+    long[] writeLatencies =
+        sortLatencies(
+            history.select(Write.class).stream().filter(write -> !write.refreshed()).toList());
+    long[] refreshLatencies =
+        sortLatencies(
+            history.events().stream()
+                .filter(
+                    event ->
+                        event instanceof Refresh
+                            || (event instanceof Write write && write.refreshed()))
+                .toList());
     long[] searchLatencies = sortLatencies(history.select(Search.class));
     return new Statistics(
         requests.size(),
         requests.stream().filter(event -> !event.succeeded()).toList(),
         getPercentile(writeLatencies, 1),
-getPercentile(refreshLatencies, 1),
+        getPercentile(refreshLatencies, 1),
         getPercentile(searchLatencies, 0.99),
         history.select(Search.class).stream()
             .filter(search -> search.call().status() == 200 && !search.succeeded())

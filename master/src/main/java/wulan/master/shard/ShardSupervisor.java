@@ -1,6 +1,5 @@
 package wulan.master.shard;
 
-import wulan.state.shard.ReportUnreachableRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -38,6 +37,7 @@ import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.HandOverRequest;
 import wulan.state.shard.ReportCopiesRequest;
 import wulan.state.shard.ReportCopiesRequest.Report;
+import wulan.state.shard.ReportUnreachableRequest;
 import wulan.state.shard.ShardRequest;
 
 /** Makes every change of a primary term or an in-sync set, on the elected master (P1, P2). */
@@ -118,7 +118,7 @@ public final class ShardSupervisor implements MasterComponent {
     switch (shardRequest) {
       case ChangeInSyncRequest change -> changeInSync(builder, sender, change);
       case ReportUnreachableRequest(List<NodeId> nodeIds) ->
- nodeIds.forEach(nodeId -> context.reportUnreachablePeer(sender.id(), nodeId));
+          nodeIds.forEach(nodeId -> context.reportUnreachablePeer(sender.id(), nodeId));
       case HandOverRequest handOver -> handOver(builder, sender, handOver);
       case ReportCopiesRequest(List<Report> reports) ->
           reports.forEach(report -> handleReport(builder, sender, report));

@@ -4,5 +4,8 @@ import wulan.state.MasterRequest;
 
 /** A request to the master that concerns primary terms or in-sync sets. */
 public sealed interface ShardRequest extends MasterRequest
-    permits ChangeInSyncRequest, HandOverRequest,
- ReportUnreachableRequest, ReportCopiesRequest, AcceptDataLossRequest {}
+    permits ChangeInSyncRequest,
+        HandOverRequest,
+        ReportUnreachableRequest,
+        ReportCopiesRequest,
+        AcceptDataLossRequest {}
