@@ -60,7 +60,7 @@ final class RelayRouter {
             message = MessageTypes.CODEC.decode(forwarded.message());
           } catch (RuntimeException _) {
             return; // As the transport drops an undecodable message. A probe then reports the call
-                    // as lost.
+            // as lost.
           }
           receiver.handleMessage(forwarded.origin(), relay.address(), message);
         });
