@@ -23,14 +23,14 @@ import wulan.runtime.Json;
  * purpose.
  */
 class SearchApiTest {
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
   private static final int DOCUMENT_COUNT = 240;
 
   private static TestCluster cluster;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new TestCluster(directory, NODE_COUNT);
+    cluster = new TestCluster(directory, CLUSTER_SIZE);
     createIndex(cluster, "listings", 1);
   }
 
@@ -101,7 +101,7 @@ class SearchApiTest {
         pagedIds.addAll(
             listIds(
                 cluster.sendOk(
-                    page % NODE_COUNT,
+                    page % CLUSTER_SIZE,
                     "POST",
                     "/ties/_search?preference=" + (page % 2 == 0 ? "_primary" : "_replica"),
                     "{\"sort\": [%s], \"from\": %d, \"size\": 20}".formatted(sort, 20 * page))));
@@ -118,7 +118,7 @@ class SearchApiTest {
 
   @Test
   void reportsMissingShardsAndRefusesToHideThem(@TempDir Path directory) throws Exception {
-    try (TestCluster damaged = new TestCluster(directory, NODE_COUNT)) {
+    try (TestCluster damaged = new TestCluster(directory, CLUSTER_SIZE)) {
       createIndex(damaged, "single", 0);
       String scrollId =
           damaged.sendOk("POST", "/single/_search?scroll=1m", null).get("_scroll_id").asText();
@@ -175,7 +175,7 @@ class SearchApiTest {
     List<String> ids = new ArrayList<>();
     for (int i = 0; !listIds(page).isEmpty(); i++) {
       ids.addAll(listIds(page));
-      page = cluster.sendOk(i % NODE_COUNT, "POST", "/_search/scroll", nextPage);
+      page = cluster.sendOk(i % CLUSTER_SIZE, "POST", "/_search/scroll", nextPage);
     }
     assertThat(ids)
         .isEqualTo(

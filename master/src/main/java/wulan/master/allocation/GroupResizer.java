@@ -99,7 +99,7 @@ final class GroupResizer {
             && plan.isIdle(source)
             && target.getGroupSize(index) + count <= sizing.mergeUpTo()
             && plan.hasRoomForCopies(target, count)
-            && plan.hasRoomForLoad(target, sizing.copyLoad() * count)
+            && (sizing.explicit() || plan.hasRoomForLoad(target, sizing.copyLoad() * count))
             && plan.moveGroup(index, source, target)) {
           addedCount = count;
         }

@@ -12,8 +12,10 @@ import wulan.state.IndexSettings;
  * @param splitAbove a larger group is split
  * @param mergeUpTo groups are merged while their combined size is at most this
  * @param keepWholeUpTo a group up to this size is not divided just to even out copy counts
+ * @param explicit whether the index sets the size, which then holds whatever the load
  */
-record GroupSizing(double copyLoad, int splitAbove, int mergeUpTo, int keepWholeUpTo) {
+record GroupSizing(
+    double copyLoad, int splitAbove, int mergeUpTo, int keepWholeUpTo, boolean explicit) {
   /** A group may take this much of the mean node's load. */
   private static final double MAX_GROUP_LOAD = 0.5;
 
@@ -23,18 +25,24 @@ record GroupSizing(double copyLoad, int splitAbove, int mergeUpTo, int keepWhole
   /** Up to this fan-out, merging saves too little to be worth moving copies. */
   private static final int SMALL_FAN_OUT = 4;
 
+  /**
+   * What a node request costs, in shard searches. Splitting a group leaves the request on every
+   * part, so groups are not split below this size. See journal/request-cost.md.
+   */
+  static final int REQUEST_COST = 5;
+
   static GroupSizing compute(
       IndexMetadata index, Layout layout, int nodeCount, @Nullable Double share) {
     double copyLoad = share == null || layout == Layout.SPREAD ? 0 : share / index.getCopyCount();
     int explicitSize = IndexSettings.GROUP_SIZE.get(index.settings());
     if (explicitSize > 0) {
       int size = Math.max(explicitSize, Math.ceilDiv(index.getCopyCount(), nodeCount));
-      return new GroupSizing(copyLoad, size, size, size);
+      return new GroupSizing(copyLoad, size, size, size, true);
     }
     int initialNodeCount = layout.countInitialNodes(index, nodeCount);
     int initialSize = index.getCopyCount() / initialNodeCount;
     if (share == null || layout == Layout.SPREAD) {
-      return new GroupSizing(0, index.shardCount(), 0, initialSize);
+      return new GroupSizing(0, index.shardCount(), 0, initialSize, false);
     }
     double loadSize = MAX_GROUP_LOAD / nodeCount / copyLoad;
     int mergeSize =
@@ -44,9 +52,10 @@ record GroupSizing(double copyLoad, int splitAbove, int mergeUpTo, int keepWhole
             : 0;
     return new GroupSizing(
         copyLoad,
-        roundGroupSize(loadSize * HYSTERESIS),
+        Math.max(REQUEST_COST, roundGroupSize(loadSize * HYSTERESIS)),
         mergeSize,
-        Math.max(initialSize, mergeSize));
+        Math.max(initialSize, mergeSize),
+        false);
   }
 
   /**
@@ -61,8 +70,8 @@ record GroupSizing(double copyLoad, int splitAbove, int mergeUpTo, int keepWhole
     return roundedSize;
   }
 
-  /** Returns the load of a group, in which a node request costs as much as one shard search. */
+  /** Returns the load of a group, its node request included. */
   double computeLoad(int groupSize) {
-    return groupSize == 0 ? 0 : copyLoad * (groupSize + 1);
+    return groupSize == 0 ? 0 : copyLoad * (groupSize + REQUEST_COST);
   }
 }

@@ -33,10 +33,10 @@ class FullScalePlacementTest {
     assertThat(grid.steady().meanFanOut()).isLessThan(spread.steady().meanFanOut() / 2);
     assertThat(grid.steady().maxLoad())
         .isLessThan(spread.steady().maxLoad())
-        .isLessThan(fixedGrid.steady().maxLoad() / 2);
+        .isLessThan(fixedGrid.steady().maxLoad());
     assertThat(grid.maxLoadAfterLoss())
         .isLessThan(spread.maxLoadAfterLoss())
-        .isLessThan(mirrored.maxLoadAfterLoss() / 2);
+        .isLessThan(mirrored.maxLoadAfterLoss());
   }
 
   @Test

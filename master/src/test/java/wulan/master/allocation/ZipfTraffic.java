@@ -21,7 +21,8 @@ record ZipfTraffic(List<IndexUuid> indices) {
   private static final double SEARCHES_PER_SECOND = 25_000;
 
   /**
-   * The outcome of the traffic. Loads are shard searches plus node requests, in thousands a second.
+   * The outcome of the traffic. Loads are shard searches plus the cost of node requests, in
+   * thousands a second.
    */
   record Outcome(double meanFanOut, double meanLoad, double maxLoad, List<NodeId> nodesByLoad) {}
 
@@ -55,7 +56,10 @@ record ZipfTraffic(List<IndexUuid> indices) {
         Map<NodeId, Integer> cover = Placements.coverIndex(state, indices.get(position), random);
         cover.forEach(
             (node, shardCount) ->
-                loads.merge(node, sampleRate * (shardCount + 1) / 1000, Double::sum));
+                loads.merge(
+                    node,
+                    sampleRate * (shardCount + GroupSizing.REQUEST_COST) / 1000,
+                    Double::sum));
         requestRate += sampleRate * cover.size();
       }
     }
