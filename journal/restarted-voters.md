@@ -11,7 +11,7 @@ whether its disk is such a backup. Yet two of three masters must be able to rest
 | design | built | why |
 |---|---|---|
 | Three ways back: catch up from a leader confirmed without this voter, poll all voters, or witness marks | Only the last two | With three voters the first needs both other voters, so the poll covers it. With five it is unsafe on paper: the lost vote can belong to a candidate outside the leader's quorum. |
-| A mark is `(term, last index)` | The sequence number of the log record, with the term in the high bits | The last index falls on truncation, and a change of witnesses changes neither value. |
+| A mark is `(term, last index)` | The sequence number of the log record, at least a number made of the term and the last index | The last index falls on truncation, and a change of witnesses changes neither value. |
 | The witness set is the live data nodes in the log | It is stored in the log file, and the first record after a change is marked on the *previous* set | An old copy of the file knows only the old set, so the first later mark must be found there. |
 | The cluster UUID derives from the initial node IDs | Only the Raft group ID does; the first leader draws the UUID | A sole master that lost only its log would recreate the same UUID, and restarted data nodes would accept an empty state. |
 

@@ -66,9 +66,12 @@ final class RaftStorage {
     return new FrameFile<>(dataDirectory.openDirectory("raft"), "log", LogRecord.class);
   }
 
-  /** The term in the high bits puts a restored disk's new records past its lost ones. */
-  static long computeNextSequence(long sequence, long term) {
-    return Math.max(sequence + 1, term << 32);
+  /**
+   * The term and the last index in the high bits put a repaired disk's records past its lost ones
+   * from the next entry on, even while a holder of its old marks is unreachable.
+   */
+  static long computeNextSequence(long sequence, long term, long lastIndex) {
+    return Math.max(sequence + 1, (term << 40) + (lastIndex << 8));
   }
 
   private void replayRecord(LogRecord record) {
@@ -219,7 +222,7 @@ final class RaftStorage {
       previousTargets = targets;
       targets = newTargets;
     }
-    sequence = computeNextSequence(sequence, term);
+    sequence = computeNextSequence(sequence, term, log.getLastIndex());
     long firstIndex = (rewrite ? log.getSnapshotIndex() : writtenIndex) + 1;
     return new LogRecord(
         sequence,

@@ -35,7 +35,7 @@ public final class UnsafeRecovery {
     long firstIndex = log.getSnapshotIndex() + 1;
     file.write(
         new LogRecord(
-            RaftStorage.computeNextSequence(records.getLast().sequence(), term),
+            RaftStorage.computeNextSequence(records.getLast().sequence(), term, 0),
             term,
             nodeId,
             MarkTargets.NONE,

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.master.shard.ShardSupervisor;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterSettings;
 import wulan.state.IndexMetadata;
@@ -107,9 +106,7 @@ final class DemandAssessor {
 
   /** A node whose address now has another node ID has lost its disk, and is not waited for. */
   private long computeRebuildNanos(TrackedNode offlineNode, IndexMetadata index) {
-    NodeAddress address = offlineNode.info.address();
-    boolean replaced =
-        rules.getAvailableNodes().stream().anyMatch(node -> node.info.address().equals(address));
+    boolean replaced = rules.hasAvailableNodeAt(offlineNode.info.address());
     return offlineNode.offlineSinceNanos
         + (replaced ? 0 : IndexSettings.NODE_LEFT_DELAY.get(index.settings()));
   }

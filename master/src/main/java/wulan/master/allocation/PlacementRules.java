@@ -1,10 +1,13 @@
 package wulan.master.allocation;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.master.MasterContext;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeAddress;
 import wulan.runtime.Wildcards;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
@@ -31,6 +34,7 @@ final class PlacementRules {
   private List<Settings> seenSettings = List.of();
   private long seenNodeChangeCount = -1;
   private List<TrackedNode> availableNodes = List.of();
+  private Set<NodeAddress> availableAddresses = Set.of();
   private int zoneCount;
 
   PlacementRules(MasterContext context, PlacementTracker tracker) {
@@ -54,12 +58,18 @@ final class PlacementRules {
     refreshExclusions(state);
     refreshWatermarks(state);
     availableNodes = tracker.getNodes().stream().filter(TrackedNode::isAvailable).toList();
+    availableAddresses =
+        availableNodes.stream().map(node -> node.info.address()).collect(Collectors.toSet());
     int previousZoneCount = zoneCount;
     zoneCount = (int) availableNodes.stream().map(node -> node.info.zone()).distinct().count();
     if (settingsChanged || zoneCount > previousZoneCount) {
       tracker.markAllDirty();
     }
     return true;
+  }
+
+  boolean hasAvailableNodeAt(NodeAddress address) {
+    return availableAddresses.contains(address);
   }
 
   List<TrackedNode> getAvailableNodes() {

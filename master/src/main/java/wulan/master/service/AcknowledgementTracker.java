@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Leases;
 import wulan.master.protocol.MasterCalls;
@@ -54,6 +55,7 @@ final class AcknowledgementTracker {
   private @Nullable NodeId slowestNode;
 
   private ClusterState state = ClusterState.EMPTY;
+  private Set<NodeId> replacedNodes = Set.of();
 
   AcknowledgementTracker(Scheduler scheduler, Publisher publisher, ProgressLedger ledger) {
     this.scheduler = scheduler;
@@ -75,6 +77,9 @@ final class AcknowledgementTracker {
 
   /** {@code newState} was committed at {@code commitNanos}, and every new lease now covers it. */
   void handleCommit(ClusterState newState, long commitNanos) {
+    if (newState.nodes() != state.nodes()) {
+      replacedNodes = NodeMembership.findReplacedNodes(newState);
+    }
     state = newState;
     addBounded(unappliedCommits, new TimedVersion(state.version(), commitNanos));
     checkAllNodes();
@@ -121,7 +126,7 @@ final class AcknowledgementTracker {
       } else if (!node.online()
           && node.statusVersion() > ledger.getAcknowledgedVersion()
           && appliedVersion < node.statusVersion()
-          && !NodeMembership.isReplaced(state, node)) {
+          && !replacedNodes.contains(node.id())) {
         offlineVersion = Math.min(offlineVersion, appliedVersion);
       }
     }
@@ -147,7 +152,7 @@ final class AcknowledgementTracker {
     for (int i = 0; i < dataNodes.size(); i++) {
       NodeInfo node = dataNodes.get(i);
       appliedVersions.add(
-          NodeMembership.isReplaced(state, node)
+          replacedNodes.contains(node.id())
               ? Long.MAX_VALUE
               : publisher.getAppliedVersion(node.identity()));
       long setEndVersion =

@@ -1,13 +1,17 @@
 package wulan.master.service;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.master.MasterComponent;
 import wulan.master.protocol.JoinRequest;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Scheduler;
@@ -35,13 +39,17 @@ final class NodeMembership implements MasterComponent {
     this.ledger = ledger;
   }
 
-  /**
-   * Returns whether another node has since joined at the address of {@code node}, so it is dead.
-   */
-  static boolean isReplaced(ClusterState state, NodeInfo node) {
-    return !node.online()
-        && state.nodes().values().stream()
-            .anyMatch(other -> other.online() && other.address().equals(node.address()));
+  /** Returns the offline nodes at whose address another node has since joined, so they are dead. */
+  static Set<NodeId> findReplacedNodes(ClusterState state) {
+    Set<NodeAddress> onlineAddresses =
+        state.nodes().values().stream()
+            .filter(NodeInfo::online)
+            .map(NodeInfo::address)
+            .collect(Collectors.toSet());
+    return state.nodes().values().stream()
+        .filter(node -> !node.online() && onlineAddresses.contains(node.address()))
+        .map(NodeInfo::id)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   void addSuspicion(Suspicion suspicion) {
@@ -79,9 +87,9 @@ final class NodeMembership implements MasterComponent {
     if (scheduler.getNanos() >= nextCleanupNanos) {
       nextCleanupNanos = scheduler.getNanos() + CLEANUP_INTERVAL_NANOS;
       ClusterState state = builder.getState();
-      for (NodeInfo node : state.nodes().values()) {
-        if (isReplaced(state, node) && !holdsCopy(state, node.id())) {
-          forgetNode(builder, node.id());
+      for (NodeId nodeId : findReplacedNodes(state)) {
+        if (!holdsCopy(state, nodeId)) {
+          forgetNode(builder, nodeId);
         }
       }
     }
