@@ -48,6 +48,10 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void activate(Channel connectedChannel) {
+    if (closed) {
+      connectedChannel.close();
+      return;
+    }
     channel = connectedChannel;
     connectedChannel.closeFuture().addListener(_ -> close());
     network.scheduler.schedule(

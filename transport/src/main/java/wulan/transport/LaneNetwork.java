@@ -7,6 +7,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -116,26 +118,42 @@ public final class LaneNetwork implements Network {
   private Connection openConnection(NodeAddress destination) {
     Connection connection = new Connection(this, destination);
     // Deferred, because a refusal can be reported inline, before the connection is in the map.
-    scheduler.execute(
+    Runnable resolveAndConnect =
         () -> {
-          ChannelFuture connecting =
-              new Bootstrap()
-                  .group(scheduler.getLoop())
-                  .channel(EventLoops.getChannelType())
-                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                  .handler(new ChannelInboundHandlerAdapter())
-                  .connect(destination.host(), destination.port());
-          connecting.addListener(
-              result -> {
-                if (result.isSuccess()) {
-                  connecting.channel().writeAndFlush(Preamble.encode(lane));
-                  activateConnection(connection, connecting.channel(), true);
-                } else {
-                  connection.close();
-                }
-              });
-        });
+          InetSocketAddress resolved =
+              new InetSocketAddress(destination.host(), destination.port());
+          scheduler.execute(() -> connectChannel(connection, resolved));
+        };
+    if (NetUtil.createByteArrayFromIpAddressString(destination.host()) != null) {
+      resolveAndConnect.run();
+    } else {
+      // Netty's default resolver would block this loop for as long as the name server takes.
+      Thread.ofPlatform().name("resolver").daemon().start(resolveAndConnect);
+    }
     return connection;
+  }
+
+  private void connectChannel(Connection connection, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      connection.close();
+      return;
+    }
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(scheduler.getLoop())
+            .channel(EventLoops.getChannelType())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(address);
+    connecting.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            connecting.channel().writeAndFlush(Preamble.encode(lane));
+            activateConnection(connection, connecting.channel(), true);
+          } else {
+            connection.close();
+          }
+        });
   }
 
   private void activateConnection(Connection connection, Channel channel, boolean outbound) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Callback;
@@ -23,6 +24,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Request;
 import wulan.runtime.Rpc;
+import wulan.runtime.Unit;
 
 class TransportTest {
   record Echo(String text, byte[] payload) implements Request<Echo> {}
@@ -116,5 +118,29 @@ class TransportTest {
                 .join()
                 .text())
         .isEqualTo("a");
+  }
+
+  @Test
+  void servesOtherNodesWhileHostNameLookupBlocks() throws Exception {
+    Node first = startNode(findFreeAddress());
+    Node second = startNode(findFreeAddress());
+    Echo echo = new Echo("a", new byte[0]);
+    CompletableFuture<Echo> byName =
+        sendEcho(
+            first,
+            new NodeAddress(BlockingResolverProvider.SLOW_HOST, second.address.port()),
+            echo);
+    try {
+      BlockingResolverProvider.LOOKUP_STARTED.get(30, TimeUnit.SECONDS);
+      assertThat(sendEcho(first, second.address, echo).get(30, TimeUnit.SECONDS).text())
+          .isEqualTo("a");
+    } finally {
+      BlockingResolverProvider.LOOKUP_RELEASED.complete(Unit.INSTANCE);
+    }
+    assertThat(byName.join().text()).isEqualTo("a");
+    assertThatThrownBy(
+            () ->
+                sendEcho(first, new NodeAddress("absent.test", second.address.port()), echo).join())
+        .hasMessageContaining(Rpc.DISCONNECTED);
   }
 }
