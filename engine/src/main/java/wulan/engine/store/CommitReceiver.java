@@ -72,9 +72,9 @@ final class CommitReceiver implements ShardStoreProvider.FileReceiver {
       }
       Files.createLink(staging.resolve(file.name()), resolveIncoming(file));
     }
-    IOUtils.fsync(staging, true);
+    StoreDirectory.syncDirectory(staging);
     Files.move(staging, directory.getInstalledPath(), StandardCopyOption.ATOMIC_MOVE);
-    IOUtils.fsync(directory.root(), true);
+    StoreDirectory.syncDirectory(directory.root());
     directory.prepareIndex();
     verifiers.clear();
     IOUtils.rm(directory.getIncomingPath());

@@ -17,8 +17,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.MMapDirectory;
-import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchemas;
@@ -54,7 +52,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     this.directoryWrapper = directoryWrapper;
     this.directory = Files.createDirectories(directory).toRealPath();
     this.schemas = schemas;
-    IOUtils.fsync(requireNonNull(this.directory.getParent()), true);
+    StoreDirectory.syncDirectory(requireNonNull(this.directory.getParent()));
     for (Path path : listDirectory()) {
       if (ShardDirectory.isDeleted(path)) {
         IOUtils.rm(path);
@@ -100,9 +98,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     Path path = shardDirectory.getIndexPath();
     SegmentFiles files =
         new SegmentFiles(
-            path,
-            directoryWrapper.apply(new MMapDirectory(path, NoLockFactory.INSTANCE)),
-            maintenance::executeCleanup);
+            path, directoryWrapper.apply(new StoreDirectory(path)), maintenance::executeCleanup);
     try {
       LuceneShardStore store =
           new LuceneShardStore(

@@ -37,11 +37,11 @@ record ShardDirectory(Path root) {
     if (Files.exists(getInstalledPath())) {
       IOUtils.rm(getIndexPath());
       Files.move(getInstalledPath(), getIndexPath(), StandardCopyOption.ATOMIC_MOVE);
-      IOUtils.fsync(root, true);
+      StoreDirectory.syncDirectory(root);
     } else if (!Files.exists(getIndexPath())) {
       Files.createDirectories(getIndexPath());
-      IOUtils.fsync(root, true);
-      IOUtils.fsync(requireNonNull(root.getParent()), true);
+      StoreDirectory.syncDirectory(root);
+      StoreDirectory.syncDirectory(requireNonNull(root.getParent()));
     }
   }
 
@@ -51,7 +51,7 @@ record ShardDirectory(Path root) {
     IOUtils.rm(deleted);
     if (Files.exists(root)) {
       Files.move(root, deleted, StandardCopyOption.ATOMIC_MOVE);
-      IOUtils.fsync(requireNonNull(root.getParent()), true);
+      StoreDirectory.syncDirectory(requireNonNull(root.getParent()));
       IOUtils.rm(deleted);
     }
   }

@@ -7,12 +7,14 @@ import static wulan.engine.store.TestIndices.SHARD_ID;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.store.Directory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -227,6 +229,29 @@ class LuceneStoreProviderTest {
   private static List<String> listVisibleIds(LuceneStoreProvider provider) throws IOException {
     try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
       return TestIndices.listVisibleIds(snapshot);
+    }
+  }
+
+  @Test
+  void reportsFailedFsyncOfStoreDirectory() throws IOException {
+    List<Directory> opened = new ArrayList<>();
+    try (LuceneStoreProvider observed =
+        new LuceneStoreProvider(
+            directory.resolve("observed"),
+            new IndexSchemas(),
+            StoreMaintenance.Limits.createDefault(),
+            storeDirectory -> {
+              opened.add(storeDirectory);
+              return storeDirectory;
+            })) {
+      observed.openStore(SHARD_ID, index);
+      // A pending interrupt makes FileChannel.force fail, as an I/O error would.
+      Thread.currentThread().interrupt();
+      try {
+        assertThatThrownBy(opened.getFirst()::syncMetaData).isInstanceOf(IOException.class);
+      } finally {
+        Thread.interrupted();
+      }
     }
   }
 }

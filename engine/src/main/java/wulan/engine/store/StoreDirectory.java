@@ -1,0 +1,30 @@
+package wulan.engine.store;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
+
+/**
+ * A memory-mapped directory whose fsync can fail. Lucene's {@code IOUtils.fsync} ignores a failure
+ * for a directory, after which a commit that is not durable would release its part of the WAL.
+ */
+final class StoreDirectory extends MMapDirectory {
+  StoreDirectory(Path path) throws IOException {
+    super(path, NoLockFactory.INSTANCE);
+  }
+
+  /** Makes the names in the directory {@code path} durable. */
+  static void syncDirectory(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void syncMetaData() throws IOException {
+    ensureOpen();
+    syncDirectory(getDirectory());
+  }
+}
