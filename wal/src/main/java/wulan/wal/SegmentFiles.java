@@ -65,14 +65,15 @@ final class SegmentFiles {
    */
   void recycleSegments(long firstRetainedSegment) throws IOException {
     for (Map.Entry<Long, DiskFile> entry : segments.headMap(firstRetainedSegment).entrySet()) {
-      segments.remove(entry.getKey());
       long size = entry.getValue().getSize();
-      entry.getValue().close();
       if (size >= segmentBytes && size <= 2L * segmentBytes && !hasSpare()) {
         disk.renameFile(formatName(entry.getKey()), SPARE_NAME);
       } else {
         disk.deleteFile(formatName(entry.getKey()));
       }
+      // Only now, so that the next call repeats a failed removal instead of skipping the file.
+      segments.remove(entry.getKey());
+      entry.getValue().close();
       // Oldest first, each one durably: a gap between surviving segments would read as corruption.
       disk.syncDirectory();
     }
