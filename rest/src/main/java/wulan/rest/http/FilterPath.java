@@ -34,10 +34,21 @@ public final class FilterPath {
             Arrays.stream(trimmed.substring(excluded ? 1 : 0).split("(?<!\\\\)\\.", -1))
                 .map(segment -> segment.replace("\\.", "."))
                 .toList();
-        (excluded ? filter.excludes : filter.includes).add(segments);
+        (excluded ? filter.excludes : filter.includes).add(collapseDepthWildcards(segments));
       }
     }
     return filter;
+  }
+
+  /** A run of {@code **} matches what one does, but in time that is cubic in its length. */
+  private static List<String> collapseDepthWildcards(List<String> segments) {
+    List<String> collapsed = new ArrayList<>();
+    for (String segment : segments) {
+      if (!segment.equals("**") || collapsed.isEmpty() || !collapsed.getLast().equals("**")) {
+        collapsed.add(segment);
+      }
+    }
+    return collapsed;
   }
 
   /** Returns whether the value at this path of names would be in the response. */
