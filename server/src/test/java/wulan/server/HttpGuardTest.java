@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,5 +114,16 @@ class HttpGuardTest {
   void answersPipelinedRequestsInOrder() throws IOException {
     assertThat(sendRaw("GET /absent/_search HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\n", new byte[0]))
         .containsSubsequence("HTTP/1.1 404", "HTTP/1.1 200");
+  }
+
+  @Test
+  void refusesGetThatPageOfOtherOriginTriggers() throws IOException {
+    String get = "GET /_flush HTTP/1.1\r\nHost: localhost\r\nSec-Fetch-Site: ";
+    for (String site : List.of("cross-site", "same-site")) {
+      assertThat(sendRaw(get + site + "\r\n", new byte[0])).startsWith("HTTP/1.1 403");
+    }
+    for (String site : List.of("same-origin", "none", "cross-site\r\nSec-Fetch-User: ?1")) {
+      assertThat(sendRaw(get + site + "\r\n", new byte[0])).startsWith("HTTP/1.1 200");
+    }
   }
 }

@@ -30,6 +30,18 @@ public record OriginGuard(boolean loopback, RequestGuard nextGuard) implements R
           "security_exception",
           "Origin header [" + origin + "] does not match the Host header [" + host + "]");
     }
+    // An image, a frame or a script sends a GET without Origin. A link that the user follows is
+    // safe.
+    String site = request.headers().get("sec-fetch-site");
+    if (site != null
+        && !site.equals("same-origin")
+        && !site.equals("none")
+        && !request.headers().contains("sec-fetch-user")) {
+      throw new WulanException(
+          403,
+          "security_exception",
+          "Sec-Fetch-Site header [" + site + "] names a page of another origin");
+    }
     return nextGuard.admitRequest(request);
   }
 }
