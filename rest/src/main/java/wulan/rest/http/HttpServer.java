@@ -4,6 +4,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.compression.StandardCompressionOptions;
@@ -42,13 +43,19 @@ public record HttpServer(
   public ChannelFuture bind(
       NodeAddress address, EventLoopGroup loops, Class<? extends ServerChannel> channelType) {
     BodyBudget budget = new BodyBudget(maxBodyBytes, MAX_REQUEST_HEAP_BYTES);
+    ConnectionLimit connectionLimit = new ConnectionLimit();
     return new ServerBootstrap()
         .group(loops)
         .channel(channelType)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
         .childHandler(
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
+                if (!connectionLimit.tryAdmit(channel)) {
+                  channel.close();
+                  return;
+                }
                 if (sslContext != null) {
                   channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
                 }
