@@ -56,7 +56,12 @@ public final class Node implements Closeable {
         httpThreadCount == 0
             ? dataLoop.getLoop().parent()
             : EventLoops.createGroup("http", httpThreadCount);
-    assembly = new NodeAssembly(runtime, options);
+    try {
+      assembly = new NodeAssembly(runtime, options);
+    } catch (IOException | RuntimeException exception) {
+      stopRuntime();
+      throw exception;
+    }
     RequestGuard guard =
         security == null
             ? new OriginGuard(
@@ -105,9 +110,14 @@ public final class Node implements Closeable {
   /** Stops at once, as a kill would, and releases the threads, ports and files. */
   @Override
   public void close() throws IOException {
-    httpLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
-    runtime.close();
+    stopRuntime();
     assembly.close();
+  }
+
+  private void stopRuntime() throws IOException {
+    var httpTermination = httpLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    runtime.close();
+    httpTermination.awaitUninterruptibly();
   }
 
   private void awaitBinding(ChannelFuture binding, NodeAddress address) throws IOException {
