@@ -37,8 +37,8 @@ were served.
 ## Responses
 
 The same probe found that a search for 600 documents of 1 MB ended the JVM, and that an `_mget` or
-`_msearch` of 2 GB never got a response. `SourceByteCounter` now bounds the sources of one response at
-an eighth of the heap where they are read. A cap on the rendered size was rejected: it would turn the
+`_msearch` of 2 GB never got a response. `ResponseBudget` now bounds the sources of one response at
+an eighth of the heap where they are read and where they are gathered. A cap on the rendered size was rejected: it would turn the
 large response of a bulk that was written into a 4xx, which promises that nothing was written. The
 counter is per request, so many concurrent large responses can still exhaust the heap.
 

@@ -9,7 +9,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.runtime.SourceByteCounter;
+import wulan.runtime.ResponseBudget;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
@@ -74,12 +74,13 @@ final class Primary {
    */
   void getDocuments(
       GetRequest.Shard request,
+      ResponseBudget budget,
       long deadlineNanos,
       Callback<List<@Nullable StoredDocument>> callback) {
     group.await(
         group::isActive,
         deadlineNanos,
-        callback.onResult(_ -> readDocuments(request, deadlineNanos, callback)));
+        callback.onResult(_ -> readDocuments(request, budget, deadlineNanos, callback)));
   }
 
   /** Refreshes every copy, and returns how many are in sync. */
@@ -99,6 +100,7 @@ final class Primary {
 
   private void readDocuments(
       GetRequest.Shard request,
+      ResponseBudget budget,
       long deadlineNanos,
       Callback<List<@Nullable StoredDocument>> callback) {
     long stamp = group.startBarrier();
@@ -114,7 +116,7 @@ final class Primary {
         request.ids().size() <= MAX_SHARED_TASK_IDS
             ? context.lookupExecutor
             : context.writeExecutor,
-        shardStore -> lookUpDocuments(shardStore, request, unapplied),
+        shardStore -> lookUpDocuments(shardStore, request, budget, unapplied),
         Callback.of(
             documents ->
                 group.await(
@@ -131,19 +133,20 @@ final class Primary {
   }
 
   private static List<@Nullable StoredDocument> lookUpDocuments(
-      ShardStore store, GetRequest.Shard request, List<@Nullable Operation> unapplied)
+      ShardStore store,
+      GetRequest.Shard request,
+      ResponseBudget budget,
+      List<@Nullable Operation> unapplied)
       throws IOException {
     List<@Nullable StoredDocument> documents = new ArrayList<>(unapplied.size());
-    SourceByteCounter sourceBytes = new SourceByteCounter();
     for (int i = 0; i < unapplied.size(); i++) {
       Operation operation = unapplied.get(i);
       StoredDocument document =
           operation != null
               ? WriteResolver.toDocument(operation)
               : store.getDocument(request.ids().get(i), request.includeSource());
+      budget.reserveBytes(StoredDocument.countSourceBytes(document));
       documents.add(document == null || document.deleted() ? null : document);
-      StoredDocument added = documents.getLast();
-      sourceBytes.addSource(added == null ? null : added.source());
     }
     return documents;
   }

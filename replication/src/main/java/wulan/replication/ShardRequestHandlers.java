@@ -24,6 +24,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -132,6 +133,7 @@ final class ShardRequestHandlers {
   }
 
   private void handleGet(NodeIdentity sender, GetRequest request, Callback<GetResponse> reply) {
+    ResponseBudget budget = new ResponseBudget();
     long deadlineNanos = computeDeadline(request.timeoutNanos());
     gatherOutcomes(
         request.shards(),
@@ -144,7 +146,8 @@ final class ShardRequestHandlers {
               shard.shardId(),
               request.stateVersion(),
               deadlineNanos,
-              callback.onResult(primary -> primary.getDocuments(shard, deadlineNanos, callback)));
+              callback.onResult(
+                  primary -> primary.getDocuments(shard, budget, deadlineNanos, callback)));
         },
         outcomes -> reply.onSuccess(new GetResponse(outcomes)));
   }

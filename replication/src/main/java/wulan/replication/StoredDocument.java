@@ -14,4 +14,9 @@ public record StoredDocument(
     long version,
     boolean deleted,
     @Nullable String routing,
-    byte @Nullable [] source) {}
+    byte @Nullable [] source) {
+  /** Returns the length of {@code document}'s source, or 0 if either is null. */
+  public static int countSourceBytes(@Nullable StoredDocument document) {
+    return document == null || document.source == null ? 0 : document.source.length;
+  }
+}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -19,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,6 +41,7 @@ import wulan.server.launcher.NodeProcess;
 class LimitsTest {
   private static final int MEGABYTE = 1 << 20;
   private static final int LISTING_COUNT = 20_000;
+  private static final int MAX_CONNECTION_COUNT = 100;
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -51,6 +55,7 @@ class LimitsTest {
     options.dataNodeCount = 1;
     options.heapSize = "512m";
     options.processorCount = 2;
+    options.javaOptions = "-Dwulan.http.max_connections=" + MAX_CONNECTION_COUNT;
     options.firstHttpPort = TestCluster.findFreePortRange(1);
     manifest = ClusterLauncher.startCluster(options);
     assertSuccess(
@@ -187,6 +192,26 @@ class LimitsTest {
   }
 
   @Test
+  void closesConnectionsOverLimit() throws Exception {
+    URI uri = URI.create(manifest.nodes().getFirst().http());
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() <= MAX_CONNECTION_COUNT) {
+        sockets.add(new Socket(uri.getHost(), uri.getPort()));
+      }
+      sockets.getLast().setSoTimeout(30_000);
+      assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      IOUtils.close(sockets);
+    }
+    TestCluster.waitUntil(
+        () ->
+            sendAsync("GET", "/", new byte[0], "identity")
+                .handle((response, _) -> response != null)
+                .join());
+  }
+
+  @Test
   void refusesScrollsOverLimitUntilTheyAreCleared() {
     for (int i = 0; i < 1_000; i++) {
       assertSuccess(send("POST", "/cars/_search?scroll=10m&size=1", ""));
@@ -243,6 +268,38 @@ class LimitsTest {
     }
   }
 
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listRequestsWithExcessiveResponses")
+  void refusesResponseThatDoesNotFitInHeap(String path, String body) {
+    if (send("GET", "/scans", "").statusCode() == 404) {
+      assertSuccess(
+          send(
+              "PUT",
+              "/scans",
+              "{\"mappings\":{\"dynamic\":false,\"properties\":{\"id\":{\"type\":\"long\"}}}}"));
+      for (int i = 0; i < 300; i++) {
+        String scan = "{\"id\":" + i + ",\"data\":\"" + "x".repeat(2 * MEGABYTE) + "\"}";
+        assertThat(send("PUT", "/scans/_doc/" + i, scan).statusCode()).isEqualTo(201);
+      }
+      assertSuccess(send("POST", "/scans/_refresh", ""));
+    }
+    HttpResponse<String> response = send("POST", path, body);
+    assertThat(response.statusCode()).isLessThan(500);
+    assertThat(response.body().contains("wulan.response.max_bytes")).isTrue();
+  }
+
+  static Stream<Arguments> listRequestsWithExcessiveResponses() {
+    String ids = "{\"ids\":[" + joinItems(1_000, ",", i -> "\"" + i % 300 + "\"") + "]}";
+    return Stream.of(
+        Arguments.of("/scans/_mget", ids),
+        Arguments.of("/scans/_mget?realtime=false", ids),
+        Arguments.of("/scans/_search", "{\"size\":300}"),
+        Arguments.of(
+            "/scans/_search?size=300&_source=false",
+            "{\"collapse\":{\"field\":\"id\",\"inner_hits\":{\"name\":\"all\"}}}"),
+        Arguments.of("/scans/_msearch", "{}\n{\"size\":1}\n".repeat(1_000)));
+  }
+
   @Test
   void servesBulkOf40Megabytes() {
     String item = "{\"index\":{}}\n{\"text\":\"" + "sepeda ".repeat(140) + "\"}\n";
@@ -276,7 +333,7 @@ class LimitsTest {
         .extracting(
             response ->
                 response.statusCode() < 500
-                    && response.body().contains("wulan.response.max_source_bytes"))
+                    && response.body().contains("wulan.response.max_bytes"))
         .containsExactly(true, true, true);
   }
 

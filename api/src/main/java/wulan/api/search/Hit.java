@@ -27,4 +27,9 @@ public record Hit(
   public Hit withContent(HitContent newContent) {
     return new Hit(shardOrdinal, seqNo, doc, score, sortValues, collapseKey, newContent);
   }
+
+  /** Estimates the heap that the content takes; 0 if it is not fetched. */
+  public long estimateContentBytes() {
+    return content == null ? 0 : content.estimateBytes();
+  }
 }

@@ -18,4 +18,10 @@ public record HitContent(
     long version,
     long primaryTerm,
     byte @Nullable [] source,
-    @Nullable JsonNode extras) {}
+    @Nullable JsonNode extras) {
+  private static final long OVERHEAD_BYTES = 200;
+
+  long estimateBytes() {
+    return OVERHEAD_BYTES + (source == null ? 0 : source.length);
+  }
+}

@@ -53,4 +53,13 @@ public record Hits(long totalCount, float maxScore, List<Hit> hits) {
   public Hits withHits(List<Hit> newHits) {
     return new Hits(totalCount, maxScore, newHits);
   }
+
+  /** Estimates the heap that the fetched hits' content takes. */
+  public long estimateContentBytes() {
+    long byteCount = 0;
+    for (Hit hit : hits) {
+      byteCount += hit.estimateContentBytes();
+    }
+    return byteCount;
+  }
 }

@@ -44,4 +44,13 @@ public record SearchResponse(
         aggregations,
         newContextId);
   }
+
+  /** Estimates the heap that the content of the hits and the inner hits takes. */
+  public long estimateContentBytes() {
+    return hits.estimateContentBytes()
+        + innerHits.stream()
+            .flatMap(group -> group.values().stream())
+            .mapToLong(Hits::estimateContentBytes)
+            .sum();
+  }
 }

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import wulan.api.document.DocumentRead;
+import wulan.replication.StoredDocument;
 import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexResolver;
@@ -16,6 +18,7 @@ import wulan.state.IndexResolver;
 /** Delivers the gets of one request. They are safe to repeat. */
 final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
   private final Callback<List<ReadOutcome>> callback;
+  private final ResponseBudget budget = new ResponseBudget();
   private ReadOutcome[] outcomes = {};
 
   ReadDispatch(DispatchContext context, long deadlineNanos, Callback<List<ReadOutcome>> callback) {
@@ -62,6 +65,14 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
       ShardBatch<DocumentRead> batch, GetResponse response, int outcomeIndex) {
     switch (response.shards().get(outcomeIndex)) {
       case GetResponse.Completed completed -> {
+        try {
+          for (StoredDocument document : completed.documents()) {
+            budget.reserveBytes(StoredDocument.countSourceBytes(document));
+          }
+        } catch (WulanException failure) {
+          failBatch(batch, failure.getFailure());
+          return;
+        }
         for (int i = 0; i < batch.items.size(); i++) {
           outcomes[batch.itemIndices.get(i)] =
               new ReadOutcome(batch.index, completed.documents().get(i), null);

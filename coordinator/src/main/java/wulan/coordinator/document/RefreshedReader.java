@@ -21,6 +21,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterView;
@@ -50,12 +51,16 @@ public final class RefreshedReader {
       List<DocumentRead> reads, Preference preference, Callback<List<ReadOutcome>> callback) {
     clusterView.awaitLease(
         LEASE_TIMEOUT_NANOS,
-        callback.onResult(_ -> readRemaining(reads, preference, new ArrayList<>(), callback)));
+        callback.onResult(
+            _ ->
+                readRemaining(
+                    reads, preference, new ResponseBudget(), new ArrayList<>(), callback)));
   }
 
   private void readRemaining(
       List<DocumentRead> reads,
       Preference preference,
+      ResponseBudget budget,
       List<ReadOutcome> outcomes,
       Callback<List<ReadOutcome>> callback) {
     if (outcomes.size() == reads.size()) {
@@ -66,8 +71,14 @@ public final class RefreshedReader {
         reads.get(outcomes.size()),
         preference,
         outcome -> {
+          try {
+            budget.reserveBytes(StoredDocument.countSourceBytes(outcome.document()));
+          } catch (WulanException failure) {
+            callback.onFailure(failure);
+            return;
+          }
           outcomes.add(outcome);
-          scheduler.execute(() -> readRemaining(reads, preference, outcomes, callback));
+          scheduler.execute(() -> readRemaining(reads, preference, budget, outcomes, callback));
         });
   }
 

@@ -14,6 +14,8 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.runtime.Callback;
+import wulan.runtime.ResponseBudget;
+import wulan.runtime.WulanException;
 
 /** Searches the inner hits of each collapsed hit, a few at a time. Data loop only. */
 final class GroupExpansion {
@@ -27,6 +29,7 @@ final class GroupExpansion {
   private final Callback<List<Map<String, Hits>>> callback;
   private final List<Map<String, Hits>> results = new ArrayList<>();
   private final ArrayDeque<Group> waitingGroups = new ArrayDeque<>();
+  private final ResponseBudget budget = new ResponseBudget();
   private int unfinishedCount;
 
   private GroupExpansion(
@@ -87,6 +90,12 @@ final class GroupExpansion {
         body.toGroupSearch(filter, group.innerHits()),
         Callback.of(
             response -> {
+              try {
+                budget.reserveBytes(response.hits().estimateContentBytes());
+              } catch (WulanException failure) {
+                fail(failure);
+                return;
+              }
               group.results().put(group.name(), response.hits());
               if (--unfinishedCount == 0) {
                 callback.onSuccess(results);
@@ -94,12 +103,14 @@ final class GroupExpansion {
                 searchNextGroup();
               }
             },
-            failure -> {
-              if (unfinishedCount > 0) {
-                unfinishedCount = -1;
-                waitingGroups.clear();
-                callback.onFailure(failure);
-              }
-            }));
+            this::fail));
+  }
+
+  private void fail(WulanException failure) {
+    if (unfinishedCount > 0) {
+      unfinishedCount = -1;
+      waitingGroups.clear();
+      callback.onFailure(failure);
+    }
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SearchMessages.IndexShards;
+import wulan.coordinator.search.SearchMessages.QueryResult;
 import wulan.coordinator.search.SearchMessages.ShardsOperation;
 import wulan.coordinator.search.SearchMessages.ShardsRequest;
 import wulan.coordinator.search.SearchMessages.ShardsResult;
@@ -18,6 +19,8 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.ResponseBudget;
+import wulan.runtime.WulanException;
 
 /**
  * Runs one operation on one copy of each of a list of shards, with one request a node. A shard that
@@ -74,6 +77,7 @@ final class ScatterRound {
   private final Consumer<Outcome> listener;
   private final List<Attempt> attempts = new ArrayList<>();
   private final Outcome outcome = new Outcome(new ArrayList<>(), new ArrayList<>());
+  private final ResponseBudget budget = new ResponseBudget();
   private @Nullable SearchPeer avoidedPeer;
   private Cancellable hedgeTimer = () -> {};
   private long maxDelayNanos;
@@ -255,13 +259,23 @@ final class ScatterRound {
                   Math.max(
                       maxDelayNanos,
                       lane.scheduler().getNanos() - nowNanos - response.serviceNanos());
+              try {
+                if (response.result() instanceof QueryResult query) {
+                  budget.reserveBytes(query.result().hits().estimateContentBytes());
+                }
+              } catch (WulanException failure) {
+                failAttempt(attempt, failure);
+                return;
+              }
               completeAttempt(attempt, response.result(), response.failures());
             },
-            failure -> {
-              Map<Integer, Failure> failures = new HashMap<>();
-              states.forEach(state -> failures.put(state.shard.getOrdinal(), failure.getFailure()));
-              completeAttempt(attempt, null, failures);
-            }));
+            failure -> failAttempt(attempt, failure)));
+  }
+
+  private void failAttempt(Attempt attempt, WulanException failure) {
+    Map<Integer, Failure> failures = new HashMap<>();
+    attempt.states().forEach(state -> failures.put(state.shard.getOrdinal(), failure.getFailure()));
+    completeAttempt(attempt, null, failures);
   }
 
   private static List<IndexShards> groupByIndex(List<ShardState> states) {

@@ -30,6 +30,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
 
 /**
@@ -62,6 +63,7 @@ final class SearchExecution {
   private final long startNanos;
   private final List<NodeResult> nodeResults = new ArrayList<>();
   private final List<ShardFailure> failures = new ArrayList<>();
+  private final ResponseBudget fetchBudget = new ResponseBudget();
   private SearchJob job;
 
   /** The fetches and repeated searches that the next merge waits for. */
@@ -241,6 +243,7 @@ final class SearchExecution {
     private void addContents(List<Hit> fetchedHits) {
       List<Hit> hits = new ArrayList<>(nodeResult.result.hits().hits());
       for (int i = 0; i < ranks.length; i++) {
+        fetchBudget.reserveBytes(fetchedHits.get(i).estimateContentBytes());
         hits.set(ranks[i], fetchedHits.get(i));
       }
       nodeResult.result = nodeResult.result.withHits(hits);

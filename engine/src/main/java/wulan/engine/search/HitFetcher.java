@@ -18,7 +18,6 @@ import wulan.engine.highlight.Highlighter;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.Json;
-import wulan.runtime.SourceByteCounter;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.Mapping;
@@ -34,7 +33,6 @@ public final class HitFetcher {
   private final List<SortColumn> columns;
   private final Map<String, DocValueReader> docValueReaders = new LinkedHashMap<>();
   private final @Nullable Highlighter highlighter;
-  private final SourceByteCounter sourceBytes = new SourceByteCounter();
 
   /** {@code query} is the one to highlight. An unusable field or format is a 400. */
   public HitFetcher(
@@ -113,7 +111,6 @@ public final class HitFetcher {
         extras.set("highlight", Json.MAPPER.valueToTree(fragments));
       }
     }
-    sourceBytes.addSource(source);
     return hit.withContent(
         new HitContent(
             indexName,

@@ -19,6 +19,7 @@ import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.ShardSnapshots;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 
@@ -124,12 +125,14 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         () -> {
           Map<IndexUuid, IndexFetch> fetches = new HashMap<>();
           List<Hit> fetchedHits = new ArrayList<>(hits.size());
+          ResponseBudget budget = new ResponseBudget();
           for (Hit hit : hits) {
             Shard shard = findShard(shards, hit);
             fetchedHits.add(
                 fetches
                     .computeIfAbsent(shard.id().index(), _ -> new IndexFetch(job, shard, schemas))
                     .fetchHit(shard, hit));
+            budget.reserveBytes(fetchedHits.getLast().estimateContentBytes());
           }
           return fetchedHits;
         });

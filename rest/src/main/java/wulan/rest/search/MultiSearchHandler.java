@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import wulan.api.search.Hit;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
@@ -18,7 +17,7 @@ import wulan.rest.search.SearchBodyParser.ParsedBody;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.runtime.SourceByteCounter;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
 
 /** Serves {@code _msearch}: pairs of a header line and a body line, answered independently. */
@@ -135,7 +134,7 @@ final class MultiSearchHandler implements RestHandler {
     private final Callback<RestResponse> callback;
     private final RestResponse.JsonWriter[] responses;
     private final long startNanos = System.nanoTime();
-    private final SourceByteCounter sourceBytes = new SourceByteCounter();
+    private final ResponseBudget budget = new ResponseBudget();
     private int startedCount;
     private int completedCount;
     private int freeSlotCount;
@@ -164,31 +163,32 @@ final class MultiSearchHandler implements RestHandler {
             item.parsed(),
             item.search(),
             Callback.of(
-                response -> completeSearch(index, retainResponse(response)),
-                failure -> completeSearch(index, createErrorWriter(failure))));
+                response -> acceptResponse(index, response),
+                failure -> failSearch(index, failure)));
       }
       starting = false;
     }
 
-    /** Returns the writer of {@code response}, or of an error if its sources exceed the limit. */
-    private RestResponse.JsonWriter retainResponse(SearchResponse response) {
+    private void acceptResponse(int index, SearchResponse response) {
       try {
-        for (Hit hit : response.hits().hits()) {
-          sourceBytes.addSource(hit.content() == null ? null : hit.content().source());
-        }
+        budget.reserveBytes(response.estimateContentBytes());
       } catch (WulanException failure) {
-        return createErrorWriter(failure);
+        failSearch(index, failure);
+        return;
       }
-      return generator -> {
-        generator.writeStartObject();
-        writer.writeFields(generator, response, "pit_id");
-        generator.writeNumberField("status", 200);
-        generator.writeEndObject();
-      };
+      completeSearch(
+          index,
+          generator -> {
+            generator.writeStartObject();
+            writer.writeFields(generator, response, "pit_id");
+            generator.writeNumberField("status", 200);
+            generator.writeEndObject();
+          });
     }
 
-    private static RestResponse.JsonWriter createErrorWriter(WulanException failure) {
-      return generator -> FailureWriter.writeErrorResponse(generator, failure.getFailure());
+    private void failSearch(int index, WulanException failure) {
+      completeSearch(
+          index, generator -> FailureWriter.writeErrorResponse(generator, failure.getFailure()));
     }
 
     private void completeSearch(int index, RestResponse.JsonWriter response) {
