@@ -332,8 +332,7 @@ class LimitsTest {
                 send("POST", "/photos/_msearch", "{}\n{}\n".repeat(100))))
         .extracting(
             response ->
-                response.statusCode() < 500
-                    && response.body().contains("wulan.response.max_bytes"))
+                response.statusCode() < 500 && response.body().contains("wulan.response.max_bytes"))
         .containsExactly(true, true, true);
   }
 
