@@ -13,8 +13,8 @@ import wulan.api.search.HitsRequest;
  * @param fetchEnd the rank after the last one to fetch
  */
 public record HitQuota(int limit, int fetchStart, int fetchEnd) {
-  /** In standard deviations. A hit costs about 4% of a request, so it is fetched if that likely. */
-  private static final double FETCH_MARGIN = 1.75;
+  /** In standard deviations. A hit costs about 1% of a request, so it is fetched if that likely. */
+  private static final double FETCH_MARGIN = 2.4;
 
   /** In standard deviations. A repeated search costs about as much as 500 ranked hits. */
   private static final double LIMIT_MARGIN = 3;

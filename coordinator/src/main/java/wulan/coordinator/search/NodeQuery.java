@@ -13,8 +13,16 @@ import wulan.runtime.Callback;
 
 /** Searches a node's shards for one request and fetches the hits of its quota. */
 final class NodeQuery {
-  /** {@code job} is the job as it was run, with the quota's limit. */
-  record Outcome(SearchJob job, PartialResult result, boolean fullyFetched, boolean truncated) {}
+  /**
+   * {@code job} is the job as it was run, with the quota's limit; {@code rankedHits} have no
+   * content.
+   */
+  record Outcome(
+      SearchJob job,
+      PartialResult result,
+      List<Hit> rankedHits,
+      boolean fullyFetched,
+      boolean truncated) {}
 
   private final NodeSearcher searcher;
   private final RunQuery query;
@@ -99,6 +107,7 @@ final class NodeQuery {
     return new Outcome(
         job,
         result.withHits(hits),
+        result.hits().hits(),
         fetchedHits.size() == hits.size(),
         job != fullJob && hits.size() == quota.limit());
   }

@@ -14,7 +14,13 @@ import wulan.runtime.Scheduler;
  * again. Data loop only.
  */
 final class PendingFetches {
-  private static final long RETENTION_NANOS = Nanos.ofSeconds(1);
+  /** Short, because retained entries survive young collections and keep old snapshots alive. */
+  private static final long MIN_RETENTION_NANOS = Nanos.ofMillis(200);
+
+  /** The other nodes of a search may be this many times slower than this one. */
+  private static final int LATENCY_MULTIPLE = 4;
+
+  private static final long SWEEP_INTERVAL_NANOS = Nanos.ofMillis(50);
   private static final int CAPACITY = 4_096;
 
   /** A search result, with one reference to the reader of each of its shards. */
@@ -31,10 +37,18 @@ final class PendingFetches {
     this.nextFetchId = bootId;
   }
 
-  /** Takes over the references of {@code shards} and returns the fetch ID. */
-  long add(SearchJob job, List<Shard> shards, List<Hit> hits) {
+  /**
+   * Takes over the references of {@code shards}, whose search took {@code latencyNanos}; returns
+   * the fetch ID.
+   */
+  long add(SearchJob job, List<Shard> shards, List<Hit> hits, long latencyNanos) {
     entries.put(
-        ++nextFetchId, new Entry(job, shards, hits, scheduler.getNanos() + RETENTION_NANOS));
+        ++nextFetchId,
+        new Entry(
+            job,
+            shards,
+            hits,
+            scheduler.getNanos() + MIN_RETENTION_NANOS + LATENCY_MULTIPLE * latencyNanos));
     if (entries.size() > CAPACITY) {
       releaseOldest();
     }
@@ -51,7 +65,7 @@ final class PendingFetches {
     if (!sweepScheduled && !entries.isEmpty()) {
       sweepScheduled = true;
       scheduler.schedule(
-          RETENTION_NANOS / 8,
+          SWEEP_INTERVAL_NANOS,
           () -> {
             sweepScheduled = false;
             long nowNanos = scheduler.getNanos();

@@ -272,13 +272,14 @@ public final class ShardSearchService {
 
     private void completeQuery(NodeQuery.Outcome outcome) {
       meanRunNanos += (work.getRunNanos() - meanRunNanos) / 4;
+      long latencyNanos = scheduler.getNanos() - startNanos;
       long fetchId = 0;
       if (outcome.fullyFetched()) {
         releaseReaders(shards);
       } else {
-        fetchId = pendingFetches.add(outcome.job(), shards, outcome.result().hits().hits());
+        fetchId = pendingFetches.add(outcome.job(), shards, outcome.rankedHits(), latencyNanos);
       }
-      latencyListener.accept(scheduler.getNanos() - startNanos);
+      latencyListener.accept(latencyNanos);
       sendResult(new QueryResult(outcome.result(), fetchId, outcome.truncated()));
     }
 
