@@ -50,6 +50,7 @@ abstract class FaultScenario {
   void startCluster(int dataNodeCount) throws Exception {
     options.indexName = "listings";
     options.operationsPerSecond = Integer.getInteger("wulan.rate", 150);
+    options.paddingLength = Integer.getInteger("wulan.padding", options.paddingLength);
     cluster = new ProcessCluster(directory, dataNodeCount);
     load = new LoadedCluster(directory, cluster, options);
     load.start();

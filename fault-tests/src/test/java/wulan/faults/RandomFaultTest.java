@@ -13,7 +13,8 @@ import wulan.server.launcher.NodeProcess;
 
 /**
  * Overlapping faults in a seeded order. {@code -Dwulan.first_seed}, {@code -Dwulan.seed_count} and
- * {@code -Dwulan.rounds} select a longer run. A seed fixes the faults, but not the timing.
+ * {@code -Dwulan.rounds} select a longer run, and {@code -Dwulan.rate} and {@code -Dwulan.padding}
+ * a heavier one. A seed fixes the faults, but not the timing.
  */
 class RandomFaultTest extends FaultScenario {
   private static final int ROUND_COUNT = Integer.getInteger("wulan.rounds", 4);

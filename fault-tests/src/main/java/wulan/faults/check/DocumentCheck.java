@@ -15,6 +15,7 @@ import wulan.faults.history.Call;
 import wulan.faults.history.Document;
 import wulan.faults.history.Event;
 import wulan.faults.history.Event.CopyScan;
+import wulan.faults.history.Event.Facets;
 import wulan.faults.history.Event.Get;
 import wulan.faults.history.Event.Refresh;
 import wulan.faults.history.Event.Search;
@@ -98,6 +99,11 @@ final class DocumentCheck {
               Rule.WRONG_CONTENT,
               "a hit is repeated, does not match, or is missing from hits.total",
               search));
+    }
+    Facets hitFacets =
+        new Facets(hits.size(), hits.values().stream().mapToLong(Document::writeId).sum());
+    if (search.succeeded() && search.facets() != null && !search.facets().equals(hitFacets)) {
+      violations.add(Violation.of(Rule.WRONG_CONTENT, "the hits amount to " + hitFacets, search));
     }
     checkHits(search.call(), search.group(), hits, search.succeeded());
   }

@@ -87,14 +87,18 @@ public sealed interface Event {
   /** The {@code _shards} object, and the shard count that the index was created with. */
   record ShardCounts(int expectedTotal, int total, int successful, int failed, int reasonCount) {}
 
-  /** A search for all documents of {@code group}. */
+  /** The documents that a terms facet on the key counted, and the sum of their write IDs. */
+  record Facets(long documentCount, long writeIdSum) {}
+
+  /** A search for all documents of {@code group}; {@code facets} is null unless it had some. */
   record Search(
       Call call,
       int group,
       ShardCounts shards,
       boolean timedOut,
       long totalHits,
-      List<Document> hits)
+      List<Document> hits,
+      @Nullable Facets facets)
       implements Event {
     @Override
     public boolean succeeded() {

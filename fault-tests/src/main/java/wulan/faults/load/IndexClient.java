@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.faults.history.Call;
 import wulan.faults.history.Document;
 import wulan.faults.history.Event.CopyScan;
+import wulan.faults.history.Event.Facets;
 import wulan.faults.history.Event.Get;
 import wulan.faults.history.Event.Outcome;
 import wulan.faults.history.Event.Refresh;
@@ -34,19 +38,25 @@ final class IndexClient {
   static final String MAPPINGS =
       """
       {"properties": {"key": {"type": "keyword"}, "group": {"type": "keyword"}, "title": {"type": "text"},
+        "padding": {"type": "keyword", "index": false, "doc_values": false},
         "write_id": {"type": "long"}, "base_write_id": {"type": "long"}}}""";
 
+  private static final String AGGREGATIONS =
+      """
+      {"keys": {"terms": {"field": "key", "size": 100}}, "write_ids": {"sum": {"field": "write_id"}}}""";
   private static final String TIMEOUT_PARAMETER = "timeout=30s";
   private static final int SCAN_PAGE_SIZE = 5000;
 
   private final HttpSession session;
   private final String indexPath;
   private final int shardCount;
+  private final int paddingLength;
 
   IndexClient(HttpSession session, WorkloadOptions options) {
     this.session = session;
     this.indexPath = "/" + options.indexName;
     this.shardCount = options.shardCount;
+    this.paddingLength = options.paddingLength;
   }
 
   /** Sends one write; {@code refresh} is the value of that parameter. */
@@ -126,16 +136,22 @@ final class IndexClient {
   }
 
   /**
-   * Searches for all documents of {@code group}; {@code clauses} are further members of the body.
+   * Searches for all documents of {@code group}, in one of the forms that the engine executes
+   * differently.
    */
-  void sendSearch(int group, String clauses) {
+  void sendSearch(int group, RandomGenerator random) {
     Response response =
         session.sendRequest(
             "POST",
             indexPath + "/_search",
             """
-        {"size": 100, "version": true, "seq_no_primary_term": true, "query": {"term": {"group": "%d"}}%s}"""
-                .formatted(group, clauses));
+        {"size": 100, "version": true, "seq_no_primary_term": true, "_source": ["*write_id"],
+         "query": {"bool": {"filter": {"term": {"group": "%d"}}%s}}%s%s}"""
+                .formatted(
+                    group,
+                    random.nextBoolean() ? "" : ", \"must\": {\"match\": {\"title\": \"motor\"}}",
+                    random.nextBoolean() ? "" : ", \"sort\": [{\"write_id\": \"desc\"}]",
+                    random.nextBoolean() ? "" : ", \"aggs\": " + AGGREGATIONS));
     JsonNode shards = response.json().path("_shards");
     session.recording.addEvent(
         new Search(
@@ -149,7 +165,13 @@ final class IndexClient {
                 shards.path("failures").size()),
             response.json().path("timed_out").asBoolean(),
             response.json().at("/hits/total/value").asLong(),
-            parseHits(response)));
+            parseHits(response),
+            parseFacets(response.json().path("aggregations"))));
+  }
+
+  /** Commits the stores, so that faults meet trimmed logs and file copies. Not recorded. */
+  void sendFlush() {
+    session.sendRequest("POST", indexPath + "/_flush", "");
   }
 
   Refresh sendRefresh() {
@@ -171,7 +193,8 @@ final class IndexClient {
                   + "%7C_only_nodes:"
                   + nodeName,
               """
-          {"size": %d, "version": true, "seq_no_primary_term": true, "sort": ["key"], "search_after": ["%s"]}"""
+          {"size": %d, "version": true, "seq_no_primary_term": true, "_source": ["*write_id"],
+          "sort": ["key"], "search_after": ["%s"]}"""
                   .formatted(SCAN_PAGE_SIZE, documents.isEmpty() ? "" : documents.getLast().key()));
       if (!response.isOk() || !hasNoShardFailure(response.json())) {
         return null;
@@ -206,16 +229,28 @@ final class IndexClient {
     };
   }
 
-  private static String createBody(Edit edit) {
+  private String createBody(Edit edit) {
     if (edit.kind.isDelete()) {
       return "";
     } else if (edit.kind == WriteKind.UPDATE) {
       return "{\"doc\": {\"write_id\": " + edit.writeId + "}}\n";
     }
     return """
-        {"key": "%s", "group": "%d", "title": "sepeda motor bekas %d", "write_id": %d, "base_write_id": %d}
+        {"key": "%s", "group": "%d", "title": "sepeda motor bekas %d", "write_id": %d, "base_write_id": %d, "padding": "%s"}
         """
-        .formatted(edit.key, edit.key.group(), edit.writeId, edit.writeId, edit.writeId);
+        .formatted(
+            edit.key,
+            edit.key.group(),
+            edit.writeId,
+            edit.writeId,
+            edit.writeId,
+            createPadding(edit.writeId));
+  }
+
+  private String createPadding(long seed) {
+    byte[] bytes = new byte[paddingLength / 2];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
   }
 
   private Write recordWrite(Edit edit, Call call, JsonNode json, boolean refresh) {
@@ -263,6 +298,18 @@ final class IndexClient {
 
   private static boolean hasNoShardFailure(JsonNode json) {
     return json.at("/_shards/failed").asInt() == 0;
+  }
+
+  private static @Nullable Facets parseFacets(JsonNode aggregations) {
+    return aggregations.isMissingNode()
+        ? null
+        : new Facets(
+            aggregations
+                .at("/keys/buckets")
+                .valueStream()
+                .mapToLong(bucket -> bucket.path("doc_count").asLong())
+                .sum(),
+            aggregations.at("/write_ids/value").asLong());
   }
 
   private static List<Document> parseHits(Response response) {

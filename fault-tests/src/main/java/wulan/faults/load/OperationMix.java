@@ -24,6 +24,7 @@ final class OperationMix {
   private static final int GROUP_SIZE = 16;
   private static final int FIRST_LISTING_GROUP = 1_000_000_000;
   private static final int BULK_SIZE = 8;
+  private static final int OPERATIONS_PER_FLUSH = 3000;
   private static final List<WriteKind> CONTENDED_KINDS =
       List.of(
           WriteKind.INDEX,
@@ -46,7 +47,9 @@ final class OperationMix {
    */
   void runOperation(RandomGenerator random, IndexClient client, IndexClient otherClient) {
     int percentile = random.nextInt(100);
-    if (percentile < 25) {
+    if (random.nextInt(OPERATIONS_PER_FLUSH) == 0) {
+      client.sendFlush();
+    } else if (percentile < 25) {
       client.sendWrite(chooseEdit(random), "false");
     } else if (percentile < 31) {
       client.sendBulk(Stream.generate(() -> chooseEdit(random)).limit(BULK_SIZE).toList());
@@ -76,18 +79,16 @@ final class OperationMix {
     } else if (percentile < 51) {
       Write write =
           client.sendWrite(chooseEdit(random), random.nextBoolean() ? "true" : "wait_for");
-      otherClient.sendSearch(write.key().group(), "");
+      otherClient.sendSearch(write.key().group(), random);
     } else if (percentile < 53) {
       client.sendRefresh();
-      otherClient.sendSearch(chooseReadKey(random).group(), "");
+      otherClient.sendSearch(chooseReadKey(random).group(), random);
     } else if (percentile < 73) {
       client.sendGet(chooseReadKey(random));
     } else if (percentile < 75) {
       client.sendMultiGet(Stream.generate(() -> chooseReadKey(random)).limit(BULK_SIZE).toList());
     } else {
-      client.sendSearch(
-          chooseReadKey(random).group(),
-          random.nextBoolean() ? "" : ", \"sort\": [{\"write_id\": \"desc\"}]");
+      client.sendSearch(chooseReadKey(random).group(), random);
     }
   }
 

@@ -22,6 +22,12 @@ public final class WorkloadOptions {
       description = "Operations a second, over all nodes. One has up to four requests.")
   public int operationsPerSecond = 300;
 
+  @Option(
+      names = "--padding",
+      paramLabel = "BYTES",
+      description = "Random text in each document. More makes the WAL roll over sooner.")
+  public int paddingLength = 500;
+
   @Option(names = "--seed", description = "Selects the operations and keys.")
   public long seed = 1;
 

@@ -27,6 +27,7 @@ import wulan.faults.history.Call;
 import wulan.faults.history.Document;
 import wulan.faults.history.Event;
 import wulan.faults.history.Event.CopyScan;
+import wulan.faults.history.Event.Facets;
 import wulan.faults.history.Event.Get;
 import wulan.faults.history.Event.MetadataChange;
 import wulan.faults.history.Event.MetadataRead;
@@ -147,6 +148,18 @@ class HistoryCheckerTest {
         Rule.WRONG_CONTENT,
         FIRST,
         createSearch(3, COMPLETE, createDocument(101, 1), createDocument(101, 1)));
+  }
+
+  @Test
+  void detectsFacetsThatDisagreeWithTheHits() {
+    List<Document> hits = List.of(createDocument(101, 1));
+    assertValid(
+        FIRST,
+        new Search(createCall(2, 200), KEY.group(), COMPLETE, false, 1, hits, new Facets(1, 101)));
+    assertViolates(
+        Rule.WRONG_CONTENT,
+        FIRST,
+        new Search(createCall(2, 200), KEY.group(), COMPLETE, false, 1, hits, new Facets(2, 101)));
   }
 
   @Test
@@ -327,7 +340,7 @@ class HistoryCheckerTest {
 
   private static Search createSearch(long time, ShardCounts shards, Document... hits) {
     return new Search(
-        createCall(time, 200), KEY.group(), shards, false, hits.length, List.of(hits));
+        createCall(time, 200), KEY.group(), shards, false, hits.length, List.of(hits), null);
   }
 
   private static CopyScan createScan(String nodeName, Document... documents) {
