@@ -120,6 +120,10 @@ class SecurityTest {
             "GET /_cluster/state",
             "GET /_cat/shards",
             "PUT /_security/credentials/root {\"admin\":[\"*\"]}",
+            "GET /_ui",
+            "GET /_ui/status",
+            "GET /_ui/shards",
+            "GET /_metrics",
             "POST /listings-a/_mget {\"docs\":[{\"_index\":\"payments\",\"_id\":\"1\"}]}",
             "POST /_reindex {\"source\":{\"index\":\"payments\"},\"dest\":{\"index\":\"drafts\"}}",
             "POST /_aliases {\"actions\":[{\"add\":{\"index\":\"payments\",\"alias\":\"listings-p\"}}]}")) {

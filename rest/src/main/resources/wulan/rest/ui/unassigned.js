@@ -8,7 +8,7 @@ const MAX_EXPLAINED_COUNT = 3;
 /**
  * @typedef {object} Explanation The response of /_cluster/allocation/explain.
  * @property {string} [allocate_explanation]
- * @property {{deciders: {explanation: string}[]}[]} [node_allocation_decisions]
+ * @property {{node_name: string, deciders: {explanation: string}[]}[]} [node_allocation_decisions]
  */
 
 /** @param {ShardReference} reference */
@@ -28,14 +28,14 @@ async function createExplanation({ index, shard }) {
     /** @type {Explanation} */
     const explanation = await response.json();
     const rejections = (explanation.node_allocation_decisions ?? []).flatMap((node) =>
-      node.deciders.map((decider) => decider.explanation),
+      node.deciders.map((decider) => `${node.node_name}: ${decider.explanation}`),
     );
     return createElement(
       "li",
       "",
       title,
       `: ${explanation.allocate_explanation ?? "assigned meanwhile"}`,
-      createElement("div", "muted", [...new Set(rejections)].slice(0, 3).join("; ")),
+      createElement("div", "muted", rejections.slice(0, 3).join("; ")),
     );
   } catch (error) {
     return createElement("li", "", title, `: no explanation from the master (${error})`);
