@@ -51,6 +51,11 @@ node's silence does not, as long as the node answers other requests. At 400 node
 about one request on each node, so silence is age again. The delay therefore follows the mean latency
 of all nodes, with a floor of 50 ms.
 
+With real processes, one search waited 6.4 s for a frozen node. Its hedge had been refused once by
+the copy that was being promoted, and the shard then had no untried copy and one request in flight.
+A shard whose requests are all stalled now asks its other copies every 50 ms, and a request ends when
+the master marks its node offline.
+
 ## Overload
 
 The first version only bounded each data node's queue. Past capacity that gave 499 partial responses

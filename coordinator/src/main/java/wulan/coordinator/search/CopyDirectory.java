@@ -11,6 +11,7 @@ import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.IndexState;
+import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 
@@ -49,6 +50,12 @@ final class CopyDirectory {
       layouts.put(uuid, layout);
     }
     return layout.copiesByShard();
+  }
+
+  /** Returns whether the latest state has the process of {@code peer} online. */
+  boolean isOnline(SearchPeer peer) {
+    NodeInfo node = clusterView.getState().getNode(peer.getNode().id());
+    return node != null && node.online() && node.identity().equals(peer.getNode().identity());
   }
 
   private void dropOutdatedEntries() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -60,6 +61,10 @@ final class ScatterRound {
     final List<SearchPeer> triedPeers = new ArrayList<>(2);
 
     int inFlightCount;
+
+    /** How many of the requests in flight are stalled. */
+    int stalledCount;
+
     boolean secondPass;
     boolean finished;
     @Nullable ShardFailure lastFailure;
@@ -84,10 +89,22 @@ final class ScatterRound {
   private int unfinishedCount;
   private boolean completed;
 
-  /**
-   * A request in flight; {@code hedgeNanos} is when it is hedged although its node is not silent.
-   */
-  private record Attempt(SearchPeer peer, List<ShardState> states, long hedgeNanos) {}
+  /** A request in flight. */
+  private static final class Attempt {
+    final SearchPeer peer;
+    final List<ShardState> states;
+
+    /** When the request counts as stalled although its node answers others. */
+    final long stallNanos;
+
+    boolean stalled;
+
+    Attempt(SearchPeer peer, List<ShardState> states, long stallNanos) {
+      this.peer = peer;
+      this.states = states;
+      this.stallNanos = stallNanos;
+    }
+  }
 
   ScatterRound(
       SearchServices services,
@@ -274,7 +291,7 @@ final class ScatterRound {
 
   private void failAttempt(Attempt attempt, WulanException failure) {
     Map<Integer, Failure> failures = new HashMap<>();
-    attempt.states().forEach(state -> failures.put(state.shard.getOrdinal(), failure.getFailure()));
+    attempt.states.forEach(state -> failures.put(state.shard.getOrdinal(), failure.getFailure()));
     completeAttempt(attempt, null, failures);
   }
 
@@ -299,20 +316,20 @@ final class ScatterRound {
 
   private void completeAttempt(
       Attempt attempt, @Nullable ShardsResult result, Map<Integer, Failure> failures) {
-    if (completed) {
+    if (completed || !attempts.remove(attempt)) {
       return;
     }
-    attempts.removeIf(other -> other == attempt);
-    List<ShardState> answeredStates = new ArrayList<>(attempt.states().size());
+    List<ShardState> answeredStates = new ArrayList<>(attempt.states.size());
     boolean overlaps = false;
-    for (ShardState state : attempt.states()) {
+    for (ShardState state : attempt.states) {
       state.inFlightCount--;
+      state.stalledCount -= attempt.stalled ? 1 : 0;
       Failure failure = failures.isEmpty() ? null : failures.get(state.shard.getOrdinal());
       if (failure == null) {
         answeredStates.add(state);
         overlaps |= state.finished;
       } else if (!state.finished) {
-        state.lastFailure = state.shard.toFailure(attempt.peer(), failure);
+        state.lastFailure = state.shard.toFailure(attempt.peer, failure);
         if (failure.status() == 400) { // Every copy would refuse the request.
           failShard(state, state.lastFailure);
         }
@@ -320,7 +337,7 @@ final class ScatterRound {
     }
     if (overlaps) {
       // A reduced result cannot be split, so it is dropped, and its node can be asked again.
-      answeredStates.forEach(state -> state.triedPeers.remove(attempt.peer()));
+      answeredStates.forEach(state -> state.triedPeers.remove(attempt.peer));
     } else if (!answeredStates.isEmpty()) {
       answeredStates.forEach(state -> state.finished = true);
       unfinishedCount -= answeredStates.size();
@@ -328,7 +345,7 @@ final class ScatterRound {
           .parts()
           .add(
               new Part(
-                  attempt.peer(),
+                  attempt.peer,
                   answeredStates.stream().map(state -> state.shard).toList(),
                   requireNonNull(result)));
     }
@@ -336,7 +353,7 @@ final class ScatterRound {
     dispatch(
         failures.isEmpty() && !overlaps
             ? List.of()
-            : attempt.states().stream()
+            : attempt.states.stream()
                 .filter(
                     state ->
                         state.inFlightCount == 0 || failures.containsKey(state.shard.getOrdinal()))
@@ -344,23 +361,46 @@ final class ScatterRound {
   }
 
   private void scheduleHedge() {
-    if (completed) {
-      return;
+    if (!completed) {
+      hedgeTimer = lane.scheduler().schedule(HedgeDelay.MIN_NANOS, this::hedgeStalledShards);
     }
-    hedgeTimer =
-        lane.scheduler()
-            .schedule(
-                HedgeDelay.MIN_NANOS,
-                () -> {
-                  long nowNanos = lane.scheduler().getNanos();
-                  List<ShardState> stalledStates = new ArrayList<>();
-                  attempts.removeIf(
-                      attempt ->
-                          (attempt.peer().isSilent(nowNanos, services.hedgeDelay().getNanos())
-                                  || nowNanos >= attempt.hedgeNanos())
-                              && stalledStates.addAll(attempt.states()));
-                  dispatch(stalledStates.stream().distinct().toList());
-                  scheduleHedge();
-                });
+  }
+
+  /**
+   * Sends the shards whose requests are all stalled to other copies, again and again if those
+   * refuse.
+   */
+  private void hedgeStalledShards() {
+    long nowNanos = lane.scheduler().getNanos();
+    for (Attempt attempt : List.copyOf(attempts)) {
+      if (!services.directory().isOnline(attempt.peer)) {
+        failAttempt(
+            attempt, SearchFailures.createNoCopy("the node left the cluster").toException());
+      } else if (!attempt.stalled
+          && (nowNanos >= attempt.stallNanos
+              || attempt.peer.isSilent(nowNanos, services.hedgeDelay().getNanos()))) {
+        attempt.stalled = true;
+        attempt.states.forEach(state -> state.stalledCount++);
+      }
+    }
+    Map<ShardState, List<SearchPeer>> peersByStalledShard = new LinkedHashMap<>();
+    for (Attempt attempt : attempts) {
+      for (ShardState state : attempt.states) {
+        if (state.stalledCount == state.inFlightCount) {
+          peersByStalledShard.computeIfAbsent(state, _ -> new ArrayList<>()).add(attempt.peer);
+        }
+      }
+    }
+    peersByStalledShard.forEach(
+        (state, stalledPeers) -> {
+          int status = state.lastFailure == null ? 0 : state.lastFailure.reason().status();
+          // A copy that refused for now, as one does while it is promoted, may answer before the
+          // stalled one.
+          if (status == 503 || status == 429) {
+            state.triedPeers.retainAll(stalledPeers);
+          }
+        });
+    dispatch(List.copyOf(peersByStalledShard.keySet()));
+    scheduleHedge();
   }
 }

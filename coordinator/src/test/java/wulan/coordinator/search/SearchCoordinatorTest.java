@@ -152,6 +152,28 @@ class SearchCoordinatorTest {
   }
 
   @Test
+  void retriesACopyThatRegainsItsLeaseWhileTheOtherIsFrozen() {
+    Node promotedNode = cluster.listHolders(0).getLast();
+    cluster.listHolders(0).getFirst().machine.setPaused(true);
+    promotedNode.unleasedShards.add(0);
+    cluster.simulation.schedule(Nanos.ofMillis(300), promotedNode.unleasedShards::clear);
+    SearchResponse response = searchAndCheck();
+    assertThat(response.failures()).isEmpty();
+    assertThat(response.tookMillis()).isLessThan(450);
+  }
+
+  @Test
+  void stopsWaitingForFrozenNodesOnceTheyAreMarkedOffline() {
+    cluster.listHolders(0).forEach(node -> node.machine.setPaused(true));
+    cluster.simulation.schedule(
+        Nanos.ofMillis(1_500), () -> cluster.listHolders(0).forEach(cluster::markOffline));
+    SearchResponse response = searchAndCheck();
+    assertThat(response.failures()).extracting(ShardFailure::shard).contains(0);
+    assertThat(response.timedOut()).isFalse();
+    assertThat(response.tookMillis()).isLessThan(1_700);
+  }
+
+  @Test
   void reportsATimeoutWhenBothCopiesAreFrozen() {
     cluster.listHolders(0).forEach(node -> node.machine.setPaused(true));
     SearchResponse response = searchAndCheck();

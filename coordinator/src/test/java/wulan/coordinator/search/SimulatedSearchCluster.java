@@ -263,6 +263,12 @@ final class SimulatedSearchCluster {
                 2, 2, 3, List.of(new ShardCopy(3, identity.id(), identity.bootId(), 0)))));
   }
 
+  void markOffline(Node node) {
+    apply(
+        new StateChange.PutNode(
+            state.getNode(node.runtime.getIdentity().id()).withStatus(false, 1)));
+  }
+
   void unassignShard(int shard) {
     apply(new StateChange.PutShard(new ShardId(INDEX, shard), ShardRouting.UNASSIGNED));
   }
