@@ -75,6 +75,9 @@ final class LocalCopy implements StoreDriver.Listener {
 
   private boolean failing;
 
+  /** Whether the store failed on a corrupt WAL record, and has not been opened since. */
+  private boolean logCorrupt;
+
   /** Whether the last attempt to open the store found its files corrupt. */
   private boolean corrupt;
 
@@ -299,6 +302,7 @@ final class LocalCopy implements StoreDriver.Listener {
 
   @Override
   public void onStoreFailure(WulanException failure) {
+    logCorrupt |= failure.hasType(StoreDriver.CORRUPT_LOG);
     recordFailure(failure);
     closeStore(this::reconcile);
   }
@@ -447,6 +451,10 @@ final class LocalCopy implements StoreDriver.Listener {
               busy = false;
               failing = false;
               corrupt = false;
+              if (logCorrupt) {
+                logCorrupt = false;
+                log.markDamaged();
+              }
               log.attachCommit(opened.seqNo, opened.terms);
               store = new StoreDriver(context, log, opened.store, index, this);
               store.advance();

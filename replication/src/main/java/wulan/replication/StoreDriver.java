@@ -13,6 +13,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
+import wulan.runtime.CorruptDataException;
 import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
@@ -24,6 +25,9 @@ import wulan.state.IndexSettings;
  * refreshes and flushes it. It has no timer while there is nothing to apply. Data loop only.
  */
 final class StoreDriver {
+  /** The failure type of an operation that the store needs but the WAL cannot supply. */
+  static final String CORRUPT_LOG = "translog_corrupted_exception";
+
   /** The delay until an operation is searchable, if the index does not set a refresh interval. */
   static final long DEFAULT_REFRESH_NANOS = Nanos.ofMillis(20);
 
@@ -295,8 +299,17 @@ final class StoreDriver {
             && lastSeqNo - firstSeqNo < MAX_SHARED_TASK_OPERATIONS;
     runTask(
         shared ? context.batchingExecutor : context.writeExecutor,
-        store -> applyEntries(store, batchIndex, firstSeqNo, reader.run(), refreshSeqNo),
+        store -> applyEntries(store, batchIndex, firstSeqNo, readEntries(reader), refreshSeqNo),
         Callback.of(this::finishBatch, this::reportFailure));
+  }
+
+  private static List<LogEntry> readEntries(BlockingExecutor.Task<List<LogEntry>> reader)
+      throws IOException {
+    try {
+      return reader.run();
+    } catch (CorruptDataException exception) {
+      throw new WulanException(500, CORRUPT_LOG, exception.toString());
+    }
   }
 
   private long findApplicableEnd() {

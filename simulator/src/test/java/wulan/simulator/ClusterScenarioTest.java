@@ -2,6 +2,7 @@ package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,6 +15,7 @@ import wulan.api.write.RefreshPolicy;
 import wulan.coordinator.search.Preference;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Disk;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
@@ -21,6 +23,7 @@ import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
+import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedNetwork;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
@@ -219,6 +222,20 @@ class ClusterScenarioTest {
     checked.waitUntilAnswered();
     assertThat(checked.history.getCounters())
         .containsKey("temporary get failed with cluster_block_exception");
+  }
+
+  /** The final checks act as the operator, and require the shard to become green. */
+  @Test
+  void lastCopyThatReadsACorruptWalRecordLeavesTheInSyncSet() throws IOException {
+    IndexMetadata index = createFilledIndex(1, 0);
+    SimulatedNode node = getPrimary(index);
+    Disk wal = node.getMachine().getDisk().getRoot().openDirectory("wal");
+    SimulatedDisk.corruptByte(wal.openFile(wal.listFiles().getFirst()), 40);
+    checked.checker.getDamage().recordDamage(node.listIdentities(), true, getState());
+    node.getProcess().engine().failOperationAfter(0);
+    sendWrite(index, "reopens the store");
+    simulation.runFor(Nanos.ofSeconds(30));
+    assertThat(getState().getShard(getShardId(index)).copies()).noneMatch(ShardCopy::isInSync);
   }
 
   private IndexMetadata createFilledIndex(int shardCount, int replicaCount) {

@@ -158,6 +158,13 @@ public final class ShardLog {
     generation++;
   }
 
+  /** Forgets all entries after one was found corrupt. Follow it with {@link #attachCommit}. */
+  public void markDamaged() {
+    index.restartAt(0, nodeLog.getNanos());
+    index.damaged = true;
+    discardCache();
+  }
+
   /** Accepts a damaged log as it is. The copy must no longer count as holding what it lost. */
   public void repair() {
     nodeLog.appendRecord(new WalRecord.Repair(shardId, getLastSeqNo()));

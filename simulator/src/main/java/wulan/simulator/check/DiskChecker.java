@@ -5,15 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.Map;
 import wulan.runtime.NodeId;
-import wulan.runtime.ShardId;
 import wulan.simulator.cluster.NodeProcess;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 
-/**
- * Checks that a disk which no fault has destroyed keeps what was synced, and is never taken for an
- * old or damaged one.
- */
+/** Checks that a disk which no fault has destroyed keeps what was synced. */
 final class DiskChecker {
   private final DamageTracker damage;
   private final Map<NodeId, NodeProcess> processes = new HashMap<>();
@@ -30,19 +24,6 @@ final class DiskChecker {
       Checks.check(
           getWalPosition(process) >= getWalPosition(previous),
           () -> "P1: " + process.node() + " has lost synced WAL records");
-    }
-  }
-
-  /** A restarted copy that leaves the in-sync set without a primary was found old or damaged. */
-  void checkRouting(ShardId shardId, ShardRouting before, ShardRouting after) {
-    for (ShardCopy copy : before.copies()) {
-      Checks.check(
-          !damage.isIntact(copy) || after.copies().stream().anyMatch(ShardCopy::isInSync),
-          () ->
-              "P2: shard "
-                  + shardId
-                  + " lost its last in-sync copy, whose disk is intact: "
-                  + copy);
     }
   }
 

@@ -22,7 +22,6 @@ import wulan.simulator.history.GetCall;
 import wulan.simulator.history.SearchCall;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
-import wulan.state.ShardRouting;
 import wulan.state.StateChange;
 
 /**
@@ -30,7 +29,7 @@ import wulan.state.StateChange;
  * committed.
  */
 public final class PromiseChecker implements ClusterObserver {
-  private final StateChecker states = new StateChecker();
+  private final StateChecker states;
   private final DurabilityChecker durability = new DurabilityChecker();
   private final DamageTracker damage;
   private final DiskChecker disks;
@@ -40,6 +39,7 @@ public final class PromiseChecker implements ClusterObserver {
   public PromiseChecker(Simulation simulation) {
     damage = new DamageTracker(simulation);
     disks = new DiskChecker(damage);
+    states = new StateChecker(damage);
   }
 
   public ClusterState getLatestState() {
@@ -58,10 +58,6 @@ public final class PromiseChecker implements ClusterObserver {
       for (StateChange change : Objects.requireNonNullElse(changes, List.<StateChange>of())) {
         if (change instanceof StateChange.PutShard put) {
           checkDurability(put.shardId(), -1);
-          disks.checkRouting(
-              put.shardId(),
-              Objects.requireNonNullElse(previous.getShard(put.shardId()), ShardRouting.UNASSIGNED),
-              Objects.requireNonNullElse(current.getShard(put.shardId()), put.routing()));
         }
       }
     }

@@ -23,8 +23,13 @@ public final class StateChecker {
   private static final Logger LOG = LoggerFactory.getLogger(StateChecker.class);
 
   private final Map<Long, Long> hashesByVersion = new HashMap<>();
+  private final DamageTracker damage;
   private ClusterState latestState = ClusterState.EMPTY;
   private boolean dataLossAccepted;
+
+  StateChecker(DamageTracker damage) {
+    this.damage = damage;
+  }
 
   /** Returns the highest version that any node has applied. */
   public ClusterState getLatestState() {
@@ -85,6 +90,11 @@ public final class StateChecker {
     check(
         after.copies().stream().map(ShardCopy::nodeId).distinct().count() == after.copies().size(),
         () -> "two copies share a node: " + description.get());
+    check(
+        before.copies().stream().noneMatch(damage::isIntact)
+            || after.copies().stream().anyMatch(ShardCopy::isInSync),
+        () ->
+            "P2: the last in-sync copy was removed, but its disk is intact: " + description.get());
     if (after.primaryAllocationId() == 0
         || after.primaryAllocationId() == before.primaryAllocationId()
         || before.primaryTerm() == 0
