@@ -121,7 +121,12 @@ public final class NodeServices {
       cluster.start(replication::createNodeReport);
     }
     documents = new DocumentCoordinator(runtime, view, masterClient, dependencies.maxInFlightBytes);
-    searches = new SearchCoordinator(runtime, view, dependencies.filterParser);
+    searches =
+        new SearchCoordinator(
+            runtime,
+            view,
+            dependencies.filterParser,
+            replication == null ? _ -> {} : replication::recordSearchLatency);
   }
 
   public NodeRuntime getRuntime() {

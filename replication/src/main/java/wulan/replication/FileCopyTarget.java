@@ -26,10 +26,10 @@ import wulan.runtime.WulanException;
  * part, are not sent again. One instance makes one attempt. Data loop only.
  */
 final class FileCopyTarget {
-  static final int CHUNK_BYTES = 512 << 10;
+  static final int CHUNK_BYTES = 128 << 10;
 
   /** Chunks are requested ahead, so that the source's reads overlap the local writes. */
-  private static final int WINDOW_CHUNKS = 4;
+  private static final int WINDOW_CHUNKS = 8;
 
   private static final int MAX_CHUNK_ATTEMPTS = 3;
   private static final long LIST_TIMEOUT_NANOS = Nanos.ofSeconds(20);

@@ -1,30 +1,31 @@
 package wulan.replication;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.stream.Stream;
+
 /**
- * Chooses the recovery rate from the latency of local searches. The rate rises while the latency
- * stays near what it was without recovery, and falls when it does not.
+ * Chooses the recovery rate from the latency of searches. The rate rises while the latency stays
+ * near what it was without recovery, and falls when it does not. See journal/recovery-throttle.md.
  */
 final class RateController {
   static final long MIN_BYTES_PER_SECOND = 8 << 20;
-  private static final long INITIAL_BYTES_PER_SECOND = 40 << 20;
+  private static final long INITIAL_BYTES_PER_SECOND = 20 << 20;
   private static final int MIN_SAMPLE_COUNT = 20;
   private static final double TOLERANCE = 1.1;
 
   /** Differences below this are not worth slowing a recovery for. */
   private static final long NOISE_NANOS = 200_000;
 
-  private static final double BASELINE_WEIGHT = 0.1;
+  private static final int BASELINE_WINDOW_COUNT = 16;
 
-  /**
-   * The mean and the mean deviation of the windows' tail latency without recovery; 0 if unknown.
-   */
-  private double baselineNanos;
+  /** The tail latencies of the latest windows without recovery, or with it at the floor. */
+  private final Deque<Double> baselineNanos = new ArrayDeque<>();
 
-  private double deviationNanos;
   private long bytesPerSecond = INITIAL_BYTES_PER_SECOND;
 
-  /** The rate rises quickly below this, and slowly above it, as in TCP's slow start. */
-  private long cautionBytesPerSecond = Long.MAX_VALUE;
+  /** The rate rises quickly until the first slowdown, as in TCP's slow start. */
+  private boolean starting = true;
 
   long getBytesPerSecond() {
     return bytesPerSecond;
@@ -33,43 +34,56 @@ final class RateController {
   /** Takes one window of searches, during which recovery moved {@code usedBytesPerSecond}. */
   void update(int sampleCount, double tailNanos, long usedBytesPerSecond) {
     boolean measured = sampleCount >= MIN_SAMPLE_COUNT;
+    if (measured
+        && (usedBytesPerSecond == 0
+            || baselineNanos.isEmpty()
+            || bytesPerSecond == MIN_BYTES_PER_SECOND)) {
+      // Latency at the floor is due to the load, as when this node inherits a lost one's searches.
+      addToBaseline(tailNanos);
+    }
     if (usedBytesPerSecond == 0) {
-      bytesPerSecond =
-          Math.min(bytesPerSecond, Math.max(INITIAL_BYTES_PER_SECOND, bytesPerSecond * 9 / 10));
-      cautionBytesPerSecond = Long.MAX_VALUE;
-      if (measured) {
-        updateBaseline(tailNanos, BASELINE_WEIGHT);
-      }
+      bytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, bytesPerSecond * 3 / 4);
+      starting = true;
     } else if (!measured) {
       raise(usedBytesPerSecond, 2);
-    } else if (baselineNanos == 0
-        || tailNanos <= baselineNanos * TOLERANCE + deviationNanos + NOISE_NANOS) {
-      baselineNanos = baselineNanos == 0 ? tailNanos : baselineNanos;
-      raise(usedBytesPerSecond, bytesPerSecond < cautionBytesPerSecond ? 1.5 : 1.1);
-    } else if (bytesPerSecond > MIN_BYTES_PER_SECOND) {
-      bytesPerSecond =
-          Math.max(MIN_BYTES_PER_SECOND, Math.min(bytesPerSecond, usedBytesPerSecond) * 7 / 10);
-      cautionBytesPerSecond = bytesPerSecond;
     } else {
-      // Slow at the floor as well: the load has changed, as when this node inherits a lost one's
-      // searches.
-      updateBaseline(tailNanos, BASELINE_WEIGHT * 3);
-      cautionBytesPerSecond = INITIAL_BYTES_PER_SECOND;
+      adjustRate(tailNanos / computeThresholdNanos(), usedBytesPerSecond);
     }
   }
 
-  /** A limit far above the achieved rate would make the next decrease ineffective. */
-  private void raise(long usedBytesPerSecond, double factor) {
+  private void adjustRate(double slowdown, long usedBytesPerSecond) {
+    if (slowdown <= 1) {
+      raise(usedBytesPerSecond, starting ? 1.25 : 1.1);
+      return;
+    }
+    double factor = Math.clamp(1 / slowdown, 0.5, 0.85);
     bytesPerSecond =
         Math.max(
-            bytesPerSecond, Math.min((long) (bytesPerSecond * factor), usedBytesPerSecond * 2));
+            MIN_BYTES_PER_SECOND, (long) (Math.min(bytesPerSecond, usedBytesPerSecond) * factor));
+    starting = false;
   }
 
-  private void updateBaseline(double tailNanos, double weight) {
-    if (baselineNanos == 0) {
-      baselineNanos = tailNanos;
+  /** A limit far above the achieved rate would let a burst through. */
+  private void raise(long usedBytesPerSecond, double factor) {
+    bytesPerSecond =
+        Math.max(bytesPerSecond, (long) (Math.min(bytesPerSecond, usedBytesPerSecond) * factor));
+  }
+
+  private void addToBaseline(double tailNanos) {
+    baselineNanos.add(tailNanos);
+    if (baselineNanos.size() > BASELINE_WINDOW_COUNT) {
+      baselineNanos.removeFirst();
     }
-    deviationNanos += weight * (Math.abs(tailNanos - baselineNanos) - deviationNanos);
-    baselineNanos += weight * (tailNanos - baselineNanos);
+  }
+
+  /** Medians, because one overload before the recovery would inflate a mean and its deviation. */
+  private double computeThresholdNanos() {
+    double median = computeMedian(baselineNanos.stream());
+    double deviation = computeMedian(baselineNanos.stream().map(nanos -> Math.abs(nanos - median)));
+    return median * TOLERANCE + deviation + NOISE_NANOS;
+  }
+
+  private double computeMedian(Stream<Double> values) {
+    return values.sorted().toList().get(baselineNanos.size() / 2);
   }
 }

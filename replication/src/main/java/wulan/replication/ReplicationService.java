@@ -71,7 +71,9 @@ public final class ReplicationService {
     return new NodeReport(wal.getDurablePosition(), wal.getOldestPendingSyncNanos(), diskUsage);
   }
 
-  /** Tells the recovery throttle how long a local search took, queueing included. Thread-safe. */
+  /**
+   * Tells the recovery throttle how long a search took that this node served or sent. Thread-safe.
+   */
   public void recordSearchLatency(long nanos) {
     context.throttle.recordSearchLatency(nanos);
   }

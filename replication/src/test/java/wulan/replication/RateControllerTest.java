@@ -30,7 +30,19 @@ final class RateControllerTest {
       rates.add(rate / MEGABYTE);
     }
 
-    assertThat(rates.subList(100, 300)).allMatch(rate -> rate >= 130 && rate <= 225);
+    assertThat(rates.subList(100, 300)).allMatch(rate -> rate >= 95 && rate <= 225);
+  }
+
+  @Test
+  void earlierOverloadDoesNotRaiseTheBaseline() {
+    for (int window = 0; window < 5; window++) {
+      controller.update(500, 500 * BASELINE_NANOS, 0);
+    }
+    long rate = controller.getBytesPerSecond();
+
+    controller.update(500, 2 * BASELINE_NANOS, rate);
+
+    assertThat(controller.getBytesPerSecond()).isLessThan(rate);
   }
 
   @Test

@@ -164,7 +164,7 @@ final class RecoveryTest {
               return true;
             });
     fixture.addCopy(third, null);
-    fixture.waitUntil(() -> chunkCount.get() > 5);
+    fixture.waitUntil(() -> chunkCount.get() > 18);
     assertThat(fixture.isActive(third)).isFalse();
 
     first.crash();

@@ -272,6 +272,7 @@ final class ScatterRound {
               if (!completed) {
                 services.hedgeDelay().recordLatency(lane.scheduler().getNanos() - nowNanos);
               }
+              services.latencyListener().accept(lane.scheduler().getNanos() - nowNanos);
               maxDelayNanos =
                   Math.max(
                       maxDelayNanos,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import wulan.api.query.Query;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.ContextMessages.ContextInfo;
@@ -41,9 +42,15 @@ public final class SearchCoordinator {
   private final SearchContexts contexts;
   private final SlowQueryLog slowQueryLog;
 
-  /** {@code filterParser} converts the JSON of an alias filter. */
+  /**
+   * {@code filterParser} converts the JSON of an alias filter. {@code latencyListener} receives the
+   * nanoseconds of each request to a node, the network included.
+   */
   public SearchCoordinator(
-      NodeRuntime runtime, ClusterView clusterView, Function<JsonNode, Query> filterParser) {
+      NodeRuntime runtime,
+      ClusterView clusterView,
+      Function<JsonNode, Query> filterParser,
+      LongConsumer latencyListener) {
     this.lane = runtime.getLane(Lane.Kind.DATA);
     this.clusterView = clusterView;
     this.filterParser = filterParser;
@@ -52,7 +59,8 @@ public final class SearchCoordinator {
             lane,
             new CopyDirectory(runtime.getIdentity().id(), clusterView),
             new SearchAdmission(lane.scheduler()),
-            new HedgeDelay());
+            new HedgeDelay(),
+            latencyListener);
     this.contexts = new SearchContexts(runtime.getIdentity().id(), services, clusterView);
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());
   }

@@ -78,7 +78,7 @@ final class SimulatedSearchCluster {
     Node(String name) {
       machine = simulation.addMachine(name);
       runtime = machine.start();
-      coordinator = new SearchCoordinator(runtime, this, _ -> new Query.MatchAll());
+      coordinator = new SearchCoordinator(runtime, this, _ -> new Query.MatchAll(), _ -> {});
       new ShardSearchService(runtime, this, this, this, new ShardSearchCounter(), _ -> {});
     }
 
