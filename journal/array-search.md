@@ -77,7 +77,7 @@ Each row turns off or replaces one part and keeps the others.
   cache miss behind a mispredicted branch, so none overlapped. That led to `DocCursor`, which first
   extracts doc IDs and then loads values in a loop without branches.
 - The profiler blamed a hash map of field names for a third of the time. With inlining off, it was
-  3%; the samples belonged to the cache misses around it. Sharing that map gained nothing measurable.
+  3%; the samples belonged to the cache misses around it. The tails now share that map; its own gain was not measured.
 - Intersecting a sparse list without one `Arrays.fill` for each gap gained nothing, and was reverted.
 - A cache of parsed and compiled requests was estimated and not built: parsing, decoding and
   compiling are about 13% of a search-heavy node's CPU, and about half of the requests would hit.

@@ -54,7 +54,8 @@ of all nodes, with a floor of 50 ms.
 With real processes, one search waited 6.4 s for a frozen node. Its hedge had been refused once by
 the copy that was being promoted, and the shard then had no untried copy and one request in flight.
 A shard whose requests are all stalled now asks its other copies every 50 ms, and a request ends when
-the master marks its node offline.
+the master marks its node offline. After that change, freezing one of four data nodes for 6 s under
+500 searches a second gave a p99 of 27 ms and a maximum of 59 ms, with none partial (one run).
 
 ## Overload
 
