@@ -11,7 +11,7 @@ These were decided by reasoning and by scripted tests, not by measurement.
 
 - **A short timeout for each attempt.** Rejected: under overload it sends every slow bulk request again
   and adds to the load. The cost is that a response which is lost without a disconnect is noticed only
-  at the deadline.
+  at the deadline. (Probes later removed that cost: `partial-partitions.md`.)
 - **A state listener for each request.** It costs a registration on the single-document path.
 - **One listener for the node**, which walks the requests in flight on each new state. Chosen. A shard
   whose primary term changed is sent again at once. Its call is cancelled only when no other shard of

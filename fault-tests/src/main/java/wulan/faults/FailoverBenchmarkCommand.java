@@ -93,7 +93,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     List<Trial> trials = new ArrayList<>();
     History history;
     try (ProcessCluster cluster =
-            new ProcessCluster(Files.createDirectory(directory), DATA_NODE_COUNT);
+            new ProcessCluster(Files.createDirectory(directory), DATA_NODE_COUNT, true);
         LoadedCluster load = new LoadedCluster(directory, cluster, workloadOptions)) {
       load.start();
       load.runLoad(WARM_UP);

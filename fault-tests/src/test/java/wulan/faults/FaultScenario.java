@@ -43,6 +43,7 @@ abstract class FaultScenario {
   Path directory;
 
   final WorkloadOptions options = new WorkloadOptions();
+  boolean dedicatedMasters = true;
   ProcessCluster cluster;
   LoadedCluster load;
   private final List<AvailabilityPeriod> availabilityPeriods = new ArrayList<>();
@@ -51,7 +52,7 @@ abstract class FaultScenario {
     options.indexName = "listings";
     options.operationsPerSecond = Integer.getInteger("wulan.rate", 150);
     options.paddingLength = Integer.getInteger("wulan.padding", options.paddingLength);
-    cluster = new ProcessCluster(directory, dataNodeCount);
+    cluster = new ProcessCluster(directory, dataNodeCount, dedicatedMasters);
     load = new LoadedCluster(directory, cluster, options);
     load.start();
     load.runLoad(SHORT_LOAD);

@@ -125,6 +125,37 @@ class ProcessFaultTest extends FaultScenario {
   }
 
   @Test
+  void failsNoRequestWhileNodesAreDrainedAndOneIsKilled() throws Exception {
+    startCluster(4);
+    NodeProcess master = cluster.getMasters().getFirst();
+    long startMicros = load.getTimeMicros();
+    List<NodeProcess> drainedNodes = cluster.getDataNodes().subList(0, 2);
+    List<NodeProcess> killed = cluster.getDataNodes().subList(2, 3);
+    for (NodeProcess drained : drainedNodes) {
+      HttpSession session = load.openSession(master);
+      assertThat(
+              session
+                  .sendRequest(
+                      "PUT",
+                      "/_cluster/settings",
+                      "{\"persistent\": {\"cluster.routing.allocation.exclude._name\": \""
+                          + drained.name()
+                          + "\"}}")
+                  .isOk())
+          .isTrue();
+      cluster.killNodes(killed);
+      load.recoverCluster();
+      load.waitUntil(
+          () ->
+              IntStream.range(0, options.shardCount)
+                  .noneMatch(shard -> load.fetchCopyHolders(shard).contains(drained)),
+          () -> "the copies to leave " + drained.name());
+      load.recoverCluster();
+    }
+    expectNoFailedRequest(cluster.getNodesExcept(killed), startMicros);
+  }
+
+  @Test
   void failsNoRequestToARunningNodeInARollingRestart() throws Exception {
     startCluster(3);
     for (NodeProcess node : cluster.getNodes()) {

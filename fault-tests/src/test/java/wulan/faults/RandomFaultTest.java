@@ -36,7 +36,7 @@ class RandomFaultTest extends FaultScenario {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("wulan.first_seed", 1);
-    return LongStream.range(firstSeed, firstSeed + Integer.getInteger("wulan.seed_count", 2));
+    return LongStream.range(firstSeed, firstSeed + Integer.getInteger("wulan.seed_count", 3));
   }
 
   @ParameterizedTest
@@ -45,6 +45,7 @@ class RandomFaultTest extends FaultScenario {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     options.seed = seed;
     options.replicaCount = 1 + (int) (seed % 2);
+    dedicatedMasters = seed % 3 != 0;
     startCluster(4);
     for (int round = 0; round < ROUND_COUNT; round++) {
       // One disk is lost at a time, on a green cluster, so that an in-sync copy always survives.
@@ -92,7 +93,8 @@ class RandomFaultTest extends FaultScenario {
       case PAUSE -> cluster.pauseNodes(first);
       case ISOLATE -> cluster.isolateNodes(first);
       case SPLIT -> cluster.isolateNodes(nodes.subList(0, 3));
-      case ONE_WAY -> cluster.blockOneWay(nodes.subList(0, 2), nodes.subList(2, 6));
+      case ONE_WAY ->
+          cluster.blockOneWay(nodes.subList(0, 2), nodes.subList(2, Math.min(6, nodes.size())));
       case PAIR -> cluster.blockBothWays(first, nodes.subList(1, 3));
       case RESET -> cluster.resetConnections();
       case END_FAULTS -> cluster.endFaults();

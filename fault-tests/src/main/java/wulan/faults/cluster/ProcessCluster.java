@@ -29,17 +29,26 @@ public final class ProcessCluster implements AutoCloseable {
   private final Thread shutdownHook =
       new Thread(() -> processes.values().forEach(Process::destroyForcibly));
 
-  /** Lays the cluster out under {@code directory} without starting a node. */
-  public ProcessCluster(Path directory, int dataNodeCount) throws IOException {
+  /**
+   * Lays the cluster out under {@code directory} without starting a node. Without {@code
+   * dedicatedMasters}, the first three data nodes are the masters.
+   */
+  public ProcessCluster(Path directory, int dataNodeCount, boolean dedicatedMasters)
+      throws IOException {
     ports = PortBlock.reserve();
     ClusterOptions options = new ClusterOptions();
     options.directory = directory;
-    options.masterCount = MASTER_COUNT;
+    options.masterCount = dedicatedMasters ? MASTER_COUNT : 0;
     options.dataNodeCount = dataNodeCount;
     options.firstHttpPort = ports.firstPort();
     options.heapSize = "256m";
     options.processorCount = 2;
     options.javaOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
+    options.masterAddresses =
+        Manifest.plan(options).nodes().stream()
+            .limit(MASTER_COUNT)
+            .map(node -> NodeAddress.parse(node.transport()))
+            .toList();
     for (NodeProcess node : Manifest.plan(options).nodes()) {
       int boundPort = ports.getBoundTransportPort(nodes.size());
       proxy.addNode(getAdvertisedPort(node), boundPort);
@@ -69,7 +78,7 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   public List<NodeProcess> getDataNodes() {
-    return getNodes().subList(MASTER_COUNT, nodes.size());
+    return nodes.stream().filter(node -> node.roles().contains("data")).toList();
   }
 
   public List<NodeProcess> getNodesExcept(List<NodeProcess> excludedNodes) {
