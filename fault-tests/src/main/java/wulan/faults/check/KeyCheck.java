@@ -123,7 +123,7 @@ final class KeyCheck {
       if (write.succeeded()) {
         raiseBound(committedBounds, write.call(), revision.version(), write);
       }
-      if (write.refreshed()) {
+      if (write.succeeded() && write.refreshed()) {
         raiseBound(refreshedBounds, write.call(), revision.version(), write);
       }
     } else if (write.succeeded()) {

@@ -269,7 +269,7 @@ final class IndexClient {
             edit.kind,
             edit.expected == null ? 0 : edit.expected.version(),
             outcome,
-            refresh && revision != null && hasNoShardFailure(json),
+            refresh && hasNoShardFailure(json),
             revision));
   }
 
