@@ -347,7 +347,9 @@ final class LocalCopy implements StoreDriver.Listener {
 
   private void assumeRole(ClusterState state, ShardCopy copy, StoreDriver driver) {
     if (log.isDamaged()) {
-      if (copy.isInSync() && !isVerified(copy)) {
+      if (copy.isInSync()
+          && !isVerified(copy)
+          && !context.nodeLog.isUnwrittenSince(shardId, Math.abs(copy.inSyncBootId()))) {
         owner.scheduleReports();
         return;
       }

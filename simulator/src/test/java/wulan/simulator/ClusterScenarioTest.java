@@ -20,6 +20,7 @@ import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
@@ -236,6 +237,30 @@ class ClusterScenarioTest {
     sendWrite(index, "reopens the store");
     simulation.runFor(Nanos.ofSeconds(30));
     assertThat(getState().getShard(getShardId(index)).copies()).noneMatch(ShardCopy::isInSync);
+  }
+
+  @Test
+  void newShardOnAnAlreadyCorruptWalSurvivesARestartBeforeItsFirstRecord() throws IOException {
+    IndexMetadata index = createFilledIndex(1, 2);
+    sendWrite(index, "follows the corrupt record");
+    checked.waitUntilAnswered();
+    SimulatedNode node = getReplica(index);
+    Disk wal = node.getMachine().getDisk().getRoot().openDirectory("wal");
+    SimulatedDisk.corruptByte(wal.openFile(wal.listFiles().getFirst()), 40);
+    checked.checker.getDamage().recordDamage(node.listIdentities(), true, getState());
+    node.getMachine().kill();
+    checked.waitUntilGreen(_ -> true);
+
+    node.getMachine().setDiskStalled(true);
+    checked.admin.createIndex(
+        getClient(), checked.admin.describeIndex("new", 6, 0, Settings.EMPTY), indices::add);
+    checked.waitUntilAnswered();
+    NodeId nodeId = node.getProcess().getIdentity().id();
+    assertThat(getState().getIndex("new").shards())
+        .anyMatch(shard -> shard.findCopy(nodeId) != null);
+    node.getMachine().kill();
+    node.getMachine().setDiskStalled(false);
+    checked.waitUntilGreen(_ -> true);
   }
 
   private IndexMetadata createFilledIndex(int shardCount, int replicaCount) {

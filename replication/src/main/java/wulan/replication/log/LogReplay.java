@@ -1,6 +1,7 @@
 package wulan.replication.log;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,10 +17,14 @@ final class LogReplay implements WriteAheadLog.Visitor {
 
   private final SortedMap<ShardId, LogIndex> indexes = new TreeMap<>();
   private final long nowNanos;
-  private boolean corrupt;
+  private final List<CorruptionLedger.Range> corruptRanges = new ArrayList<>();
 
   LogReplay(long nowNanos) {
     this.nowNanos = nowNanos;
+  }
+
+  List<CorruptionLedger.Range> getCorruptRanges() {
+    return corruptRanges;
   }
 
   SortedMap<ShardId, LogIndex> getIndexes() {
@@ -32,7 +37,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
         shardId,
         _ -> {
           LogIndex index = new LogIndex();
-          index.damaged = corrupt;
+          index.damaged = !corruptRanges.isEmpty();
           return index;
         });
   }
@@ -57,7 +62,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
   @Override
   public void onCorruption(long start, long end) {
     LOG.error("the WAL is corrupt from position {} to {}", start, end);
-    corrupt = true;
+    corruptRanges.add(new CorruptionLedger.Range(start, end));
     indexes.values().forEach(index -> index.damaged = true);
   }
 

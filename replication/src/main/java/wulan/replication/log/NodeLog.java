@@ -3,7 +3,9 @@ package wulan.replication.log;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
@@ -26,6 +28,9 @@ public final class NodeLog {
   private final WriteAheadLog wal;
   private final Map<ShardId, ShardLog> logs = new TreeMap<>();
   private BinaryWriter writer = new BinaryWriter();
+  private final Set<ShardId> replayedShards;
+  private final List<Long> bootIdsAfterCorruption;
+  private final long currentBootId;
   private long cachedBytes;
   private boolean releasing;
 
@@ -34,6 +39,22 @@ public final class NodeLog {
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     replay = new LogReplay(scheduler.getNanos());
     wal = new WriteAheadLog(runtime, segmentBytes, replay);
+    currentBootId = runtime.getIdentity().bootId();
+    replayedShards = new TreeSet<>(replay.getIndexes().keySet());
+    bootIdsAfterCorruption =
+        replay.getCorruptRanges().isEmpty()
+            ? List.of()
+            : CorruptionLedger.recordBoot(runtime, replay.getCorruptRanges());
+  }
+
+  /**
+   * Returns whether a copy that entered the in-sync set in the earlier process {@code bootId} has
+   * never written.
+   */
+  public boolean isUnwrittenSince(ShardId shardId, long bootId) {
+    return !replayedShards.contains(shardId)
+        && bootIdsAfterCorruption.contains(bootId)
+        && bootId != currentBootId;
   }
 
   public WriteAheadLog getWal() {
