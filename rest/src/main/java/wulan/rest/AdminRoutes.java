@@ -20,6 +20,7 @@ import wulan.rest.http.RestRouter;
 import wulan.rest.indices.CreateIndexHandler;
 import wulan.rest.indices.DeleteIndexHandler;
 import wulan.rest.indices.GetAliasesHandler;
+import wulan.rest.indices.GetFieldMappingHandler;
 import wulan.rest.indices.GetIndexHandler;
 import wulan.rest.indices.GetIndexHandler.Section;
 import wulan.rest.indices.MaintenanceHandler;
@@ -70,6 +71,12 @@ public final class AdminRoutes {
         "/_mappings",
         "/{index}/_mapping",
         "/{index}/_mappings");
+    router.register(
+        "GET",
+        Access.READ,
+        new GetFieldMappingHandler(context),
+        "/_mapping/field/{fields}",
+        "/{index}/_mapping/field/{fields}");
     router.register(
         "PUT,POST",
         Access.ADMIN,

@@ -141,7 +141,7 @@ final class NodeAssembly implements Closeable {
         Version.LATEST.toString(),
         options.getMaxBodyBytes());
     StatusPageRoutes.register(router, adminContext);
-    SearchRoutes.register(router, searches);
+    SearchRoutes.register(router, searches, services.getDocumentCoordinator());
     AnalyzeHandler.register(router, runtime, view, new SchemaTextAnalyzer(schemas));
     if (options.securityDirectory != null) {
       new CredentialRoutes(view, masterClient, runtime.getScheduler(Lane.Kind.DATA))

@@ -107,5 +107,13 @@ public final class IndexSettings {
     REGISTRY.register(ofChoice("index.write.wait_for_active_shards", "1", "1"));
   }
 
+  // Tuning of mechanisms that this server does not have. No value can change a result.
+  static {
+    REGISTRY.register(ofBoolean("index.requests.cache.enable", true));
+    REGISTRY.register(Setting.ofBytes("index.translog.flush_threshold_size", "512mb"));
+    REGISTRY.register(
+        ofChoice("index.search.concurrent_segment_search.mode", "none", "none", "auto", "all"));
+  }
+
   private IndexSettings() {}
 }

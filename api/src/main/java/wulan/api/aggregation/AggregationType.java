@@ -72,6 +72,9 @@ public sealed interface AggregationType {
   record Filters(@Nullable List<String> keys, List<Query> queries, @Nullable String otherBucketKey)
       implements AggregationType {}
 
+  /** One bucket of all documents of the searched shards, whatever the query. */
+  record Global() implements AggregationType {}
+
   record Missing(ValueSource source) implements AggregationType {}
 
   record Nested(String path) implements AggregationType {}

@@ -14,6 +14,8 @@ public record Highlight(List<Field> fields) {
    */
   public record Field(
       String pattern,
+      Type type,
+      Fragmenter fragmenter,
       String preTag,
       String postTag,
       boolean encodesHtml,
@@ -27,6 +29,17 @@ public record Highlight(List<Field> fields) {
       @Nullable Integer maxAnalyzerOffset,
       @Nullable Query query,
       List<String> matchedFields) {}
+
+  public enum Type {
+    UNIFIED,
+    PLAIN
+  }
+
+  /** How the plain highlighter splits text: {@code SPAN} keeps a phrase in one fragment. */
+  public enum Fragmenter {
+    SPAN,
+    SIMPLE
+  }
 
   public enum BoundaryScanner {
     SENTENCE,

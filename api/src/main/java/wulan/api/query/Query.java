@@ -3,6 +3,7 @@ package wulan.api.query;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wulan.api.search.HitsRequest;
 
 /**
  * A parsed query, independent of any mapping. Instances are immutable and have value equality.
@@ -43,8 +44,19 @@ public sealed interface Query {
 
   record Boosting(Query positive, Query negative, float negativeBoost) implements Query {}
 
-  record Nested(String path, Query query, NestedScoreMode scoreMode, boolean ignoreUnmapped)
+  record Nested(
+      String path,
+      Query query,
+      NestedScoreMode scoreMode,
+      boolean ignoreUnmapped,
+      @Nullable InnerHits innerHits)
       implements Query {}
+
+  /** The matching nested documents that each hit lists under {@code name}. */
+  record InnerHits(String name, HitsRequest request) {}
+
+  /** The documents whose ID hashes to {@code sliceIndex} modulo {@code sliceCount}. */
+  record Slice(int sliceIndex, int sliceCount) implements Query {}
 
   enum NestedScoreMode {
     AVG,

@@ -9,6 +9,7 @@ import wulan.api.query.Highlight;
  * What each returned hit contains.
  *
  * @param includeId false for {@code stored_fields: _none_}
+ * @param sourceFields the option {@code fields}, whose values are parsed from the source
  */
 public record FetchOptions(
     SourceFilter source,
@@ -18,9 +19,21 @@ public record FetchOptions(
     boolean explain,
     List<String> storedFields,
     List<FormattedField> docValueFields,
-    @Nullable Highlight highlight) {
+    @Nullable Highlight highlight,
+    List<FormattedField> sourceFields,
+    boolean includeNamedQueryScores) {
   public static final FetchOptions DEFAULT =
-      new FetchOptions(SourceFilter.ALL, true, false, false, false, List.of(), List.of(), null);
+      new FetchOptions(
+          SourceFilter.ALL,
+          true,
+          false,
+          false,
+          false,
+          List.of(),
+          List.of(),
+          null,
+          List.of(),
+          false);
 
   /** The fields that match {@code pattern}, with a date or decimal format. */
   public record FormattedField(String pattern, @Nullable String format) {}

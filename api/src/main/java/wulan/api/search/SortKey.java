@@ -2,6 +2,7 @@ package wulan.api.search;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
 
 /** One key of a sort. Hits that tie on every key are ordered by shard and sequence number. */
 public sealed interface SortKey {
@@ -48,6 +49,14 @@ public sealed interface SortKey {
     public static Field of(String field, boolean descending) {
       return new Field(
           field, descending, descending ? Mode.MAX : Mode.MIN, MISSING_LAST, null, null);
+    }
+  }
+
+  /** {@code key} over each hit's nested documents at {@code path} that match {@code filter}. */
+  record Nested(SortKey key, String path, Query filter) implements SortKey {
+    @Override
+    public boolean descending() {
+      return key.descending();
     }
   }
 

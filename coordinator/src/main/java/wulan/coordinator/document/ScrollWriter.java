@@ -102,7 +102,8 @@ public final class ScrollWriter {
 
   /** Returns fetch options with everything that a write needs to know of a hit. */
   public static FetchOptions createFetchOptions(SourceFilter source) {
-    return new FetchOptions(source, true, true, true, false, List.of(), List.of(), null);
+    return new FetchOptions(
+        source, true, true, true, false, List.of(), List.of(), null, List.of(), false);
   }
 
   public void start() {

@@ -48,7 +48,16 @@ class SearchCoordinatorTest {
                 List.of(),
                 false,
                 new FetchOptions(
-                    SourceFilter.ALL, true, false, false, explain, List.of(), List.of(), null))),
+                    SourceFilter.ALL,
+                    true,
+                    false,
+                    false,
+                    explain,
+                    List.of(),
+                    List.of(),
+                    null,
+                    List.of(),
+                    false))),
         Nanos.ofSeconds(10),
         true,
         false);

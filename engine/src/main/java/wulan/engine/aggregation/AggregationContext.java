@@ -3,13 +3,12 @@ package wulan.engine.aggregation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.util.ArrayUtil;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.Bucket;
 import wulan.engine.query.QueryCompiler;
-import wulan.engine.search.HitFetcher;
-import wulan.engine.search.HitRanker;
 import wulan.runtime.WulanException;
 
 /** What the collectors of one {@link Aggregator} share: the schema and the memory account. */
@@ -25,13 +24,16 @@ final class AggregationContext {
   private static final AtomicLong RESERVED_BYTES = new AtomicLong();
 
   final QueryCompiler compiler;
-  final Function<HitRanker, HitFetcher> fetcherFactory;
+  final wulan.api.query.Query query;
+  final Supplier<Query> globalQuery;
   boolean needsScores;
   private long usedBytes;
   private long reservedBytes;
 
-  AggregationContext(QueryCompiler compiler, Function<HitRanker, HitFetcher> fetcherFactory) {
-    this.fetcherFactory = fetcherFactory;
+  AggregationContext(
+      QueryCompiler compiler, wulan.api.query.Query query, Supplier<Query> globalQuery) {
+    this.query = query;
+    this.globalQuery = globalQuery;
     this.compiler = compiler;
   }
 

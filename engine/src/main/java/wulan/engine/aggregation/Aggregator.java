@@ -2,11 +2,12 @@ package wulan.engine.aggregation;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,6 @@ import wulan.api.aggregation.AggregationResult;
 import wulan.engine.column.DocBits;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.query.QueryCompiler;
-import wulan.engine.search.HitFetcher;
-import wulan.engine.search.HitRanker;
 import wulan.engine.store.ShardSnapshot;
 
 /**
@@ -33,12 +32,18 @@ public final class Aggregator implements AutoCloseable {
   private final CollectorGroup collectors;
   private final DocumentBatch batch = new DocumentBatch();
 
-  /** Throws a 400 if an aggregation does not fit the mapping. */
+  /**
+   * Throws a 400 if an aggregation does not fit the mapping.
+   *
+   * @param query the search's query, which {@code top_hits} highlights
+   * @param globalQuery supplies the query for the documents of a {@code global} aggregation
+   */
   public Aggregator(
       List<Aggregation> aggregations,
       QueryCompiler compiler,
-      Function<HitRanker, HitFetcher> fetcherFactory) {
-    context = new AggregationContext(compiler, fetcherFactory);
+      wulan.api.query.Query query,
+      Supplier<Query> globalQuery) {
+    context = new AggregationContext(compiler, query, globalQuery);
     try {
       collectors = new CollectorGroup(context, aggregations, null);
     } catch (RuntimeException exception) {

@@ -119,6 +119,7 @@ final class CollectorGroup {
       case AggregationType.Filters filters ->
           new FiltersCollector(
               context, filters.queries(), filters.otherBucketKey() != null, nestedPath, children);
+      case AggregationType.Global _ -> new GlobalCollector(context, children);
       case AggregationType.Missing(var source) -> new MissingCollector(context, source, children);
       case AggregationType.Nested(var path) ->
           new NestedCollector(context, nestedPath, path, children);

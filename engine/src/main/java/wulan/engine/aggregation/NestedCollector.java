@@ -56,7 +56,7 @@ final class NestedCollector extends FixedBucketsCollector {
       while (end < batch.size && batch.docs[end] == parent) {
         end++;
       }
-      int first = parent == 0 ? 0 : parents.prevSetBit(parent - 1) + 1;
+      int first = NestedDocuments.findBlockStart(parents, parent);
       for (int doc = first; doc < parent; doc++) {
         if (nestedDocuments.get(doc)) {
           for (int entry = start; entry < end; entry++) {

@@ -19,7 +19,6 @@ import wulan.engine.search.HitFetcher;
 import wulan.engine.search.HitRanker;
 import wulan.engine.search.ShardHitsCollector;
 import wulan.engine.store.ShardSnapshot;
-import wulan.runtime.WulanException;
 
 /**
  * Computes {@code top_hits}. Each bucket buffers its matches and ranks them when the buffer is full
@@ -56,14 +55,11 @@ final class TopHitsCollector implements BucketCollector {
   private BucketState[] buckets = {};
 
   TopHitsCollector(AggregationContext context, HitsRequest request, @Nullable String nestedPath) {
-    if (nestedPath != null) {
-      throw WulanException.illegalArgument(
-          "[top_hits] is not supported on nested documents; put it inside [reverse_nested]");
-    }
+
     this.context = context;
     this.request = request;
-    ranker = new HitRanker(request, context.compiler.getSchema());
-    fetcher = context.fetcherFactory.apply(ranker);
+    ranker = new HitRanker(request, context.compiler);
+    fetcher = new HitFetcher(ranker, context.query, context.compiler, nestedPath);
     context.needsScores |= request.needsScores();
   }
 

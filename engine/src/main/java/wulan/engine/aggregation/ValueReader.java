@@ -25,6 +25,8 @@ import wulan.api.aggregation.ValueSource;
 import wulan.engine.column.NumericColumn;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
+import wulan.engine.search.HitFetcher;
+import wulan.engine.store.MetaFields;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DateMath;
@@ -59,6 +61,7 @@ final class ValueReader {
   private final Usage usage;
   private final @Nullable SchemaField field;
   private final boolean hasMissingValue;
+  private final boolean readsIds;
   private final long missingValue;
 
   /** Whether integers become doubles, because {@code missing} has a fraction. */
@@ -91,7 +94,14 @@ final class ValueReader {
     field = ValueSources.findField(context, source.field(), aggregationType, usage);
     numericKey = new NumericColumn.Key(field == null ? "" : field.getPath());
     keywordKey = new KeywordColumn.Key(field == null ? "" : field.getPath());
-    Object missing = source.missing();
+    // Every document has one string in _index and in _id, as it has in an unmapped field with
+    // [missing]. The IDs replace that string unless only its presence matters.
+    boolean isId = source.field().equals(MetaFields.ID);
+    readsIds = isId && usage != Usage.PRESENCE;
+    Object missing =
+        isId || source.field().equals("_index")
+            ? context.compiler.getIndexName()
+            : source.missing();
     Kind kind = ValueSources.resolveKind(field, missing, usage);
     convertsToDouble =
         kind == Kind.LONG
@@ -168,6 +178,9 @@ final class ValueReader {
 
   /** Fills {@link #values} and {@link #entries}, and returns their length. */
   int readValues(DocumentBatch batch) throws IOException {
+    if (readsIds) {
+      return readIds(requireNonNull(unopenedSegment), batch);
+    }
     if (unopenedSegment != null) {
       openSegment(unopenedSegment);
       unopenedSegment = null;
@@ -184,6 +197,16 @@ final class ValueReader {
       values = context.growArray(values, minLength);
       entries = context.growArray(entries, values.length);
     }
+  }
+
+  private int readIds(Segment segment, DocumentBatch batch) throws IOException {
+    ensureCapacity(batch.size);
+    for (int entry = 0; entry < batch.size; entry++) {
+      int rootDoc = HitFetcher.findRootDoc(segment.snapshot(), segment.leaf(), batch.docs[entry]);
+      values[entry] = convertTerm(new BytesRef(segment.snapshot().getId(segment.leaf(), rootDoc)));
+      entries[entry] = entry;
+    }
+    return batch.size;
   }
 
   private int readNumericColumn(NumericColumn column, DocumentBatch batch) {
@@ -267,7 +290,7 @@ final class ValueReader {
         consumer.accept(convertNumber(numbers.nextValue()));
       }
     }
-    if (hasMissingValue) {
+    if (hasMissingValue && !readsIds) {
       consumer.accept(missingValue);
     }
   }

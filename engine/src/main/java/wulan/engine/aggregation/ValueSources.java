@@ -30,7 +30,10 @@ final class ValueSources {
   static @Nullable SchemaField findField(
       AggregationContext context, String path, String aggregationType, Usage usage) {
     SchemaField field = context.compiler.getSchema().findField(path);
-    if (field == null && path.matches("_(id|index|routing|seq_no|version|source)")) {
+    boolean needsNumbers = usage == Usage.NUMBERS || usage == Usage.DATES;
+    if (field == null
+        && (path.matches("_(routing|seq_no|version|source)")
+            || (needsNumbers && path.matches("_(id|index)")))) {
       throw WulanException.illegalArgument(
           "aggregations are not supported on field [" + path + "]");
     } else if (field == null || field.getType().isContainer()) {

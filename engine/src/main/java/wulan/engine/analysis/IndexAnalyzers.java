@@ -14,6 +14,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
@@ -239,6 +240,14 @@ public final class IndexAnalyzers {
                   (type, options) -> Tokenizers.createTokenizer(type, options, settings)),
               List.of());
       List<ChainAnalyzer.Stage<TokenStream>> tokenStages = new ArrayList<>();
+      if (settings
+          .resolveDefinition("tokenizer", tokenizer)
+          .path("type")
+          .asText()
+          .equals("lowercase")) {
+        tokenStages.add(
+            new ChainAnalyzer.Stage<>("lowercase", "lowercase", LowerCaseFilter::new, true));
+      }
       for (JsonNode reference : tokenFilters) {
         ChainAnalyzer precedingChain = chain.withTokenFilters(tokenStages);
         ChainAnalyzer.Stage<TokenStream> stage =

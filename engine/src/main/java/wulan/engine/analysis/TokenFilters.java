@@ -17,6 +17,7 @@ import org.apache.lucene.analysis.FilteringTokenFilter;
 import org.apache.lucene.analysis.StopFilter;
 import org.apache.lucene.analysis.TokenFilterFactory;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.core.TypeTokenFilter;
 import org.apache.lucene.analysis.fr.FrenchAnalyzer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.analysis.miscellaneous.KeepWordFilter;
@@ -31,6 +32,7 @@ import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.NGramTokenFilter;
+import org.apache.lucene.analysis.pattern.PatternCaptureGroupTokenFilter;
 import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
 import org.apache.lucene.analysis.snowball.SnowballFilter;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
@@ -151,6 +153,9 @@ final class TokenFilters {
         int maximum = options.getInt("max_gram", 2);
         boolean preserveOriginal = options.getBoolean("preserve_original", false);
         if (type.equals("edge_ngram")) {
+          if (!options.getString("side", "front").equals("front")) {
+            throw options.createError("option [side] supports only [front]");
+          }
           yield input -> new EdgeNGramTokenFilter(input, minimum, maximum, preserveOriginal);
         }
         options.checkDifference(
@@ -175,6 +180,34 @@ final class TokenFilters {
                 WordDelimiterIterator.DEFAULT_WORD_DELIM_TABLE,
                 flags,
                 protectedWords);
+      }
+      case "fingerprint" ->
+          loadFactory(
+              "fingerprint",
+              Map.of(
+                  "separator",
+                  options.getString("separator", " "),
+                  "maxOutputTokenSize",
+                  Integer.toString(options.getInt("max_output_size", 255))));
+      case "keep_types" -> {
+        Set<String> types = Set.copyOf(options.getRequiredRules("types"));
+        String mode = options.getString("mode", "include");
+        if (!mode.matches("include|exclude")) {
+          throw options.createError(
+              "option [mode] must be include or exclude, but was [" + mode + "]");
+        }
+        yield input -> new TypeTokenFilter(input, types, mode.equals("include"));
+      }
+      case "pattern_capture" -> {
+        Pattern[] patterns =
+            options.getRequiredRules("patterns").stream()
+                .map(Pattern::compile)
+                .toArray(Pattern[]::new);
+        if (patterns.length == 0) {
+          throw options.createError("option [patterns] must not be empty");
+        }
+        boolean preserveOriginal = options.getBoolean("preserve_original", true);
+        yield input -> new PatternCaptureGroupTokenFilter(input, preserveOriginal, patterns);
       }
       case "length" -> {
         int minimum = options.getInt("min", 0);

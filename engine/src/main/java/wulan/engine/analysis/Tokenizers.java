@@ -39,7 +39,8 @@ final class Tokenizers {
       case "standard", "classic" -> createLimited(type, "maxTokenLength", options);
       case "uax_url_email" -> createLimited("uax29UrlEmail", "maxTokenLength", options);
       case "whitespace" -> createLimited(type, "maxTokenLen", options);
-      case "letter" -> LetterTokenizer::new;
+      // IndexAnalyzers adds the filter of the lowercase tokenizer.
+      case "letter", "lowercase" -> LetterTokenizer::new;
       case "keyword" -> KeywordTokenizer::new;
       case "pattern" -> {
         Pattern pattern = options.getPattern("\\W+");

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
+import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DynamicTemplate;
 import wulan.state.mapping.FieldMapping;
@@ -44,12 +45,29 @@ final class DynamicFields {
     return newFields.get(FieldNames.joinPath(parent.getPath(), name));
   }
 
-  SchemaField addObject(SchemaField parent, String name) {
+  static WulanException createStrictFailure(SchemaField object, String name) {
+    return new WulanException(
+        400,
+        "strict_dynamic_mapping_exception",
+        "mapping set to "
+            + object.dynamic
+            + ", dynamic introduction of ["
+            + name
+            + "] within ["
+            + (object.getPath().isEmpty() ? "_doc" : object.getPath())
+            + "] is not allowed");
+  }
+
+  @Nullable SchemaField addObject(SchemaField parent, String name) {
     return addField(parent, name, "object", Json.createObject().put("type", "object"));
   }
 
-  /** Maps a field by the parser's current token, which is neither null nor an array. */
-  SchemaField addField(SchemaField parent, String name, JsonParser parser) throws IOException {
+  /**
+   * Maps a field by the parser's current token, which is neither null nor an array. Returns null if
+   * the parent ignores the field because no template matches.
+   */
+  @Nullable SchemaField addField(SchemaField parent, String name, JsonParser parser)
+      throws IOException {
     return switch (parser.currentToken()) {
       case START_OBJECT -> addObject(parent, name);
       case VALUE_NUMBER_INT ->
@@ -75,7 +93,7 @@ final class DynamicFields {
     return patch;
   }
 
-  private SchemaField addString(SchemaField parent, String name, String text) {
+  private @Nullable SchemaField addString(SchemaField parent, String name, String text) {
     FieldMapping root = schema.getMapping().root();
     boolean number = DECIMAL.matcher(text).matches();
     if (number && root.getBoolean("numeric_detection", false)) {
@@ -109,10 +127,18 @@ final class DynamicFields {
     return addField(parent, name, "string", definition);
   }
 
-  private SchemaField addField(
+  private @Nullable SchemaField addField(
       SchemaField parent, String name, String jsonType, ObjectNode defaultDefinition) {
     String path = FieldNames.joinPath(parent.getPath(), name);
     ObjectNode definition = applyTemplates(path, name, jsonType, defaultDefinition);
+    if (definition == null) {
+      if (parent.dynamic.equals("strict_allow_templates")) {
+        throw createStrictFailure(parent, name);
+      } else if (parent.dynamic.equals("false_allow_templates")) {
+        return null;
+      }
+      definition = defaultDefinition;
+    }
     ObjectNode patch = Json.createObject();
     patch.putObject("properties").set(path, definition);
     SortedMap<String, FieldMapping> compiled = Mapping.EMPTY.merge(patch).fields().tailMap(path);
@@ -133,7 +159,7 @@ final class DynamicFields {
     return requireNonNull(newFields.get(path));
   }
 
-  private ObjectNode applyTemplates(
+  private @Nullable ObjectNode applyTemplates(
       String path, String name, String jsonType, ObjectNode defaultDefinition) {
     JsonNode templates = schema.getMapping().root().findParameter("dynamic_templates");
     for (DynamicTemplate template :
@@ -149,6 +175,6 @@ final class DynamicFields {
         return definition;
       }
     }
-    return defaultDefinition;
+    return null;
   }
 }

@@ -2,6 +2,7 @@ package wulan.engine.document;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,21 @@ public final class IndexSchema {
         .filter(field -> !field.getType().isContainer())
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns the paths that {@code field} indexes: its own or its parent's, and those copied to it.
+   */
+  public List<String> listSourcePaths(SchemaField field) {
+    String sourcePath =
+        field.getMapping().multiField() ? field.getMapping().getParentPath() : field.getPath();
+    List<String> paths = new ArrayList<>(List.of(sourcePath));
+    for (FieldMapping other : mapping.fields().values()) {
+      if (other.getList("copy_to").contains(sourcePath)) {
+        paths.add(other.path());
+      }
+    }
+    return paths;
   }
 
   public boolean hasNestedFields() {

@@ -112,7 +112,12 @@ final class SourceParser {
         parseUnresolved(parent, List.of(name), scope);
       }
     } else if (parser.currentToken() != JsonToken.VALUE_NULL) {
-      parseField(requireNonNull(dynamicFields).addField(parent, name, parser), scope);
+      SchemaField added = requireNonNull(dynamicFields).addField(parent, name, parser);
+      if (added == null) {
+        parser.skipChildren();
+      } else {
+        parseField(added, scope);
+      }
     }
   }
 
@@ -127,6 +132,9 @@ final class SourceParser {
           return null;
         }
         child = requireNonNull(dynamicFields).addObject(parent, segment);
+        if (child == null) {
+          return null;
+        }
       }
       if (child.getType() != FieldType.OBJECT
           && !(allowNested && child.getType() == FieldType.NESTED)) {
@@ -163,16 +171,9 @@ final class SourceParser {
               + "] is a metadata field and cannot be added inside a document. Use the index API request parameters.");
     }
     if (object.dynamic.equals("strict")) {
-      throw new WulanException(
-          400,
-          "strict_dynamic_mapping_exception",
-          "mapping set to strict, dynamic introduction of ["
-              + name
-              + "] within ["
-              + (object.getPath().isEmpty() ? "_doc" : object.getPath())
-              + "] is not allowed");
+      throw DynamicFields.createStrictFailure(object, name);
     }
-    return object.dynamic.equals("true");
+    return !object.dynamic.equals("false");
   }
 
   private void parseField(SchemaField field, Scope scope) throws IOException {
@@ -271,6 +272,9 @@ final class SourceParser {
           return;
         }
         target = requireNonNull(dynamicFields).addField(parent, segments.getLast(), parser);
+        if (target == null) {
+          return;
+        }
       }
     }
     Scope targetScope = scope;

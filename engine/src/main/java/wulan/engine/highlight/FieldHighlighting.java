@@ -1,6 +1,5 @@
 package wulan.engine.highlight;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -25,8 +24,6 @@ import wulan.engine.document.SchemaField;
 import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.query.PhrasePrefixQuery;
 import wulan.engine.query.QueryCompiler;
-import wulan.runtime.WulanException;
-import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 
 /** Highlights one field with Lucene's unified highlighter, by analyzing its source values. */
@@ -34,9 +31,6 @@ final class FieldHighlighting extends UnifiedHighlighter {
   /** Joins the values of a field, as Lucene expects. */
   static final char VALUE_SEPARATOR = MULTIVAL_SEP_CHAR;
 
-  private static final int MAX_ANALYZED_LENGTH = 1_000_000;
-
-  private final List<String> sourcePaths = new ArrayList<>();
   private final SchemaField field;
   private final Highlight.Field options;
   private final FragmentFormatter formatter;
@@ -48,14 +42,7 @@ final class FieldHighlighting extends UnifiedHighlighter {
     this.field = field;
     this.options = options;
     formatter = new FragmentFormatter(options);
-    FieldMapping mapping = field.getMapping();
-    String sourcePath = mapping.multiField() ? mapping.getParentPath() : field.getPath();
-    sourcePaths.add(sourcePath);
-    for (FieldMapping other : schema.getMapping().fields().values()) {
-      if (other.getList("copy_to").contains(sourcePath)) {
-        sourcePaths.add(other.path());
-      }
-    }
+
     scanner =
         new FragmentScanner(
             options, options.fragmentCount() == 0 || field.getType() == FieldType.KEYWORD);
@@ -72,18 +59,8 @@ final class FieldHighlighting extends UnifiedHighlighter {
         strategies.size() == 1 ? strategies.getFirst() : new MultiFieldsOffsetStrategy(strategies);
   }
 
-  List<String> findFragments(JsonNode source) {
-    List<String> values = new ArrayList<>();
-    sourcePaths.forEach(path -> collectValues(source, path, values));
+  List<String> findFragments(List<String> values) {
     String content = String.join(String.valueOf(VALUE_SEPARATOR), values);
-    if (options.maxAnalyzerOffset() == null && content.length() > MAX_ANALYZED_LENGTH) {
-      throw WulanException.illegalArgument(
-          "The length of field ["
-              + field.getPath()
-              + "] exceeds ["
-              + MAX_ANALYZED_LENGTH
-              + "], the maximum for highlighting; set [max_analyzer_offset]");
-    }
     if (content.isEmpty()) {
       return List.of();
     }
@@ -133,10 +110,18 @@ final class FieldHighlighting extends UnifiedHighlighter {
 
   @Override
   protected @Nullable Collection<Query> preSpanQueryRewrite(Query query) {
+    Query unwrapped = unwrapQuery(query);
+    return unwrapped == null ? null : List.of(unwrapped);
+  }
+
+  /**
+   * Returns what to highlight instead of a query that Lucene's highlighters do not know, or null.
+   */
+  static @Nullable Query unwrapQuery(Query query) {
     return switch (query) {
-      case PhrasePrefixQuery phrase -> List.of(phrase.toSpanQuery());
-      case CombinedScoreQuery functionScore -> List.of(functionScore.getQuery());
-      case ToParentBlockJoinQuery nested -> List.of(nested.getChildQuery());
+      case PhrasePrefixQuery phrase -> phrase.toSpanQuery();
+      case CombinedScoreQuery functionScore -> functionScore.getQuery();
+      case ToParentBlockJoinQuery nested -> nested.getChildQuery();
       default -> null;
     };
   }
@@ -146,24 +131,5 @@ final class FieldHighlighting extends UnifiedHighlighter {
     return builderWithoutSearcher(
             maxOffset == null ? analyzer : new OffsetLimitAnalyzer(analyzer, maxOffset))
         .withWeightMatches(false);
-  }
-
-  /** Adds the scalars at a dotted path, whether the source nests objects or uses dotted keys. */
-  private static void collectValues(JsonNode node, String path, List<String> values) {
-    if (node.isArray()) {
-      node.forEach(element -> collectValues(element, path, values));
-    } else if (path.isEmpty() && node.isValueNode() && !node.isNull()) {
-      values.add(node.asText());
-    } else if (node.isObject() && !path.isEmpty()) {
-      for (int end = 1; end <= path.length(); end++) {
-        JsonNode child =
-            end == path.length() || path.charAt(end) == '.'
-                ? node.get(path.substring(0, end))
-                : null;
-        if (child != null) {
-          collectValues(child, path.substring(Math.min(end + 1, path.length())), values);
-        }
-      }
-    }
   }
 }

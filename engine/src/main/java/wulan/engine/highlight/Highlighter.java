@@ -1,32 +1,46 @@
 package wulan.engine.highlight;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourcePaths;
 import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
 /** Highlights the matches of one query in the sources of one index. Used by one thread. */
 public final class Highlighter {
-  private final Map<String, FieldHighlighting> highlightersByField = new LinkedHashMap<>();
+  private static final int MAX_ANALYZED_LENGTH = 1_000_000;
+
+  private final Map<String, Function<JsonNode, List<String>>> highlightersByField =
+      new LinkedHashMap<>();
 
   /** Throws a 400 if a query does not fit the mapping. */
-  public Highlighter(Highlight highlight, wulan.api.query.Query query, QueryCompiler compiler) {
+  public Highlighter(
+      Highlight highlight,
+      wulan.api.query.Query query,
+      QueryCompiler compiler,
+      @Nullable String nestedPath) {
     IndexSchema schema = compiler.getSchema();
-    Query compiled = compiler.compile(query);
+    Query compiled = compiler.compile(query, nestedPath);
     for (Highlight.Field options : highlight.fields()) {
-      Query fieldQuery = options.query() == null ? compiled : compiler.compile(options.query());
+      Query fieldQuery =
+          options.query() == null ? compiled : compiler.compile(options.query(), nestedPath);
       for (SchemaField field : schema.findFields(options.pattern())) {
         if (field.getType() == FieldType.TEXT || field.getType() == FieldType.KEYWORD) {
           String name =
               Wildcards.isPattern(options.pattern()) ? field.getPath() : options.pattern();
-          highlightersByField.put(name, new FieldHighlighting(schema, field, options, fieldQuery));
+          highlightersByField.put(name, createHighlighter(schema, field, options, fieldQuery));
         }
       }
     }
@@ -37,11 +51,41 @@ public final class Highlighter {
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
     highlightersByField.forEach(
         (name, highlighter) -> {
-          List<String> fragments = highlighter.findFragments(source);
+          List<String> fragments = highlighter.apply(source);
           if (!fragments.isEmpty()) {
             fragmentsByField.put(name, fragments);
           }
         });
     return fragmentsByField;
+  }
+
+  private static Function<JsonNode, List<String>> createHighlighter(
+      IndexSchema schema, SchemaField field, Highlight.Field options, Query query) {
+    List<String> sourcePaths = schema.listSourcePaths(field);
+    UnaryOperator<List<String>> fragmentFinder =
+        options.type() == Highlight.Type.PLAIN
+            ? new PlainHighlighting(schema, field, options, query)::findFragments
+            : new FieldHighlighting(schema, field, options, query)::findFragments;
+    return source -> {
+      List<String> values = new ArrayList<>();
+      long length = 0;
+      for (String path : sourcePaths) {
+        for (JsonNode value : SourcePaths.findValues(source, path)) {
+          if (value.isValueNode() && !value.isNull()) {
+            values.add(value.asText());
+            length += values.getLast().length();
+          }
+        }
+      }
+      if (options.maxAnalyzerOffset() == null && length > MAX_ANALYZED_LENGTH) {
+        throw WulanException.illegalArgument(
+            "The length of field ["
+                + field.getPath()
+                + "] exceeds ["
+                + MAX_ANALYZED_LENGTH
+                + "], the maximum for highlighting; set [max_analyzer_offset]");
+      }
+      return fragmentFinder.apply(values);
+    };
   }
 }

@@ -1,8 +1,10 @@
 package wulan.engine.query;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.LatLonPoint;
@@ -18,7 +20,6 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.join.ScoreMode;
-import org.apache.lucene.search.join.ToParentBlockJoinQuery;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.MatchOptions;
 import wulan.api.query.Query.Bool;
@@ -43,6 +44,7 @@ import wulan.api.query.Query.QueryString;
 import wulan.api.query.Query.Range;
 import wulan.api.query.Query.Regexp;
 import wulan.api.query.Query.SimpleQueryString;
+import wulan.api.query.Query.Slice;
 import wulan.api.query.Query.Term;
 import wulan.api.query.Query.Terms;
 import wulan.api.query.Query.Wildcard;
@@ -65,6 +67,8 @@ final class Compilation {
   final ValueQueries values;
   final PatternQueries patterns;
   final Map<String, Query> namedQueries = new LinkedHashMap<>();
+  final List<Nested> innerHitsQueries = new ArrayList<>();
+  private final @Nullable String outermostPath;
   private @Nullable String nestedPath;
   private int leafCount;
 
@@ -72,6 +76,7 @@ final class Compilation {
     this.compiler = compiler;
     this.schema = compiler.getSchema();
     this.nestedPath = nestedPath;
+    this.outermostPath = nestedPath;
     this.values = new ValueQueries(compiler);
     this.patterns = compiler.patterns;
   }
@@ -120,6 +125,11 @@ final class Compilation {
       case Term term -> compileTerm(term);
       case Terms terms -> compileTerms(terms.field(), terms.values());
       case Ids ids -> compileTerms(MetaFields.ID, ids.ids());
+      case Slice slice -> new SliceQuery(slice);
+      case Prefix prefix when prefix.field().equals("_index") ->
+          compileTerms("_index", List.of(prefix.value() + "*"));
+      case Wildcard wildcard when wildcard.field().equals("_index") ->
+          compileTerms("_index", List.of(wildcard.pattern()));
       case Exists exists -> compileExists(exists.field());
       case Range range when range.lower() == null && range.upper() == null ->
           compileExists(range.field());
@@ -199,7 +209,7 @@ final class Compilation {
       return MATCH_NONE;
     } else if (MetaFieldQueries.isMetaField(path)) {
       countLeaf();
-      return MetaFieldQueries.createTermsQuery(compiler.getIndexName(), path, terms);
+      return MetaFieldQueries.createTermsQuery(compiler, path, terms);
     }
     return compileLeaf(path, field -> values.createTermsQuery(field, terms));
   }
@@ -247,12 +257,11 @@ final class Compilation {
     if (parentPath != null && !path.startsWith(parentPath + ".")) {
       return MATCH_NONE;
     }
+    if (nested.innerHits() != null && Objects.equals(parentPath, outermostPath)) {
+      innerHitsQueries.add(nested);
+    }
     nestedPath = path;
-    Query childQuery =
-        new BooleanQuery.Builder()
-            .add(compile(nested.query()), Occur.MUST)
-            .add(NestedDocuments.createLevelQuery(path), Occur.FILTER)
-            .build();
+    Query childQuery = NestedDocuments.restrictToLevel(compile(nested.query()), path);
     nestedPath = parentPath;
     ScoreMode scoreMode =
         switch (nested.scoreMode()) {
@@ -262,8 +271,7 @@ final class Compilation {
           case MAX -> ScoreMode.Max;
           case NONE -> ScoreMode.None;
         };
-    return new ToParentBlockJoinQuery(
-        childQuery, NestedDocuments.getLevelBits(parentPath), scoreMode);
+    return new NestedQuery(childQuery, NestedDocuments.getLevelBits(parentPath), scoreMode);
   }
 
   private Query compileDistance(GeoDistance geo) {

@@ -7,7 +7,6 @@ import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
 import wulan.engine.store.MetaFields;
-import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 
 /** Queries on the fields that are not in the mapping. */
@@ -27,10 +26,9 @@ final class MetaFieldQueries {
     return META_FIELDS.contains(path);
   }
 
-  static Query createTermsQuery(String indexName, String path, List<?> values) {
+  static Query createTermsQuery(QueryCompiler compiler, String path, List<?> values) {
     if (path.equals("_index")) {
-      boolean matches =
-          Wildcards.matchesAny(values.stream().map(Object::toString).toList(), indexName);
+      boolean matches = values.stream().map(Object::toString).anyMatch(compiler::matchesIndex);
       return matches ? Compilation.MATCH_ALL : Compilation.MATCH_NONE;
     } else if (!path.equals(MetaFields.ID) && !path.equals(MetaFields.ROUTING)) {
       throw WulanException.illegalArgument(

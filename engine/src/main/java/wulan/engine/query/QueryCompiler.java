@@ -1,5 +1,6 @@
 package wulan.engine.query;
 
+import java.util.List;
 import java.util.Map;
 import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
@@ -7,7 +8,9 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
+import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DateMath;
 
@@ -25,15 +28,15 @@ public final class QueryCompiler {
   /** Shared by all compilations, so that its limits apply to the search as a whole. */
   final PatternQueries patterns = new PatternQueries();
 
-  private final String indexName;
+  private final IndexMetadata index;
   private final IndexSchema schema;
   private final long nowMillis;
 
   /**
    * @param nowMillis the value of {@code now} in date math, the same on all nodes
    */
-  public QueryCompiler(String indexName, IndexSchema schema, long nowMillis) {
-    this.indexName = indexName;
+  public QueryCompiler(IndexMetadata index, IndexSchema schema, long nowMillis) {
+    this.index = index;
     this.schema = schema;
     this.nowMillis = nowMillis;
   }
@@ -58,11 +61,26 @@ public final class QueryCompiler {
     }
   }
 
-  /** Returns the queries that have a {@code _name}, compiled, in the order of the request. */
-  public Map<String, Query> compileNamedQueries(wulan.api.query.Query query) {
-    Compilation compilation = new Compilation(this, null);
+  /** Compiles a query on exactly the documents of {@code nestedPath}, and on no other level. */
+  public Query compileOnLevel(wulan.api.query.Query query, String nestedPath) {
+    return NestedDocuments.restrictToLevel(compile(query, nestedPath), nestedPath);
+  }
+
+  /**
+   * The clauses of a query that add to each hit, in the order of the request.
+   *
+   * @param namedQueries the compiled queries that have a {@code _name}
+   * @param innerHitsQueries the outermost {@code nested} queries that have {@code inner_hits}
+   */
+  public record FetchClauses(
+      Map<String, Query> namedQueries, List<wulan.api.query.Query.Nested> innerHitsQueries) {}
+
+  /** Returns those clauses of a valid query on the documents of {@code nestedPath}. */
+  public FetchClauses collectFetchClauses(
+      wulan.api.query.Query query, @Nullable String nestedPath) {
+    Compilation compilation = new Compilation(this, nestedPath);
     compilation.compile(query);
-    return compilation.namedQueries;
+    return new FetchClauses(compilation.namedQueries, compilation.innerHitsQueries);
   }
 
   /**
@@ -95,8 +113,14 @@ public final class QueryCompiler {
         text, format, nowMillis, DateMath.parseZone(timeZone == null ? "Z" : timeZone), roundUp);
   }
 
-  String getIndexName() {
-    return indexName;
+  public String getIndexName() {
+    return index.name();
+  }
+
+  /** Returns whether {@code pattern} matches the name or an alias of the index. */
+  boolean matchesIndex(String pattern) {
+    return Wildcards.matches(pattern, index.name())
+        || index.aliases().keySet().stream().anyMatch(alias -> Wildcards.matches(pattern, alias));
   }
 
   long getNowMillis() {

@@ -1,21 +1,28 @@
 package wulan.engine.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.FetchOptions;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
+import wulan.engine.document.SourceFieldReader;
 import wulan.engine.highlight.Highlighter;
 import wulan.engine.query.QueryCompiler;
+import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
@@ -27,26 +34,53 @@ import wulan.state.mapping.StoredFields;
 public final class HitFetcher {
   private static final int MAX_DOC_VALUE_FIELD_COUNT = 100;
 
+  private static final Set<String> META_FIELDS =
+      Set.of(MetaFields.ID, MetaFields.SEQ_NO, MetaFields.VERSION, "_index");
+
   private final String indexName;
   private final Mapping mapping;
   private final FetchOptions options;
   private final List<SortColumn> columns;
   private final Map<String, DocValueReader> docValueReaders = new LinkedHashMap<>();
   private final @Nullable Highlighter highlighter;
+  private final Map<String, SourceFieldReader> sourceFieldReaders = new LinkedHashMap<>();
+
+  /** The requested metadata fields, which are not in the mapping. */
+  private final Set<String> metaFields = new LinkedHashSet<>();
+
+  /** The level of the hits; null for top-level documents. */
+  private final @Nullable String nestedPath;
 
   /** {@code query} is the one to highlight. An unusable field or format is a 400. */
   public HitFetcher(
-      String indexName,
-      IndexSchema schema,
       HitRanker ranker,
       wulan.api.query.Query query,
-      QueryCompiler compiler) {
-    this.indexName = indexName;
+      QueryCompiler compiler,
+      @Nullable String nestedPath) {
+    IndexSchema schema = compiler.getSchema();
+    this.indexName = compiler.getIndexName();
+    this.nestedPath = nestedPath;
     this.mapping = schema.getMapping();
     this.options = ranker.getRequest().fetch();
     this.columns = ranker.getColumns();
     this.highlighter =
-        options.highlight() == null ? null : new Highlighter(options.highlight(), query, compiler);
+        options.highlight() == null
+            ? null
+            : new Highlighter(options.highlight(), query, compiler, nestedPath);
+    if (nestedPath != null
+        && columns.stream()
+            .anyMatch(
+                column -> column instanceof NestedSortColumn || column instanceof SortColumn.Id)) {
+      throw WulanException.illegalArgument(
+          "nested documents cannot be sorted by [_id] or with the sort option [nested]");
+    }
+    for (FetchOptions.FormattedField requested : options.sourceFields()) {
+      for (SchemaField field : schema.findFields(requested.pattern())) {
+        sourceFieldReaders.put(
+            Wildcards.isPattern(requested.pattern()) ? field.getPath() : requested.pattern(),
+            new SourceFieldReader(schema, field, requested.format()));
+      }
+    }
     for (FetchOptions.FormattedField requested : options.docValueFields()) {
       addDocValueFields(schema, requested);
     }
@@ -65,7 +99,17 @@ public final class HitFetcher {
     return leaves.get(ReaderUtil.subIndex(doc, leaves));
   }
 
+  /** Returns the top-level document of {@code doc}'s block. Both IDs are leaf-relative. */
+  public static int findRootDoc(ShardSnapshot snapshot, LeafReaderContext leaf, int doc)
+      throws IOException {
+    FixedBitSet roots = snapshot.getRootDocuments(leaf);
+    return roots == null ? doc : roots.nextSetBit(doc);
+  }
+
   void addDocValueFields(IndexSchema schema, FetchOptions.FormattedField requested) {
+    if (META_FIELDS.contains(requested.pattern())) {
+      metaFields.add(requested.pattern());
+    }
     boolean pattern = Wildcards.isPattern(requested.pattern());
     for (SchemaField field : schema.findFields(requested.pattern())) {
       if (!pattern || field.hasDocValues()) {
@@ -86,7 +130,8 @@ public final class HitFetcher {
     LeafReaderContext leaf = findLeaf(snapshot, hit.doc());
     int doc = hit.doc() - leaf.docBase;
 
-    if (!options.storedFields().isEmpty()) {
+    int rootDoc = nestedPath == null ? doc : findRootDoc(snapshot, leaf, doc);
+    if (!options.storedFields().isEmpty() && nestedPath == null) {
       ObjectNode storedFields =
           StoredFields.extractFields(
               mapping, options.storedFields(), snapshot.getSource(leaf, doc));
@@ -100,26 +145,71 @@ public final class HitFetcher {
         extras.withObjectProperty("fields").set(entry.getKey(), Json.MAPPER.valueToTree(values));
       }
     }
+    if (!metaFields.isEmpty()) {
+      addMetaFields(snapshot, leaf, rootDoc, extras.withObjectProperty("fields"));
+    }
     addFormattedSortValues(hit, extras);
     byte[] source = null;
-    if (options.source().enabled() || highlighter != null) {
+    if (nestedPath != null) {
+      NestedObject object =
+          NestedObject.find(
+              mapping, nestedPath, leaf, doc, Json.parse(snapshot.getSource(leaf, rootDoc)));
+      extras.set("_nested", object.identity());
+      addSourceExtras(object.source(), extras);
+      if (options.source().enabled()) {
+        JsonNode filtered =
+            Json.parse(options.source().filterSource(Json.toBytes(object.source())));
+        source = Json.toBytes(filtered.has(nestedPath) ? filtered.get(nestedPath) : filtered);
+      }
+    } else if (options.source().enabled() || parsesSource()) {
       byte[] storedSource = snapshot.getSource(leaf, doc);
       source = options.source().enabled() ? options.source().filterSource(storedSource) : null;
-      Map<String, List<String>> fragments =
-          highlighter == null ? Map.of() : highlighter.highlight(Json.parse(storedSource));
-      if (!fragments.isEmpty()) {
-        extras.set("highlight", Json.MAPPER.valueToTree(fragments));
+      if (parsesSource()) {
+        addSourceExtras(Json.parse(storedSource), extras);
       }
     }
     return hit.withContent(
         new HitContent(
             indexName,
-            snapshot.getId(leaf, doc),
-            snapshot.getRouting(leaf, doc),
-            options.includeVersion() ? snapshot.getVersion(leaf, doc) : 0,
-            options.includeSeqNo() ? snapshot.getPrimaryTerm(leaf, doc) : 0,
+            snapshot.getId(leaf, rootDoc),
+            nestedPath == null ? snapshot.getRouting(leaf, doc) : null,
+            options.includeVersion() ? snapshot.getVersion(leaf, rootDoc) : 0,
+            options.includeSeqNo() ? snapshot.getPrimaryTerm(leaf, rootDoc) : 0,
             source,
             extras.isEmpty() ? null : extras));
+  }
+
+  private boolean parsesSource() {
+    return highlighter != null || !sourceFieldReaders.isEmpty();
+  }
+
+  private void addSourceExtras(JsonNode source, ObjectNode extras) {
+    sourceFieldReaders.forEach(
+        (name, reader) -> {
+          ArrayNode values = reader.readValues(source);
+          if (!values.isEmpty()) {
+            extras.withObjectProperty("fields").set(name, values);
+          }
+        });
+    Map<String, List<String>> fragments =
+        highlighter == null ? Map.of() : highlighter.highlight(source);
+    if (!fragments.isEmpty()) {
+      extras.set("highlight", Json.MAPPER.valueToTree(fragments));
+    }
+  }
+
+  private void addMetaFields(
+      ShardSnapshot snapshot, LeafReaderContext leaf, int doc, ObjectNode fields)
+      throws IOException {
+    for (String name : metaFields) {
+      ArrayNode values = fields.putArray(name);
+      switch (name) {
+        case MetaFields.ID -> values.add(snapshot.getId(leaf, doc));
+        case MetaFields.SEQ_NO -> values.add(snapshot.getSeqNo(leaf, doc));
+        case MetaFields.VERSION -> values.add(snapshot.getVersion(leaf, doc));
+        default -> values.add(indexName);
+      }
+    }
   }
 
   private void addFormattedSortValues(Hit hit, ObjectNode extras) {

@@ -3,7 +3,7 @@ package wulan.engine.search;
 import java.util.List;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
-import wulan.engine.document.IndexSchema;
+import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 
 /** The order of a {@link HitsRequest}, compiled for one index. Thread-safe. */
@@ -12,12 +12,12 @@ public final class HitRanker {
   private final List<SortColumn> columns;
 
   /** A field that cannot be sorted on is a 400. */
-  public HitRanker(HitsRequest request, IndexSchema schema) {
+  public HitRanker(HitsRequest request, QueryCompiler compiler) {
     this.request = request;
     this.columns =
         request.sort().isEmpty()
             ? List.of(new SortColumn.Score(true))
-            : request.sort().stream().map(key -> SortColumn.compile(key, schema)).toList();
+            : request.sort().stream().map(key -> SortColumn.compile(key, compiler)).toList();
   }
 
   HitsRequest getRequest() {

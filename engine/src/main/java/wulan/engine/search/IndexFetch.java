@@ -3,9 +3,6 @@ package wulan.engine.search;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -25,7 +22,7 @@ import wulan.runtime.Json;
 final class IndexFetch {
   private final SearchJob job;
   private final HitFetcher fetcher;
-  private final Map<String, Query> namedQueries = new LinkedHashMap<>();
+  private final ClauseFetcher clauses;
 
   /** The query to explain, or null. */
   private final @Nullable Query explainedQuery;
@@ -34,19 +31,15 @@ final class IndexFetch {
   IndexFetch(SearchJob job, Shard shard, IndexSchemas schemas) {
     SearchBody body = job.body();
     IndexSchema schema = schemas.getSchema(shard.index());
-    QueryCompiler compiler = new QueryCompiler(shard.index().name(), schema, job.nowMillis());
+    QueryCompiler compiler = new QueryCompiler(shard.index(), schema, job.nowMillis());
     this.job = job;
     this.fetcher =
-        new HitFetcher(
-            shard.index().name(),
-            schema,
-            new HitRanker(body.hits(), schema),
-            body.query(),
-            compiler);
+        new HitFetcher(new HitRanker(body.hits(), compiler), body.query(), compiler, null);
     this.explainedQuery =
         body.hits().fetch().explain() ? new IndexSearch(job, shard, schemas).getQuery() : null;
-    addNamedQueries(body.query(), compiler);
-    addNamedQueries(body.postFilter(), compiler);
+    this.clauses = new ClauseFetcher(compiler, null, body.hits().fetch().includeNamedQueryScores());
+    clauses.addClauses(body.query());
+    clauses.addClauses(body.postFilter());
     if (body.collapse() != null) {
       fetcher.addDocValueFields(
           schema, new FetchOptions.FormattedField(body.collapse().field(), null));
@@ -55,16 +48,12 @@ final class IndexFetch {
 
   Hit fetchHit(Shard shard, Hit hit) throws IOException {
     ShardSnapshot snapshot = LuceneNodeSearcher.getSnapshot(shard);
-    if (namedQueries.isEmpty() && explainedQuery == null) {
+    if (clauses.isEmpty() && explainedQuery == null) {
       return fetcher.fetchHit(snapshot, hit);
     }
     IndexSearcher searcher = new StatisticsSearcher(snapshot.getReader(), job.statistics());
     ObjectNode extras = Json.createObject();
-    for (Map.Entry<String, Query> named : namedQueries.entrySet()) {
-      if (searcher.explain(new ConstantScoreQuery(named.getValue()), hit.doc()).isMatch()) {
-        extras.withArrayProperty("matched_queries").add(named.getKey());
-      }
-    }
+    clauses.addExtras(snapshot, searcher, hit, extras);
     if (explainedQuery != null) {
       extras.put("_shard", "[" + shard.index().name() + "][" + shard.id().number() + "]");
       writeExplanation(
@@ -73,13 +62,7 @@ final class IndexFetch {
     return fetcher.fetchHit(snapshot, hit, extras);
   }
 
-  private void addNamedQueries(wulan.api.query.@Nullable Query query, QueryCompiler compiler) {
-    if (query != null && NamedQueries.mayContainName(query)) {
-      namedQueries.putAll(compiler.compileNamedQueries(query));
-    }
-  }
-
-  private static void writeExplanation(Explanation explanation, ObjectNode json) {
+  static void writeExplanation(Explanation explanation, ObjectNode json) {
     json.put("value", explanation.getValue().floatValue())
         .put("description", explanation.getDescription());
     ArrayNode details = json.putArray("details");

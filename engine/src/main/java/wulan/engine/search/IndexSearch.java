@@ -10,6 +10,7 @@ import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
@@ -34,7 +35,7 @@ import wulan.runtime.Unit;
 final class IndexSearch {
   private final SearchJob job;
   private final SearchBody body;
-  private final String indexName;
+
   private final IndexSchema schema;
   private final QueryCompiler compiler;
   private final HitRanker ranker;
@@ -43,24 +44,19 @@ final class IndexSearch {
   private final Query query;
 
   private final @Nullable Query postFilter;
+  private final @Nullable Query aliasFilter;
   private boolean terminatedEarly;
 
   /** {@code shard} is any of the index's shards. An invalid query or sort is a 400. */
   IndexSearch(SearchJob job, Shard shard, IndexSchemas schemas) {
     this.job = job;
     this.body = job.body();
-    this.indexName = shard.index().name();
+
     this.schema = schemas.getSchema(shard.index());
-    this.compiler = new QueryCompiler(shard.index().name(), schema, job.nowMillis());
-    this.ranker = new HitRanker(body.hits(), schema);
-    Query filtered =
-        addFilter(
-            compiler.compile(body.query()),
-            shard.filter() == null ? null : compiler.compile(shard.filter()));
-    this.query =
-        addFilter(
-            filtered,
-            schema.hasNestedFields() ? new FieldExistsQuery(MetaFields.PRIMARY_TERM) : null);
+    this.compiler = new QueryCompiler(shard.index(), schema, job.nowMillis());
+    this.ranker = new HitRanker(body.hits(), compiler);
+    this.aliasFilter = shard.filter() == null ? null : compiler.compile(shard.filter());
+    this.query = restrictToSearchable(compiler.compile(body.query()));
     this.postFilter = body.postFilter() == null ? null : compiler.compile(body.postFilter());
   }
 
@@ -129,6 +125,13 @@ final class IndexSearch {
         LuceneNodeSearcher.getSnapshot(shard).getReader(), job.statistics());
   }
 
+  /** Excludes nested documents and those that the alias hides. */
+  private Query restrictToSearchable(Query unrestricted) {
+    return addFilter(
+        addFilter(unrestricted, aliasFilter),
+        schema.hasNestedFields() ? new FieldExistsQuery(MetaFields.PRIMARY_TERM) : null);
+  }
+
   private static Query addFilter(Query query, @Nullable Query filter) {
     return filter == null
         ? query
@@ -144,8 +147,8 @@ final class IndexSearch {
         : new Aggregator(
             body.aggregations(),
             compiler,
-            topHitsRanker ->
-                new HitFetcher(indexName, schema, topHitsRanker, body.query(), compiler));
+            body.query(),
+            () -> restrictToSearchable(MatchAllDocsQuery.INSTANCE));
   }
 
   private @Nullable Collapser createCollapser() {

@@ -259,7 +259,10 @@ record NumericSortColumn(
     if (path.equals(MetaFields.SEQ_NO)) {
       return new SortField(path, SortField.Type.LONG, descending);
     } else if (reducer != null) {
-      return new SortField(path, new ComputedKeys(), descending);
+      return new SortField(
+          path,
+          new ComputedKeys(leaf -> DocValues.getSortedNumeric(leaf.reader(), path)),
+          descending);
     }
     // Sortable bits compare as integers, in doc values and in points.
     return new SortedNumericSortField(
@@ -320,6 +323,30 @@ record NumericSortColumn(
         : key;
   }
 
+  @FunctionalInterface
+  interface ValuesFactory {
+    SortedNumericDocValues openValues(LeafReaderContext leaf) throws IOException;
+  }
+
+  /** Returns this column with a reducer, so that it accepts a document's values in any order. */
+  NumericSortColumn withReducer() {
+    return reducer != null
+        ? this
+        : new NumericSortColumn(
+            path,
+            descending,
+            mode,
+            encoding,
+            missingKey,
+            new NumberReducer(encoding, false),
+            dateField);
+  }
+
+  /** Returns a sort by other values than the document's own. The column has a reducer. */
+  SortField createSortField(ValuesFactory valuesFactory) {
+    return new SortField(path, new ComputedKeys(valuesFactory), descending);
+  }
+
   private boolean usesIntComparator() {
     return reducer == null && encoding.is32Bit();
   }
@@ -330,6 +357,12 @@ record NumericSortColumn(
 
   /** Lucene's long comparator over {@link #computeKey}. */
   private final class ComputedKeys extends FieldComparatorSource {
+    private final ValuesFactory valuesFactory;
+
+    ComputedKeys(ValuesFactory valuesFactory) {
+      this.valuesFactory = valuesFactory;
+    }
+
     @Override
     public FieldComparator<?> newComparator(
         String name, int hitCount, Pruning ignored, boolean reversed) {
@@ -340,15 +373,14 @@ record NumericSortColumn(
             @Override
             protected NumericDocValues getNumericDocValues(
                 LeafReaderContext valueLeaf, String fieldName) throws IOException {
-              return openKeys(valueLeaf.reader());
+              return openKeys(valuesFactory.openValues(valueLeaf));
             }
           };
         }
       };
     }
 
-    private NumericDocValues openKeys(LeafReader reader) throws IOException {
-      SortedNumericDocValues values = DocValues.getSortedNumeric(reader, path);
+    private NumericDocValues openKeys(SortedNumericDocValues values) {
       return new FilterNumericDocValues(DocValues.emptyNumeric()) {
         private long key;
 

@@ -150,7 +150,8 @@ public final class ShardHitsCollector implements Collector {
     LeafReaderContext leaf = HitFetcher.findLeaf(snapshot, scoreDoc.doc);
     return new Hit(
         shardOrdinal,
-        snapshot.getSeqNo(leaf, scoreDoc.doc - leaf.docBase),
+        snapshot.getSeqNo(
+            leaf, HitFetcher.findRootDoc(snapshot, leaf, scoreDoc.doc - leaf.docBase)),
         scoreDoc.doc,
         scoreDoc.score,
         List.of(),

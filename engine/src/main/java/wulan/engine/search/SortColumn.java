@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
+import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.WulanException;
@@ -13,7 +14,11 @@ import wulan.state.mapping.FieldType;
 
 /** One sort key, compiled for one index: Lucene's form of it and the conversions of its values. */
 sealed interface SortColumn
-    permits SortColumn.Score, SortColumn.Id, NumericSortColumn, KeywordSortColumn {
+    permits SortColumn.Score,
+        SortColumn.Id,
+        NestedSortColumn,
+        NumericSortColumn,
+        KeywordSortColumn {
   SortField createSortField(ShardSnapshot snapshot);
 
   /** Converts a value of Lucene's comparator to a {@link Hit}'s sort value. */
@@ -23,8 +28,10 @@ sealed interface SortColumn
   @Nullable Object toLuceneValue(@Nullable Object value, int shardOrdinal);
 
   /** Compiles {@code key}; a field that cannot be sorted on is a 400. */
-  static SortColumn compile(SortKey key, IndexSchema schema) {
+  static SortColumn compile(SortKey key, QueryCompiler compiler) {
+    IndexSchema schema = compiler.getSchema();
     return switch (key) {
+      case SortKey.Nested nested -> NestedSortColumn.compile(nested, compiler);
       case SortKey.Score(boolean descending) -> new Score(descending);
       case SortKey.Doc(boolean descending) -> NumericSortColumn.ofSeqNo(descending, false);
       case SortKey.ShardDoc(boolean descending) -> NumericSortColumn.ofSeqNo(descending, true);

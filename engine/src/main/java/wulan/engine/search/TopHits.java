@@ -76,9 +76,10 @@ final class TopHits implements ScoreCollector {
         values.add(
             switch (column) {
               case NumericSortColumn numeric -> numeric.readValue(leaf.reader(), doc);
+
               case KeywordSortColumn keyword -> keyword.readValue(leaf.reader(), doc);
               case SortColumn.Id _ -> snapshot.getId(leaf, doc);
-              case SortColumn.Score _ -> throw new UnsupportedPlanException();
+              case SortColumn.Score _, NestedSortColumn _ -> throw new UnsupportedPlanException();
             });
       }
       return values;
@@ -143,6 +144,7 @@ final class TopHits implements ScoreCollector {
                         || numeric.reducer() == null
                         || numeric.reducer().getVariantCount() == 1);
             case KeywordSortColumn _, SortColumn.Id _ -> i > 0;
+            case NestedSortColumn _ -> false;
           };
       if (!supported) {
         return false;

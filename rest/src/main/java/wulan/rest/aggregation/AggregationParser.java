@@ -69,6 +69,16 @@ public final class AggregationParser {
       throw WulanException.parsing("Missing definition for aggregation [" + name + "]");
     }
     children = Objects.requireNonNullElse(children, List.of());
+    for (Aggregation child : children) {
+      if (child.type() instanceof AggregationType.Global) {
+        throw WulanException.illegalArgument(
+            "Aggregation ["
+                + name
+                + "] cannot have the global sub-aggregation ["
+                + child.name()
+                + "]; [global] is only valid at the top level");
+      }
+    }
     AggregationType type = parseType(typeName, json.get(typeName), children);
     if (!children.isEmpty() && !type.hasBuckets()) {
       throw WulanException.illegalArgument(
@@ -91,6 +101,7 @@ public final class AggregationParser {
           case "histogram" -> HistogramParser.parseHistogram(options, children);
           case "date_histogram" -> HistogramParser.parseDateHistogram(options, children);
           case "filters" -> parseFilters(options);
+          case "global" -> new AggregationType.Global();
           case "missing" -> new AggregationType.Missing(parseValueSource(options));
           case "nested" -> new AggregationType.Nested(options.getString("path"));
           case "reverse_nested" -> new AggregationType.ReverseNested(options.findString("path"));
@@ -98,11 +109,13 @@ public final class AggregationParser {
               new AggregationType.Metric(
                   MetricKind.valueOf(typeName.toUpperCase(Locale.ROOT)), parseValueSource(options));
           case "top_hits" -> new AggregationType.TopHits(HitsParser.parseInnerHits(options));
-          case "cardinality" ->
-              new AggregationType.Cardinality(
-                  parseValueSource(options),
-                  Math.min(
-                      MAX_PRECISION_THRESHOLD, options.getInt("precision_threshold", 3000, 0)));
+          case "cardinality" -> {
+            options.getChoice(
+                "execution_hint", "direct", "ordinals"); // The hint cannot change the count.
+            yield new AggregationType.Cardinality(
+                parseValueSource(options),
+                Math.min(MAX_PRECISION_THRESHOLD, options.getInt("precision_threshold", 3000, 0)));
+          }
           default -> throw WulanException.parsing("Unknown aggregation type [" + typeName + "]");
         };
     options.checkFullyRead();

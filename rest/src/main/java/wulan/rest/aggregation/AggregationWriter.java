@@ -97,6 +97,7 @@ public final class AggregationWriter {
           histogram.rounding() instanceof Rounding.Date ? "date_histogram" : "histogram";
       case AggregationType.Filter _ -> "filter";
       case AggregationType.Filters _ -> "filters";
+      case AggregationType.Global _ -> "global";
       case AggregationType.Missing _ -> "missing";
       case AggregationType.Nested _ -> "nested";
       case AggregationType.ReverseNested _ -> "reverse_nested";

@@ -3,6 +3,7 @@ package wulan.rest.cluster;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Locale;
 import wulan.master.shard.ShardSupervisor;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyView;
@@ -32,7 +33,11 @@ public record HealthHandler(AdminContext context) implements RestHandler {
   private static final List<String> LEVELS = List.of("cluster", "indices", "shards");
 
   private record Query(
-      List<String> expression, IndexOptions options, HealthCondition condition, String level) {}
+      List<String> expression,
+      IndexOptions options,
+      HealthCondition condition,
+      String level,
+      boolean human) {}
 
   @Override
   public Action prepare(RestRequest request) {
@@ -46,7 +51,10 @@ public record HealthHandler(AdminContext context) implements RestHandler {
             request.getList("index"),
             IndexParameters.parseOptions(request, IndexOptions.LENIENT),
             HealthCondition.parse(request),
-            level);
+            level,
+            request.getBoolean("human", false));
+    request.getBoolean("ensure_node_weighed_in", false); // No node has a routing weight of 0.
+
     long timeoutNanos = AdminContext.parseTimeout(request);
     // An explicit timeout also bounds the wait for the state lease.
     long leaseTimeoutNanos =
@@ -83,7 +91,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       if (met || remainingNanos <= 0) {
         callback.onSuccess(
             RestResponse.ofJson(
-                met ? 200 : 408, renderHealth(state, indices, health, !met, query.level())));
+                met ? 200 : 408, renderHealth(state, indices, health, !met, query)));
         return;
       }
     }
@@ -105,7 +113,8 @@ public record HealthHandler(AdminContext context) implements RestHandler {
   }
 
   private ObjectNode renderHealth(
-      ClusterState state, List<IndexState> indices, Health health, boolean timedOut, String level) {
+      ClusterState state, List<IndexState> indices, Health health, boolean timedOut, Query query) {
+    String level = query.level();
     ObjectNode json = Json.createObject().put("cluster_name", AdminContext.CLUSTER_NAME);
     json.put("status", health.status().getLabel())
         .put("timed_out", timedOut)
@@ -120,6 +129,12 @@ public record HealthHandler(AdminContext context) implements RestHandler {
         .put("number_of_in_flight_fetch", 0)
         .put("task_max_waiting_in_queue_millis", 0)
         .put("active_shards_percent_as_number", health.getActivePercent());
+    if (query.human()) {
+      json.put("task_max_waiting_in_queue", "0s")
+          .put(
+              "active_shards_percent",
+              String.format(Locale.ROOT, "%.1f%%", health.getActivePercent()));
+    }
     if (health.status() == Health.Status.RED) {
       explainUnavailableShards(json.putArray("waiting_for"), state, indices);
     }

@@ -40,7 +40,9 @@ public final class DocumentRoutes {
     ScrollJobs jobs =
         new ScrollJobs(runtime.getLane(Lane.Kind.DATA).scheduler(), searchCoordinator, coordinator);
     router.register(
-        "POST", Access.WRITE, new DeleteByQueryHandler(jobs), "/{index}/_delete_by_query");
+        "POST", Access.WRITE, new WriteByQueryHandler(jobs, true), "/{index}/_delete_by_query");
+    router.register(
+        "POST", Access.WRITE, new WriteByQueryHandler(jobs, false), "/{index}/_update_by_query");
     router.register("POST", null, new ReindexHandler(jobs, clusterView), "/_reindex");
   }
 }

@@ -30,9 +30,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
-/**
- * The parameters, execution and response that {@code _reindex} and {@code _delete_by_query} share.
- */
+/** The parameters, execution and response that reindexing and the writes by query share. */
 record ScrollJobs(
     Scheduler scheduler,
     SearchCoordinator searchCoordinator,

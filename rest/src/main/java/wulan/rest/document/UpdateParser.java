@@ -51,9 +51,12 @@ final class UpdateParser {
           case "detect_noop" -> detectNoop = readBoolean(parser, name);
           case "_source" -> spec.sourceFilter = readSourceFilter(parser);
           case "if_seq_no", "if_primary_term" -> spec.setParameter(name, parser.getText());
-          case "script", "scripted_upsert" ->
+          case "script", "scripted_upsert" -> {
+            if (parser.currentToken() != JsonToken.VALUE_FALSE) {
               throw WulanException.illegalArgument(
                   "[" + name + "] is not supported: send a partial [doc] instead");
+            }
+          }
           default -> throw createError(parser, "unknown field [" + name + "]" + suggestName(name));
         }
       }

@@ -51,7 +51,7 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
           .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
   static ResponseFormat parse(RestRequest request) {
-    // Expected failures have no stack trace and responses have no human-readable variant to add.
+    // Expected failures have no stack trace, and most responses have no human-readable variant.
     request.getBoolean("error_trace", false);
     request.getBoolean("human", false);
     String filterPath = request.getString("filter_path");

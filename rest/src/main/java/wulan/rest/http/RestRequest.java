@@ -1,5 +1,7 @@
 package wulan.rest.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -32,7 +34,12 @@ public final class RestRequest {
     this.path = path;
     this.parameters = parameters;
     this.unreadParameters = new TreeSet<>(parameters.keySet());
-    this.body = body;
+    // A client whose GET cannot have a body sends it as a parameter.
+    String source = body.length == 0 && method.equals("GET") ? parameters.get("source") : null;
+    if (source != null) {
+      unreadParameters.removeAll(List.of("source", "source_content_type"));
+    }
+    this.body = source == null ? body : source.getBytes(UTF_8);
     this.authorizer = authorizer;
   }
 

@@ -16,6 +16,7 @@ import wulan.state.IndexOptions;
 import wulan.state.IndexSettings;
 import wulan.state.IndexState;
 import wulan.state.Settings;
+import wulan.state.mapping.DateFormat;
 
 /**
  * {@code GET} of {@code /{index}}, {@code _mapping} and {@code _settings}; {@code HEAD /{index}}.
@@ -34,6 +35,7 @@ public record GetIndexHandler(AdminContext context, List<Section> sections) impl
         IndexParameters.parseIndices(
             request, new IndexOptions(false, !request.getMethod().equals("HEAD"), true, false));
     boolean hasSettings = sections.contains(Section.SETTINGS);
+    boolean human = request.getBoolean("human", false);
     boolean flat = hasSettings && request.getBoolean("flat_settings", false);
     boolean includeDefaults = hasSettings && request.getBoolean("include_defaults", false);
     List<String> keyPatterns =
@@ -53,6 +55,12 @@ public record GetIndexHandler(AdminContext context, List<Section> sections) impl
             }
             if (hasSettings) {
               Settings settings = IndexJson.listSettings(metadata);
+              if (human) {
+                settings =
+                    settings.with(
+                        "index.creation_date_string",
+                        DateFormat.DEFAULT.formatMillis(IndexSettings.CREATION_DATE.get(settings)));
+              }
               json.set("settings", renderMatches(settings, keyPatterns, flat));
               if (includeDefaults) {
                 json.set(

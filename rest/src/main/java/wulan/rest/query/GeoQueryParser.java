@@ -3,6 +3,8 @@ package wulan.rest.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import wulan.api.query.Distances;
 import wulan.api.query.Query;
 import wulan.runtime.WulanException;
@@ -10,6 +12,11 @@ import wulan.state.mapping.GeoPoint;
 
 /** Parses {@code geo_distance} and {@code geo_bounding_box}. */
 final class GeoQueryParser {
+  private static final Pattern WKT_BOX =
+      Pattern.compile(
+          "(?i)\\s*bbox\\s*\\(\\s*(?<left>%1$s)\\s*,\\s*(?<right>%1$s)\\s*,\\s*(?<top>%1$s)\\s*,\\s*(?<bottom>%1$s)\\s*\\)\\s*"
+              .formatted("[+-]?\\d+(?:\\.\\d+)?"));
+
   private GeoQueryParser() {}
 
   static Query parseGeoDistance(JsonOptions options) {
@@ -66,11 +73,20 @@ final class GeoQueryParser {
         JsonNode corner =
             options.findNode(edgeNames.get(latitudeIndex) + "_" + edgeNames.get(longitudeIndex));
         if (corner != null) {
-          GeoPoint point = GeoPoint.parse(corner);
+          GeoPoint point = GeoPoint.parseCorner(corner, latitudeIndex == 0, longitudeIndex == 3);
           edges[latitudeIndex] = point.lat();
           edges[longitudeIndex] = point.lon();
         }
       }
+    }
+    String wkt = options.findString("wkt");
+    if (wkt != null) {
+      Matcher box = WKT_BOX.matcher(wkt);
+      if (!box.matches()) {
+        throw options.createFailure(
+            "[wkt] must be BBOX (left, right, top, bottom), but was [" + wkt + "]");
+      }
+      Arrays.setAll(edges, i -> Double.parseDouble(box.group(edgeNames.get(i))));
     }
     options.checkFullyRead();
     for (int i = 0; i < edges.length; i++) {

@@ -13,6 +13,8 @@ public final class HighlightParser {
   private static final Highlight.Field DEFAULTS =
       new Highlight.Field(
           "",
+          Highlight.Type.UNIFIED,
+          Highlight.Fragmenter.SPAN,
           "<em>",
           "</em>",
           false,
@@ -49,7 +51,7 @@ public final class HighlightParser {
 
   private static Highlight.Field parseField(
       String pattern, JsonOptions options, Highlight.Field defaults) {
-    options.getChoice("type", "unified");
+
     // Text always comes from the source, whatever this option says.
     options.findBoolean("force_source");
     List<String> preTags = options.getStrings("pre_tags");
@@ -62,6 +64,8 @@ public final class HighlightParser {
     JsonNode query = options.findNode("highlight_query");
     return new Highlight.Field(
         pattern,
+        options.getEnum("type", defaults.type()),
+        options.getEnum("fragmenter", defaults.fragmenter()),
         preTags.isEmpty() ? defaultPreTag : preTags.getFirst(),
         postTags.isEmpty() ? defaults.postTag() : postTags.getFirst(),
         options.findNode("encoder") == null

@@ -2,12 +2,14 @@ package wulan.rest.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.rest.http.RestRequest;
+import wulan.rest.search.HitsParser;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
@@ -46,6 +48,7 @@ public final class QueryParser {
       case "dis_max" -> parseOptions(type, body, QueryParser::parseDisMax);
       case "boosting" -> parseOptions(type, body, QueryParser::parseBoosting);
       case "nested" -> parseOptions(type, body, QueryParser::parseNested);
+      case "wrapper" -> parseOptions(type, body, QueryParser::parseWrapper);
       case "function_score" -> parseOptions(type, body, FunctionScoreParser::parseFunctionScore);
       case "term" -> parseFieldQuery(type, body, "value", QueryParser::parseTerm);
       case "terms" ->
@@ -145,7 +148,7 @@ public final class QueryParser {
         parseClauses(options, "must"),
         parseClauses(options, "filter"),
         parseClauses(options, "should"),
-        parseClauses(options, "must_not"),
+        parseClauses(options, options.findNode("mustNot") != null ? "mustNot" : "must_not"),
         options.findString("minimum_should_match"));
   }
 
@@ -184,7 +187,38 @@ public final class QueryParser {
         options.getString("path"),
         parseChild(options, "query"),
         options.getEnum("score_mode", Query.NestedScoreMode.AVG),
-        options.getBoolean("ignore_unmapped", false));
+        options.getBoolean("ignore_unmapped", false),
+        parseInnerHits(options));
+  }
+
+  private static Query.@Nullable InnerHits parseInnerHits(JsonOptions nestedOptions) {
+    JsonNode json = nestedOptions.findNode("inner_hits");
+    if (json == null) {
+      return null;
+    }
+    JsonOptions options = new JsonOptions("inner_hits", json, OBJECT_PARSER_ERROR);
+    options.findBoolean("ignore_unmapped"); // The option of the nested query decides.
+    Query.InnerHits innerHits =
+        new Query.InnerHits(
+            options.getString("name", nestedOptions.getString("path")),
+            HitsParser.parseInnerHits(options));
+    options.checkFullyRead();
+    return innerHits;
+  }
+
+  private static Query parseWrapper(JsonOptions options) {
+    byte[] json;
+    try {
+      json = Base64.getDecoder().decode(options.getString("query"));
+    } catch (IllegalArgumentException exception) {
+      throw options.createFailure("[query] is not valid Base64: " + exception.getMessage());
+    }
+    JsonNode query = Json.parse(json);
+    // Nested wrappers would multiply the limit on JSON depth.
+    if (query.findValue("wrapper") != null) {
+      throw options.createFailure("[query] cannot contain another [wrapper]");
+    }
+    return parseQuery(query);
   }
 
   private static Query parseTerm(String field, JsonOptions options) {
@@ -201,7 +235,9 @@ public final class QueryParser {
           "[terms] query requires an array for ["
               + field
               + "]"
-              + (values.isObject() ? "; a terms lookup is not supported" : ""));
+              + (values.isObject()
+                  ? ", or in a search a lookup with [index], [id] and [path]"
+                  : ""));
     }
     return new Query.Terms(
         field,

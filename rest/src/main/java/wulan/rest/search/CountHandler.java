@@ -1,6 +1,7 @@
 package wulan.rest.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import wulan.api.query.Query;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
@@ -13,8 +14,10 @@ import wulan.runtime.WulanException;
 /** Serves {@code _count}. */
 final class CountHandler implements RestHandler {
   private final SearchCoordinator coordinator;
+  private final TermsLookups lookups;
 
-  CountHandler(SearchCoordinator coordinator) {
+  CountHandler(SearchCoordinator coordinator, TermsLookups lookups) {
+    this.lookups = lookups;
     this.coordinator = coordinator;
   }
 
@@ -31,6 +34,10 @@ final class CountHandler implements RestHandler {
     json.put("size", 0)
         .put("min_score", request.getString("min_score"))
         .put("terminate_after", request.getString("terminate_after"));
+    return lookups.prepareSearch(request, List.of(json), () -> prepareCount(request, json));
+  }
+
+  private Action prepareCount(RestRequest request, ObjectNode json) {
     Query uriQuery = QueryParser.parseUriQuery(request);
     SearchRequest search =
         new SearchRequest(

@@ -80,7 +80,9 @@ public final class HitsParser {
         options.getBoolean("explain", false),
         includeId ? storedFields : List.of(),
         parseFieldList(options, "docvalue_fields"),
-        highlight == null ? null : HighlightParser.parseHighlight(highlight));
+        highlight == null ? null : HighlightParser.parseHighlight(highlight),
+        parseFieldList(options, "fields"),
+        options.getBoolean("include_named_queries_score", false));
   }
 
   private static List<FetchOptions.FormattedField> parseFieldList(JsonOptions options, String key) {

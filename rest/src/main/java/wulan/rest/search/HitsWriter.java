@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import wulan.rest.http.RawJson;
 
 /** Writes hits in OpenSearch's JSON format. */
 public final class HitsWriter {
+  private static final String INNER_HITS = "inner_hits";
+
   private HitsWriter() {}
 
   /**
@@ -71,14 +74,20 @@ public final class HitsWriter {
     for (int i = 0; i < hits.hits().size(); i++) {
       generator.writeStartObject();
       writeHitFields(generator, hits.hits().get(i), request.fetch());
-      if (collapse != null && !innerHits.isEmpty()) {
-        generator.writeObjectFieldStart("inner_hits");
-        for (Map.Entry<String, Hits> entry : innerHits.get(i).entrySet()) {
+      JsonNode extras = requireNonNull(hits.hits().get(i).content()).extras();
+      JsonNode nestedHits = extras == null ? null : extras.get(INNER_HITS);
+      if (nestedHits != null || !innerHits.isEmpty()) {
+        generator.writeObjectFieldStart(INNER_HITS);
+        if (nestedHits != null) {
+          writeNestedHits(generator, nestedHits, totalAsInteger);
+        }
+        for (Map.Entry<String, Hits> entry :
+            innerHits.isEmpty() ? Map.<String, Hits>of().entrySet() : innerHits.get(i).entrySet()) {
           generator.writeObjectFieldStart(entry.getKey());
           writeHits(
               generator,
               entry.getValue(),
-              requireNonNull(collapse.innerHits().get(entry.getKey())),
+              requireNonNull(requireNonNull(collapse).innerHits().get(entry.getKey())),
               totalAsInteger);
           generator.writeEndObject();
         }
@@ -100,7 +109,7 @@ public final class HitsWriter {
     if (options.includeVersion()) {
       generator.writeNumberField("_version", content.version());
     }
-    if (options.includeSeqNo()) {
+    if (options.includeSeqNo() && (content.extras() == null || !content.extras().has("_nested"))) {
       generator.writeNumberField("_seq_no", hit.seqNo());
       generator.writeNumberField("_primary_term", content.primaryTerm());
     }
@@ -115,8 +124,10 @@ public final class HitsWriter {
     JsonNode extras = content.extras();
     if (extras != null) {
       for (Map.Entry<String, JsonNode> extra : extras.properties()) {
-        generator.writeFieldName(extra.getKey());
-        generator.writeTree(extra.getValue());
+        if (!extra.getKey().equals(INNER_HITS)) {
+          generator.writeFieldName(extra.getKey());
+          generator.writeTree(extra.getValue());
+        }
       }
     }
     if (!hit.sortValues().isEmpty() && (extras == null || !extras.has("sort"))) {
@@ -132,6 +143,25 @@ public final class HitsWriter {
       }
       generator.writeEndArray();
     }
+  }
+
+  /** Writes the fields of {@code nestedHits}: the {@code inner_hits} of nested queries by name. */
+  private static void writeNestedHits(
+      JsonGenerator generator, JsonNode nestedHits, boolean totalAsInteger) throws IOException {
+    for (Map.Entry<String, JsonNode> entry :
+        (totalAsInteger ? flattenTotals(nestedHits.deepCopy()) : nestedHits).properties()) {
+      generator.writeFieldName(entry.getKey());
+      generator.writeTree(entry.getValue());
+    }
+  }
+
+  private static JsonNode flattenTotals(JsonNode nestedHits) {
+    for (JsonNode named : nestedHits) {
+      ObjectNode hits = named.withObjectProperty("hits");
+      hits.set("total", hits.at("/total/value"));
+      hits.path("hits").forEach(hit -> flattenTotals(hit.path(INNER_HITS)));
+    }
+    return nestedHits;
   }
 
   private static void writeScore(JsonGenerator generator, String name, float score)

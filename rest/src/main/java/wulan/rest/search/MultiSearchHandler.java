@@ -43,13 +43,20 @@ final class MultiSearchHandler implements RestHandler {
   private record Item(ParsedBody parsed, SearchRequest search) {}
 
   private final SearchCoordinator coordinator;
+  private final TermsLookups lookups;
 
-  MultiSearchHandler(SearchCoordinator coordinator) {
+  MultiSearchHandler(SearchCoordinator coordinator, TermsLookups lookups) {
+    this.lookups = lookups;
     this.coordinator = coordinator;
   }
 
   @Override
   public Action prepare(RestRequest request) {
+    List<JsonNode> lines = parseLines(request.getBody());
+    return lookups.prepareSearch(request, lines, () -> prepareSearches(request, lines));
+  }
+
+  private Action prepareSearches(RestRequest request, List<JsonNode> lines) {
     SearchResponseWriter writer = SearchResponseWriter.parse(request, "responses");
     SearchParameters.checkExecutionHints(request);
     int concurrency = request.getInt("max_concurrent_searches", MAX_CONCURRENT_SEARCHES);
@@ -57,7 +64,7 @@ final class MultiSearchHandler implements RestHandler {
       throw WulanException.illegalArgument(
           "[max_concurrent_searches] must be positive, but was " + concurrency);
     }
-    List<JsonNode> lines = parseLines(request.getBody());
+
     List<Item> items = new ArrayList<>();
     for (int i = 0; i + 1 < lines.size(); i += 2) {
       ParsedBody parsed =

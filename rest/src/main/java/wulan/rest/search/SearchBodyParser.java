@@ -1,12 +1,15 @@
 package wulan.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
+import wulan.api.query.ScoreFunction;
 import wulan.api.search.Collapse;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
@@ -19,6 +22,7 @@ import wulan.rest.aggregation.AggregationParser;
 import wulan.rest.query.JsonOptions;
 import wulan.rest.query.QueryParser;
 import wulan.runtime.Failure;
+import wulan.runtime.Json;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 
@@ -51,7 +55,10 @@ public final class SearchBodyParser {
     JsonNode aggregations = options.findNode(json.has("aggs") ? "aggs" : "aggregations");
     SearchBody body =
         new SearchBody(
-            uriQuery != null ? uriQuery : query,
+            applySlice(
+                applyIndexBoosts(
+                    uriQuery != null ? uriQuery : query, options.findNode("indices_boost")),
+                options.findNode("slice")),
             parseOptionalQuery(options, "post_filter"),
             minScore == null ? null : minScore.floatValue(),
             hits,
@@ -60,6 +67,10 @@ public final class SearchBodyParser {
             parseTotalHitsLimit(options, exactTotal),
             options.getInt("terminate_after", 0, 0),
             aggregations == null ? List.of() : AggregationParser.parseAggregations(aggregations));
+    options.getStrings("stats"); // The groups label only statistics that have no endpoint here.
+    if (options.getBoolean("profile", false)) {
+      throw options.createFailure("[profile] supports only [false]");
+    }
     String timeout = options.findString("timeout");
     long timeoutNanos = timeout == null ? -1 : Units.parseNanos("timeout", timeout);
     ContextId pointInTimeId = null;
@@ -87,6 +98,53 @@ public final class SearchBodyParser {
   private static @Nullable Query parseOptionalQuery(JsonOptions options, String key) {
     JsonNode json = options.findNode(key);
     return json == null ? null : QueryParser.parseQuery(json);
+  }
+
+  /** Multiplies the scores in each index by the first boost whose pattern matches the index. */
+  private static Query applyIndexBoosts(Query query, @Nullable JsonNode json) {
+    if (json == null || (json.isContainerNode() && json.isEmpty())) {
+      return query;
+    }
+    ObjectNode functionScore = Json.createObject();
+    ArrayNode functions = functionScore.putObject("function_score").putArray("functions");
+    for (JsonNode boosts : JsonOptions.toList(json, element -> element)) {
+      JsonOptions options = new JsonOptions("indices_boost", boosts);
+      boosts
+          .fieldNames()
+          .forEachRemaining(
+              pattern ->
+                  functions
+                      .addObject()
+                      .put("weight", options.getFloat(pattern, 1, Float.MAX_VALUE))
+                      .putObject("filter")
+                      .putObject("term")
+                      .put("_index", pattern));
+    }
+    return new Query.FunctionScore(
+        query,
+        ((Query.FunctionScore) QueryParser.parseQuery(functionScore)).functions(),
+        ScoreFunction.ScoreMode.FIRST,
+        ScoreFunction.BoostMode.MULTIPLY,
+        Float.MAX_VALUE,
+        null);
+  }
+
+  private static Query applySlice(Query query, @Nullable JsonNode json) {
+    if (json == null) {
+      return query;
+    }
+    JsonOptions options = new JsonOptions("slice", json, "x_content_parse_exception");
+    options.getChoice("field", "_id");
+    Query.Slice slice = new Query.Slice(options.getInt("id", -1, 0), options.getInt("max", 0, 2));
+    options.checkFullyRead();
+    if (slice.sliceIndex() >= slice.sliceCount()) {
+      throw options.createFailure(
+          "[max] must be greater than [id], but they were "
+              + slice.sliceCount()
+              + " and "
+              + slice.sliceIndex());
+    }
+    return Query.Bool.createFiltered(query, slice);
   }
 
   private static int parseTotalHitsLimit(JsonOptions options, boolean exactTotal) {
@@ -147,6 +205,7 @@ public final class SearchBodyParser {
     for (JsonOptions innerOptions :
         JsonOptions.toList(
             options.findNode("inner_hits"), element -> new JsonOptions("inner_hits", element))) {
+      innerOptions.findBoolean("ignore_unmapped"); // The collapse field is always mapped.
       String name = innerOptions.getString("name", collapse.field());
       if (collapse.innerHits().put(name, HitsParser.parseInnerHits(innerOptions)) != null) {
         throw WulanException.illegalArgument(

@@ -1,6 +1,7 @@
 package wulan.rest.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SearchCoordinator;
@@ -15,21 +16,32 @@ import wulan.runtime.WulanException;
 /** Serves {@code _search}, which also opens a scroll and searches a point in time. */
 final class SearchHandler implements RestHandler {
   private final SearchCoordinator coordinator;
+  private final TermsLookups lookups;
 
-  SearchHandler(SearchCoordinator coordinator) {
+  SearchHandler(SearchCoordinator coordinator, TermsLookups lookups) {
+    this.lookups = lookups;
     this.coordinator = coordinator;
   }
 
   @Override
   public Action prepare(RestRequest request) {
+    ObjectNode json = request.getJsonBody().setAll(SearchParameters.parseBodyOverrides(request));
+    return lookups.prepareSearch(request, List.of(json), () -> prepareSearch(request, json));
+  }
+
+  private Action prepareSearch(RestRequest request, ObjectNode json) {
     SearchResponseWriter writer = SearchResponseWriter.parse(request);
     boolean scroll = request.getString("scroll") != null;
-    ObjectNode json = request.getJsonBody().setAll(SearchParameters.parseBodyOverrides(request));
+
     ParsedBody parsed =
         SearchBodyParser.parseBody(
             json, QueryParser.parseUriQuery(request), writer.totalAsInteger() || scroll);
     SearchRequest search = SearchParameters.parseRequest(request, parsed, writer);
     if (!scroll) {
+      if (json.has("slice") && parsed.pointInTimeId() == null) {
+        throw SearchBodyParser.createShardsFailure(
+            "`slice` cannot be used outside of a scroll context or PIT context");
+      }
       return callback ->
           runSearch(coordinator, parsed, search, writer.toCallback(callback, "pit_id"));
     }

@@ -25,8 +25,14 @@ public final class SearchParameters {
       List.of("from", "size", "timeout", "terminate_after", "track_total_hits");
 
   private static final List<String> BOOLEAN_BODY_KEYS =
-      List.of("explain", "version", "seq_no_primary_term", "track_scores");
-  private static final List<String> LIST_BODY_KEYS = List.of("stored_fields", "docvalue_fields");
+      List.of(
+          "explain",
+          "version",
+          "seq_no_primary_term",
+          "track_scores",
+          "include_named_queries_score");
+  private static final List<String> LIST_BODY_KEYS =
+      List.of("stored_fields", "docvalue_fields", "stats");
 
   private SearchParameters() {}
 
@@ -80,7 +86,7 @@ public final class SearchParameters {
     SearchScope scope = parseScope(request);
     ContextId pointInTimeId = parsed.pointInTimeId();
     if (pointInTimeId != null && !scope.equals(SearchScope.of(List.of()))) {
-      throw WulanException.illegalArgument(
+      throw WulanException.validation(
           "[indices], [indicesOptions], [routing] and [preference] cannot be used with point in time");
     }
     request

@@ -1,5 +1,6 @@
 package wulan.rest.search;
 
+import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestRouter;
@@ -8,13 +9,23 @@ import wulan.rest.http.RestRouter;
 public final class SearchRoutes {
   private SearchRoutes() {}
 
-  public static void register(RestRouter router, SearchCoordinator coordinator) {
+  public static void register(
+      RestRouter router, SearchCoordinator coordinator, DocumentCoordinator documents) {
+    TermsLookups lookups = new TermsLookups(documents);
     router.register(
-        "GET,POST", null, new SearchHandler(coordinator), "/_search", "/{index}/_search");
+        "GET,POST", null, new SearchHandler(coordinator, lookups), "/_search", "/{index}/_search");
     router.register(
-        "GET,POST", null, new MultiSearchHandler(coordinator), "/_msearch", "/{index}/_msearch");
+        "GET,POST",
+        null,
+        new MultiSearchHandler(coordinator, lookups),
+        "/_msearch",
+        "/{index}/_msearch");
     router.register(
-        "GET,POST", Access.READ, new CountHandler(coordinator), "/_count", "/{index}/_count");
+        "GET,POST",
+        Access.READ,
+        new CountHandler(coordinator, lookups),
+        "/_count",
+        "/{index}/_count");
     ContextHandlers contexts = new ContextHandlers(coordinator);
     String[] scrollPaths = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
     router.register("GET,POST", null, contexts::prepareContinueScroll, scrollPaths);

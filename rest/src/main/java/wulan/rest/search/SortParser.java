@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Distances;
+import wulan.api.query.Query;
 import wulan.api.search.SortKey;
 import wulan.rest.query.JsonOptions;
+import wulan.rest.query.QueryParser;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.GeoPoint;
@@ -65,6 +67,7 @@ public final class SortParser {
                 ? options.getChoice("order", "desc", "asc")
                 : options.getChoice("order", "asc", "desc"))
             .equals("desc");
+    JsonNode nested = options.findNode("nested");
     SortKey key =
         switch (name) {
           case "_score" -> new SortKey.Score(descending);
@@ -85,7 +88,22 @@ public final class SortParser {
                       : options.getChoice("numeric_type", "long", "double", "date"));
         };
     options.checkFullyRead();
-    return key;
+    return nested == null ? key : parseNested(key, nested);
+  }
+
+  private static SortKey parseNested(SortKey key, JsonNode json) {
+    JsonOptions options = new JsonOptions("nested", json);
+    JsonNode filter = options.findNode("filter");
+    SortKey nestedKey =
+        new SortKey.Nested(
+            key,
+            options.getString("path"),
+            filter == null ? Query.MATCH_ALL : QueryParser.parseQuery(filter));
+    options.checkFullyRead();
+    if (!(key instanceof SortKey.Field || key instanceof SortKey.GeoDistance)) {
+      throw options.createFailure("applies only to a field or to [_geo_distance]");
+    }
+    return nestedKey;
   }
 
   private static SortKey.Mode parseMode(JsonOptions options, boolean descending) {

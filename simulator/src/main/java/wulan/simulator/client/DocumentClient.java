@@ -140,7 +140,16 @@ public final class DocumentClient {
       boolean allowPartialResults) {
     FetchOptions fetch =
         new FetchOptions(
-            SourceFilter.ALL, true, true, true, random.nextBoolean(), List.of(), List.of(), null);
+            SourceFilter.ALL,
+            true,
+            true,
+            true,
+            random.nextBoolean(),
+            List.of(),
+            List.of(),
+            null,
+            List.of(),
+            false);
     SearchRequest request =
         new SearchRequest(
             new SearchScope(List.of(index.name()), IndexOptions.DEFAULT, List.of(), preference),

@@ -36,7 +36,7 @@ public record GeoPoint(double lat, double lon) {
           parseCoordinate("longitude", json.path("lon")));
     }
     if (json.size() == 1 && json.path("geohash").isTextual()) {
-      return parseGeohash(json.path("geohash").asText());
+      return parseGeohash(json.path("geohash").asText(), false, false);
     }
     if (json.size() == 2
         && json.path("type").asText().equalsIgnoreCase("point")
@@ -47,6 +47,14 @@ public record GeoPoint(double lat, double lon) {
         "geo_point must be {lat, lon}, [lon, lat], a GeoJSON point or a string, but was ["
             + json
             + "]");
+  }
+
+  /** As {@link #parse(JsonNode)}, but a geohash stands for the given corner of its cell. */
+  public static GeoPoint parseCorner(JsonNode json, boolean north, boolean east) {
+    String text = json.isTextual() ? json.asText() : json.path("geohash").asText();
+    boolean isGeohash =
+        !text.isEmpty() && text.chars().allMatch(symbol -> GEOHASH_ALPHABET.indexOf(symbol) >= 0);
+    return isGeohash ? parseGeohash(text, north, east) : parse(json);
   }
 
   public boolean isInRange() {
@@ -80,11 +88,11 @@ public record GeoPoint(double lat, double lon) {
           parseCoordinate("latitude", matcher.group(2)),
           parseCoordinate("longitude", matcher.group(1)));
     }
-    return parseGeohash(text);
+    return parseGeohash(text, false, false);
   }
 
-  /** Returns the south-west corner of the cell, as OpenSearch does. */
-  private static GeoPoint parseGeohash(String geohash) {
+  /** Returns a corner of the cell. As in OpenSearch, a point is the south-west one. */
+  private static GeoPoint parseGeohash(String geohash, boolean north, boolean east) {
     if (geohash.isEmpty()) {
       throw createParseError("empty geohash");
     }
@@ -102,7 +110,7 @@ public record GeoPoint(double lat, double lon) {
         corner[axis] += ((digit >> bit) & 1) * extent[axis];
       }
     }
-    return new GeoPoint(corner[1], corner[0]);
+    return new GeoPoint(corner[1] + (north ? extent[1] : 0), corner[0] + (east ? extent[0] : 0));
   }
 
   private static void checkDimensions(int count, boolean ignoreZValue) {

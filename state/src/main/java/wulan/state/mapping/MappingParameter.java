@@ -39,7 +39,11 @@ record MappingParameter(String name, Update update, Parser parser) {
   }
 
   private static final MappingParameter DYNAMIC =
-      new MappingParameter("dynamic", Update.VERSIONED, parseChoice("", "true", "false", "strict"));
+      new MappingParameter(
+          "dynamic",
+          Update.VERSIONED,
+          parseChoice(
+              "", "true", "false", "strict", "strict_allow_templates", "false_allow_templates"));
   private static final MappingParameter ENABLED =
       new MappingParameter("enabled", Update.FIXED, parseFlag(true));
   private static final MappingParameter DOC_VALUES =

@@ -19,39 +19,41 @@ import wulan.rest.search.SearchParameters;
 import wulan.runtime.WulanException;
 
 /**
- * Serves {@code _delete_by_query}. A document that changed after the search is a conflict, and is
- * kept.
+ * Serves {@code _delete_by_query}, or {@code _update_by_query}, which indexes each source again
+ * with the current mapping. A document that changed after the search is a conflict, and is kept.
  */
-record DeleteByQueryHandler(ScrollJobs jobs) implements RestHandler {
+record WriteByQueryHandler(ScrollJobs jobs, boolean deletes) implements RestHandler {
   @Override
   public Action prepare(RestRequest request) {
     request.getAuthorizer().authorize(Access.READ, request.getRequiredString("index"));
-    JsonOptions body = new JsonOptions("delete_by_query", request.getJsonBody());
+    JsonOptions body =
+        new JsonOptions(deletes ? "delete_by_query" : "update_by_query", request.getJsonBody());
     JsonNode bodyQuery = body.findNode("query");
     Query query = QueryParser.parseUriQuery(request);
     if (query == null) {
-      if (bodyQuery == null) {
+      if (bodyQuery == null && deletes) {
         throw WulanException.validation("query is missing");
       }
-      query = QueryParser.parseQuery(bodyQuery);
+      query = bodyQuery == null ? Query.MATCH_ALL : QueryParser.parseQuery(bodyQuery);
     }
+    request.getBoolean("request_cache", false); // There is no request cache.
     SearchRequest search =
         ScrollJobs.createSearch(
             SearchParameters.parseScope(request),
             query,
             body.findNode("sort"),
             request.getInt("scroll_size", ScrollJobs.DEFAULT_BATCH_SIZE),
-            SourceFilter.NONE);
-    return jobs.prepareJob(request, body, search, DeleteByQueryHandler::toDelete, false);
+            deletes ? SourceFilter.NONE : SourceFilter.ALL);
+    return jobs.prepareJob(request, body, search, this::toWrite, !deletes);
   }
 
-  private static DocumentWrite toDelete(Hit hit) {
+  private DocumentWrite toWrite(Hit hit) {
     HitContent content = requireNonNull(hit.content());
     return new DocumentWrite(
         content.index(),
         content.id(),
         content.routing(),
-        new WriteItem.Delete(),
+        deletes ? new WriteItem.Delete() : new WriteItem.Index(requireNonNull(content.source())),
         new WriteItem.IfSeqNo(hit.seqNo(), content.primaryTerm()),
         false);
   }

@@ -1,0 +1,54 @@
+package wulan.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.runtime.Json;
+import wulan.server.TestCluster;
+
+/** Replays {@code recorded-requests.json} in order; its expected values are OpenSearch 3.5's. */
+class RecordedRequestsTest {
+  @Test
+  void answersAsOpenSearchDoes(@TempDir Path directory) throws IOException {
+    try (InputStream input = getClass().getResourceAsStream("recorded-requests.json");
+        TestCluster cluster = new TestCluster(directory, 2)) {
+      for (JsonNode step : Json.parse(input.readAllBytes())) {
+        JsonNode body = step.path("body");
+        TestCluster.Response response =
+            cluster.send(
+                step.get("method").asText(),
+                step.get("path").asText(),
+                body.isObject() ? body.toString() : body.asText());
+        assertThat(response.status())
+            .as("%s: %s", step, response.body())
+            .isEqualTo(step.get("status").asInt());
+        assertThat(JsonComparison.findDifference("", step.get("expected"), response.json(), true))
+            .as("%s", step)
+            .isNull();
+      }
+    }
+  }
+
+  @Test
+  void slicesPartitionTheDocuments(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.sendOk("POST", "/items/_bulk?refresh=true", "{\"index\":{}}\n{}\n".repeat(100));
+      List<String> ids = new ArrayList<>();
+      for (int sliceIndex = 0; sliceIndex < 3; sliceIndex++) {
+        String body = "{\"size\":100,\"slice\":{\"id\":" + sliceIndex + ",\"max\":3}}";
+        List<String> sliceIds =
+            cluster.sendOk("POST", "/items/_search?scroll=1m", body).findValuesAsText("_id");
+        assertThat(sliceIds).isNotEmpty();
+        ids.addAll(sliceIds);
+      }
+      assertThat(ids).hasSize(100).doesNotHaveDuplicates();
+    }
+  }
+}
