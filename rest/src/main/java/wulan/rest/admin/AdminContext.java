@@ -55,7 +55,7 @@ public record AdminContext(
         result -> {
           try {
             nextStep.accept(result);
-          } catch (RuntimeException exception) {
+          } catch (RuntimeException | StackOverflowError exception) {
             callback.onFailure(WulanException.from(exception));
           }
         });

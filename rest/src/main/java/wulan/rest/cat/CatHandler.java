@@ -38,7 +38,7 @@ final class CatHandler<R> implements RestHandler {
     List<CatColumn<R>> usedColumns =
         new ArrayList<>(selected.stream().map(SelectedColumn::column).toList());
     Comparator<R> order = (_, _) -> 0;
-    for (String key : request.getList("s")) {
+    for (String key : new LinkedHashSet<>(request.getList("s"))) {
       CatColumn<R> column = requireColumn(columns, key.replaceFirst(":(asc|desc)$", ""));
       Comparator<R> ascending =
           (left, right) ->
