@@ -173,6 +173,7 @@ final class WritePipeline {
             group.primaryTerm,
             log.getLastSeqNo() + 1,
             context.scheduler.getWallMillis(),
+            context.options.maxInFlightBytes() / 2,
             unapplied);
     store.runTask(
         bytes <= MAX_SHARED_TASK_BYTES ? context.lookupExecutor : context.writeExecutor,

@@ -44,7 +44,11 @@ final class WriteResolver {
   /** The latest operation of each ID that the store may not have yet. */
   private final Map<String, Operation> unappliedOperations;
 
+  private final long maxRewrittenBytes;
   private long nextSeqNo;
+
+  /** The size of the documents that this batch has updated, which its requests' size omits. */
+  private long rewrittenBytes;
 
   WriteResolver(
       DocumentProcessor documents,
@@ -53,7 +57,9 @@ final class WriteResolver {
       long primaryTerm,
       long nextSeqNo,
       long wallMillis,
+      long maxRewrittenBytes,
       Map<String, Operation> unappliedOperations) {
+    this.maxRewrittenBytes = maxRewrittenBytes;
     this.documents = documents;
     this.index = index;
     this.shardId = shardId;
@@ -121,6 +127,13 @@ final class WriteResolver {
     }
 
     WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
+      // Every later item is rejected too, so that a client's retry keeps their order.
+      if (rewrittenBytes > maxRewrittenBytes) {
+        throw WulanException.rejected(
+            "the updates before this item rewrite more than "
+                + maxRewrittenBytes
+                + " bytes of one shard; send the item again");
+      }
       StoredDocument latest = findLatest(item.id(), item.action() instanceof WriteItem.Update);
       StoredDocument live = latest == null || latest.deleted() ? null : latest;
       return switch (item.action()) {
@@ -160,6 +173,7 @@ final class WriteResolver {
         WriteItem item, int itemIndex, WriteItem.Update update, StoredDocument live) {
       computeVersion(item, live);
       byte[] source = requireNonNull(live.source());
+      rewrittenBytes += source.length;
       byte[] merged = documents.mergeSource(source, update.partial());
       if (merged == null && update.detectNoop()) {
         return createSuccess(item, Kind.NOOP, live);

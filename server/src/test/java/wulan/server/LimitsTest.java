@@ -301,6 +301,30 @@ class LimitsTest {
   }
 
   @Test
+  void rejectsLaterUpdatesOfBulkThatRewritesTooManyBytes() {
+    assertSuccess(send("PUT", "/manuals", "{\"mappings\":{\"dynamic\":false}}"));
+    send("PUT", "/manuals/_doc/1", "{\"data\":\"" + "x".repeat(MEGABYTE) + "\"}");
+    String updates =
+        joinItems(
+            1_000, "", i -> "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{\"price\":" + i + "}}\n");
+    List<Integer> statuses =
+        Json.parse(send("POST", "/manuals/_bulk", updates).body())
+            .path("items")
+            .valueStream()
+            .map(item -> item.at("/update/status").asInt())
+            .toList();
+    assertThat(statuses).hasSize(1_000).containsOnly(200, 429).isSorted();
+    assertThat(Json.parse(send("GET", "/manuals/_source/1", "").body()).path("price").asInt())
+        .isEqualTo(statuses.lastIndexOf(200));
+  }
+
+  @Test
+  void sortsTableByRepeatedColumn() {
+    assertSuccess(send("PUT", "/repeated", "{\"settings\":{\"number_of_shards\":2}}"));
+    assertSuccess(send("GET", "/_cat/shards?s=" + "i,".repeat(8_100) + "i", ""));
+  }
+
+  @Test
   void servesBulkOf40Megabytes() {
     String item = "{\"index\":{}}\n{\"text\":\"" + "sepeda ".repeat(140) + "\"}\n";
     assertSuccess(
