@@ -1,0 +1,151 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.Json;
+
+/**
+ * Opens the data directory that each release has written. A fixture is never replaced; see
+ * docs/contributing.md for how a release adds its own.
+ */
+class DataDirectoryFixtureTest {
+  private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/data-directories");
+  private static final String RELEASE_PROPERTY = "wulan.fixture.release";
+  private static final String MAPPING =
+      """
+      {"properties": {"city": {"type": "keyword"}, "location": {"type": "geo_point"},
+        "price": {"type": "long"}, "title": {"type": "text", "analyzer": "indonesian"}}}""";
+
+  /** The source of each live document by ID. 1 is flushed; 2 and 5 are last written in the WAL. */
+  private static final Map<String, String> EXPECTED_SOURCES =
+      Map.of(
+          "1", formatListing("sepeda gunung", "jakarta", 100),
+          "2", formatListing("sepeda lipat", "bandung", 250),
+          "5", formatListing("sepeda anak", "jakarta", 500));
+
+  @TempDir Path directory;
+
+  @ParameterizedTest(name = "release {0}")
+  @ValueSource(strings = "0.1.0")
+  void opensDataDirectoryOfRelease(String release) throws IOException {
+    try (FileSystem archive =
+        FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve(release + ".zip"))) {
+      copyTree(archive.getPath("/"), directory.resolve("node-0"));
+    }
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.waitForGreen();
+      JsonNode index = cluster.sendOk("GET", "/listings", null).path("listings");
+      assertThat(index.path("mappings")).isEqualTo(Json.parse(MAPPING));
+      assertThat(index.at("/settings/index/number_of_shards").asInt()).isEqualTo(2);
+      assertThat(cluster.sendOk("GET", "/_cluster/settings?flat_settings", null).path("persistent"))
+          .isEqualTo(Json.parse("{\"action.auto_create_index\":\"false\"}"));
+      EXPECTED_SOURCES.forEach(
+          (id, source) -> {
+            JsonNode document = cluster.sendOk("GET", "/listings/_doc/" + id, null);
+            assertThat(document.path("_source")).isEqualTo(Json.parse(source));
+            assertThat(document.path("_version").asInt()).isEqualTo(id.equals("2") ? 2 : 1);
+          });
+      for (String id : List.of("3", "4")) {
+        assertThat(cluster.send("GET", "/listings/_doc/" + id, null).status()).isEqualTo(404);
+        assertThat(cluster.send("PUT", formatExternalPath(id, 8), "{}").status())
+            .as("a write that is older than the tombstone of %s", id)
+            .isEqualTo(409);
+      }
+
+      cluster.sendOk("POST", "/listings/_refresh", null);
+      assertThat(searchIds(cluster, "/listings", "{\"match_all\":{}}"))
+          .containsExactly("1", "2", "5");
+      assertThat(
+              searchIds(cluster, "/listings", "{\"match_phrase\":{\"title\":\"sepeda gunung\"}}"))
+          .containsExactly("1");
+      assertThat(
+              searchIds(
+                  cluster,
+                  "/listings",
+                  "{\"geo_distance\":{\"distance\":\"1km\",\"location\":\"-6.2,106.8\"}}"))
+          .containsExactly("1", "2", "5");
+      assertThat(searchIds(cluster, "/jakarta", "{\"match_all\":{}}")).containsExactly("1", "5");
+
+      cluster.sendOk("PUT", "/listings/_doc/6", formatListing("meja", "jakarta", 50));
+      cluster.sendOk("POST", "/listings/_forcemerge?max_num_segments=1", null);
+      cluster.sendOk("POST", "/listings/_refresh", null);
+      assertThat(searchIds(cluster, "/jakarta", "{\"match_all\":{}}"))
+          .containsExactly("6", "1", "5");
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = RELEASE_PROPERTY, matches = ".+")
+  void generateFixture() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.sendOk(
+          "PUT", "/_cluster/settings", "{\"persistent\":{\"action.auto_create_index\":\"false\"}}");
+      cluster.sendOk(
+          "PUT",
+          "/listings",
+          """
+          {"settings": {"number_of_shards": 2, "number_of_replicas": 0, "gc_deletes": "36500d"},
+           "mappings": %s, "aliases": {"jakarta": {"filter": {"term": {"city": "jakarta"}}}}}"""
+              .formatted(MAPPING));
+      cluster.sendOk("PUT", "/listings/_doc/1", EXPECTED_SOURCES.get("1"));
+      for (String id : List.of("2", "3", "4")) {
+        cluster.sendOk("PUT", "/listings/_doc/" + id, formatListing("kursi", "jakarta", 1));
+      }
+      cluster.sendOk("DELETE", formatExternalPath("3", 9), null);
+      cluster.sendOk("POST", "/listings/_flush", null);
+      cluster.sendOk("DELETE", formatExternalPath("4", 9), null);
+      for (String id : List.of("2", "5")) {
+        cluster.sendOk("PUT", "/listings/_doc/" + id, EXPECTED_SOURCES.get(id));
+      }
+    }
+    Path archivePath =
+        Files.createDirectories(FIXTURE_DIRECTORY)
+            .resolve(System.getProperty(RELEASE_PROPERTY) + ".zip");
+    assertThat(archivePath).doesNotExist();
+    try (FileSystem archive = FileSystems.newFileSystem(archivePath, Map.of("create", true))) {
+      copyTree(directory.resolve("node-0"), archive.getPath("/"));
+    }
+  }
+
+  private static String formatListing(String title, String city, int price) {
+    return "{\"title\":\"%s\",\"city\":\"%s\",\"price\":%d,\"location\":\"-6.2,106.8\"}"
+        .formatted(title, city, price);
+  }
+
+  private static String formatExternalPath(String id, int version) {
+    return "/listings/_doc/" + id + "?version_type=external&version=" + version;
+  }
+
+  private static List<String> searchIds(TestCluster cluster, String indexPath, String query) {
+    return cluster
+        .sendOk("POST", indexPath + "/_search?sort=price", "{\"query\":" + query + "}")
+        .findValuesAsText("_id");
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Path copy = target.resolve(source.relativize(path).toString());
+        if (Files.isDirectory(path)) {
+          Files.createDirectories(copy);
+        } else {
+          Files.copy(path, copy);
+        }
+      }
+    }
+  }
+}
