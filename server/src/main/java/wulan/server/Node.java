@@ -103,7 +103,7 @@ public final class Node implements Closeable {
   }
 
   /** Moves this node's primaries and mastership to other nodes, waiting a bounded time. */
-  public void handOverDuties() {
+  public void stopGracefully() {
     gracefulStop.run();
   }
 

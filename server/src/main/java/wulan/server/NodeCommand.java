@@ -25,7 +25,7 @@ final class NodeCommand implements Callable<Integer> {
     if (options.pidFile != null) {
       Files.writeString(options.pidFile, Long.toString(ProcessHandle.current().pid()));
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(node::handOverDuties, "shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stopGracefully, "shutdown"));
     Thread.currentThread().join();
     return 0;
   }

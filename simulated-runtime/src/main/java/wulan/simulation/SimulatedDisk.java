@@ -23,7 +23,7 @@ public final class SimulatedDisk {
   private int operationsUntilPowerLoss = -1;
   private boolean full;
   private boolean nextSyncFails;
-  private Disk.Usage usage = new Disk.Usage(1L << 40, 1L << 39);
+  private final Disk.Usage usage = new Disk.Usage(1L << 40, 1L << 39);
 
   public Disk getRoot() {
     return root;
@@ -32,10 +32,6 @@ public final class SimulatedDisk {
   /** While the disk is full, a write that would grow a file fails. */
   public void setFull(boolean newFull) {
     full = newFull;
-  }
-
-  public void setUsage(Disk.Usage newUsage) {
-    usage = newUsage;
   }
 
   /** Fails the next file sync. Its blocks stay readable, but no later sync makes them durable. */

@@ -137,7 +137,7 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Lets go of whole segments before {@code position}, except the one with the last durable record.
+   * Releases whole segments before {@code position}, except the one with the last durable record.
    * Released records can still be replayed after a crash.
    */
   public void releaseBefore(long position) {
@@ -153,11 +153,6 @@ public final class WriteAheadLog {
    */
   public long getDurablePosition() {
     return durablePosition;
-  }
-
-  /** Returns the start of the oldest segment that has not been released. */
-  public long getFirstPosition() {
-    return Positions.of(firstRetainedSegment, 0);
   }
 
   /** Returns the end of the oldest segment that has not been released. */

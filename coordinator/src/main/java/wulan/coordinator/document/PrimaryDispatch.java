@@ -75,7 +75,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
   protected abstract void completeRequest();
 
   /** Returns why a shard with an active primary cannot be sent to yet, or null. */
-  protected @Nullable String findObstacle(
+  protected @Nullable String findDelayReason(
       ShardBatch<I> batch, ShardRouting shard, ClusterState state) {
     return null;
   }
@@ -183,9 +183,9 @@ abstract class PrimaryDispatch<I, R extends Message> {
       return null;
     }
     ShardCopy primary = shard.findActivePrimary(state);
-    String obstacle =
-        primary == null ? "primary shard is not active" : findObstacle(batch, shard, state);
-    if (primary != null && obstacle == null && (!expired || batch.primaryTerm == 0)) {
+    String delayReason =
+        primary == null ? "primary shard is not active" : findDelayReason(batch, shard, state);
+    if (primary != null && delayReason == null && (!expired || batch.primaryTerm == 0)) {
       batch.primaryTerm = shard.primaryTerm();
       return primary.nodeId();
     }
@@ -197,7 +197,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
                   ShardFailures.NOT_PRIMARY,
                   batch.describeShard()
                       + " "
-                      + Objects.requireNonNullElse(obstacle, batch.lastProblem)
+                      + Objects.requireNonNullElse(delayReason, batch.lastProblem)
                       + ", and the timeout has elapsed")
               .withDetail("index", batch.index.name()));
     }

@@ -110,7 +110,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   }
 
   @Override
-  protected @Nullable String findObstacle(
+  protected @Nullable String findDelayReason(
       ShardBatch<WriteItem> batch, ShardRouting shard, ClusterState state) {
     if (options.activeCopyCount() == 1 || batch.possiblyExecuted) {
       return null;

@@ -31,7 +31,8 @@ public final class RestRouter {
    * Registers {@code handler} for each of the comma-separated {@code methods} on each of {@code
    * paths}, such as {@code /{index}/_doc/{id}}. The client needs {@code access} to {@code {index}},
    * or to all indices if the path has none. With a null {@code access}, any authenticated client is
-   * let in, and the handler calls the request's {@link Authorizer} for each index that it touches.
+   * admitted, and the handler calls the request's {@link Authorizer} for each index that it
+   * touches.
    */
   public void register(
       String methods, @Nullable Access access, RestHandler handler, String... paths) {

@@ -45,14 +45,6 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
     return fields.get(path);
   }
 
-  /** Returns the definition at {@code path}, or the target's if it is an alias. */
-  public @Nullable FieldMapping resolveField(String path) {
-    FieldMapping field = fields.get(path);
-    return field != null && field.type() == FieldType.ALIAS
-        ? fields.get(field.findString("path"))
-        : field;
-  }
-
   /** Returns the path of the innermost nested object that encloses {@code path}, or null. */
   public @Nullable String findNestedParent(String path) {
     for (int end = path.lastIndexOf('.'); end > 0; end = path.lastIndexOf('.', end - 1)) {
