@@ -46,6 +46,8 @@ final class DemoCommand implements Callable<Integer> {
     options.directory = Files.createTempDirectory("wulan-demo");
     options.firstHttpPort = firstHttpPort;
     options.heapSize = "512m";
+    // The demo ends before C2 pays off, and six JVMs compiling with it starve a small machine.
+    options.javaOptions = "-XX:TieredStopAtLevel=1";
     PrintWriter output = new PrintWriter(System.out, true, UTF_8);
     output.println("Starting 3 masters and 3 data nodes in " + options.directory);
     Manifest manifest = ClusterLauncher.startCluster(options);

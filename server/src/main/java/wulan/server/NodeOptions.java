@@ -2,6 +2,7 @@ package wulan.server;
 
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,6 +127,14 @@ public final class NodeOptions {
 
   /** Throws if the options contradict each other or would expose an unprotected node. */
   void validate() throws UnknownHostException {
+    if (name.isBlank()) {
+      throw new IllegalArgumentException("--name must not be blank");
+    }
+    if (securityDirectory != null && !Files.isDirectory(securityDirectory)) {
+      throw new IllegalArgumentException(
+          "--security-dir must be the node directory of `wulan admin create-certificates`, but was "
+              + securityDirectory);
+    }
     if (isMasterEligible() != getMasterAddresses().contains(transportAddress)) {
       throw new IllegalArgumentException(
           isMasterEligible()

@@ -1,7 +1,11 @@
 package wulan.server;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -27,9 +31,17 @@ import wulan.server.launcher.ClusterCommand;
       AdminCommand.class
     })
 public final class Wulan {
+  /**
+   * Warns on every data node that the incubating Vector API is not enabled, which is intended. A
+   * field, because {@code java.util.logging} holds its loggers weakly.
+   */
+  private static final Logger LUCENE_VECTORIZATION_LOG =
+      Logger.getLogger("org.apache.lucene.internal.vectorization.VectorizationProvider");
+
   private Wulan() {}
 
   public static void main(String[] arguments) {
+    LUCENE_VECTORIZATION_LOG.setLevel(Level.SEVERE);
     System.exit(createCommandLine().execute(arguments));
   }
 
@@ -44,14 +56,21 @@ public final class Wulan {
                   || exception instanceof WulanException)) {
                 throw exception;
               }
-              commandLine
-                  .getErr()
-                  .println(
-                      "wulan: "
-                          + (exception instanceof NoSuchFileException ? "no such file: " : "")
-                          + exception.getMessage());
+              commandLine.getErr().println("wulan: " + describeFailure(exception));
               return 1;
             });
+  }
+
+  /** The message of these file system exceptions is only a path. */
+  private static String describeFailure(Exception exception) {
+    String prefix =
+        switch (exception) {
+          case NoSuchFileException _ -> "no such file: ";
+          case AccessDeniedException _ -> "permission denied: ";
+          case FileAlreadyExistsException _ -> "exists and is not a directory: ";
+          default -> "";
+        };
+    return prefix + exception.getMessage();
   }
 
   private static NodeAddress parseAddress(String text) {

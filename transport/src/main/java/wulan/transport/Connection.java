@@ -14,6 +14,7 @@ import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.Rpc;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.MessageTypes;
@@ -146,8 +147,15 @@ final class Connection extends ByteToMessageDecoder {
     try {
       message = MessageTypes.CODEC.decode(bytes);
     } catch (RuntimeException exception) {
-      LOG.warn(
-          "dropping an undecodable message from {}: {}", sender.address(), exception.toString());
+      // A call registers its response types, so such a reply answers a call of the previous
+      // process at this address.
+      if (exception instanceof MessageTypes.UnregisteredTypeException
+          && MessageTypes.hasType(bytes, Rpc.Reply.class)) {
+        LOG.debug("dropping a reply from {} to an earlier process", sender.address());
+      } else {
+        LOG.warn(
+            "dropping an undecodable message from {}: {}", sender.address(), exception.toString());
+      }
       return;
     }
     network.scheduler.runTask(() -> network.dispatch(sender, message));

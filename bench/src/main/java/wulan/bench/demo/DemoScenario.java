@@ -36,7 +36,10 @@ public final class DemoScenario {
 
   private static final Dataset DATASET = new Dataset(1, "listings-", 1, 6, 5000);
   private static final Traffic TRAFFIC = new Traffic(12, 5, 1, 1, false);
-  private static final int RATE = 300;
+
+  /** Operations per second. Seven cold JVMs on two processors saturate below 300. */
+  private static final int RATE = Math.min(300, 40 * Runtime.getRuntime().availableProcessors());
+
   private static final int LOAD_CONCURRENCY = 4;
   private static final int PROGRESS_BAR_WIDTH = 40;
   private static final Duration WARMUP = Duration.ofSeconds(3);
@@ -116,6 +119,13 @@ public final class DemoScenario {
     print(
         "   %,d of %,d operations succeeded%n",
         measurement.getCount(Counter.SUCCESSFUL), measurement.getCount(Counter.OPERATIONS));
+    if (measurement.getCount(Counter.SUCCESSFUL) < measurement.getCount(Counter.OPERATIONS)) {
+      print(
+          "   %,d were rejected with 429, %,d were partial searches, %,d had a connection or other error%n",
+          measurement.getCount(Counter.REJECTED),
+          measurement.getCount(Counter.PARTIAL_SEARCHES),
+          measurement.getCount(Counter.ERRORS));
+    }
     print(
         "   search p99 %.0f ms, write p99 %.0f ms, longest write wait %.0f ms%n",
         measurement.getPercentileMillis(Latency.SEARCH, 99),

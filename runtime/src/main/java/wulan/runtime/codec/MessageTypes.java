@@ -47,13 +47,28 @@ public final class MessageTypes {
             int typeId = reader.readFixedInt();
             Class<?> type = TYPES_BY_ID.get(typeId);
             if (type == null) {
-              throw new IllegalArgumentException(
-                  "message type ID " + typeId + " is not registered");
+              throw new UnregisteredTypeException(typeId);
             }
             return (Message) RecordCodec.ofAnyClass(type).read(reader);
           });
 
+  /** A message, or one nested in it, has a type that this process has not registered. */
+  public static final class UnregisteredTypeException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    UnregisteredTypeException(int typeId) {
+      super("message type ID " + typeId + " is not registered");
+    }
+  }
+
   private MessageTypes() {}
+
+  /**
+   * Returns whether {@code bytes}, written by {@link #CODEC}, start with the ID of {@code type}.
+   */
+  public static boolean hasType(byte[] bytes, Class<? extends Message> type) {
+    return new BinaryReader(bytes).readFixedInt() == computeTypeId(type);
+  }
 
   /** Registers {@code type}, or a sealed type's leaves, with their response types; returns them. */
   public static List<Class<?>> register(Class<?> type) {

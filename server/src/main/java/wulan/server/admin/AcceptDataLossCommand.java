@@ -25,7 +25,7 @@ final class AcceptDataLossCommand implements Callable<Integer> {
   @Option(
       names = "--node",
       required = true,
-      description = "The node whose stale copy becomes the primary.")
+      description = "The node whose stale copy becomes the primary; with --empty, any data node.")
   private String node = "";
 
   @Option(names = "--empty", description = "Starts an empty primary on a node that holds no copy.")
@@ -42,6 +42,8 @@ final class AcceptDataLossCommand implements Callable<Integer> {
         .put("node", node)
         .put("accept_data_loss", true);
     client.send("POST", "/_cluster/reroute", body);
+    System.out.println(
+        "The primary of shard " + shard + " of " + index + " starts on " + node + ".");
     return 0;
   }
 }

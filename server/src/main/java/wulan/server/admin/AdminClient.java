@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import wulan.server.launcher.NodeClient;
 
@@ -17,6 +18,8 @@ final class AdminClient {
 
   @Option(
       names = "--url",
+      paramLabel = "URL",
+      showDefaultValue = Visibility.ALWAYS,
       description =
           "Any node. A secured cluster also needs WULAN_CREDENTIAL=NAME:SECRET in the environment.")
   private String url = "http://127.0.0.1:9200";
@@ -31,6 +34,10 @@ final class AdminClient {
 
   JsonNode send(String method, String path, @Nullable JsonNode body)
       throws IOException, InterruptedException {
+    if (!url.matches("https?://.+")) {
+      throw new IllegalArgumentException(
+          "--url must start with http:// or https://, but was " + url);
+    }
     if (client == null) {
       client = new NodeClient(caCertificate);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Optional;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
@@ -62,8 +64,20 @@ public final class NodeClient {
           client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
       return new Response(response.statusCode(), Json.parse(response.body()));
     } catch (IOException | WulanException exception) {
-      throw new IOException(method + " " + url + " failed: " + exception, exception);
+      throw new IOException(
+          method + " " + url + " failed: " + describeFailure(exception), exception);
     }
+  }
+
+  private static String describeFailure(Exception exception) {
+    return switch (exception) {
+      case ConnectException _ -> "cannot connect; check that a node listens at that address";
+      case SSLHandshakeException _ ->
+          "the TLS handshake failed; check --ca-certificate, and that the node certificate's --hosts has this host ("
+              + exception.getMessage()
+              + ")";
+      default -> exception.toString();
+    };
   }
 
   /** Returns the node's view of cluster health, or nothing while it cannot answer. */
