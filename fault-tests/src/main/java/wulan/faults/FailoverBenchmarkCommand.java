@@ -40,7 +40,7 @@ import wulan.server.launcher.NodeProcess;
     exitCodeOnExecutionException = 2)
 public final class FailoverBenchmarkCommand implements Callable<Integer> {
   private static final int DATA_NODE_COUNT = 4;
-  private static final Duration WARM_UP = Duration.ofSeconds(10);
+  private static final Duration WARM_UP = Duration.ofSeconds(30);
   private static final Duration TIME_BETWEEN_FAULTS = Duration.ofSeconds(5);
   private static final Duration FAULT_DURATION = Duration.ofSeconds(12);
 
@@ -93,7 +93,11 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     List<Trial> trials = new ArrayList<>();
     History history;
     try (ProcessCluster cluster =
-            new ProcessCluster(Files.createDirectory(directory), DATA_NODE_COUNT, true);
+            new ProcessCluster(
+                Files.createDirectory(directory),
+                DATA_NODE_COUNT,
+                true,
+                ProcessCluster.JvmProfile.DEFAULT);
         LoadedCluster load = new LoadedCluster(directory, cluster, workloadOptions)) {
       load.start();
       load.runLoad(WARM_UP);

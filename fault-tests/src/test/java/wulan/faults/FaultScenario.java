@@ -52,7 +52,9 @@ abstract class FaultScenario {
     options.indexName = "listings";
     options.operationsPerSecond = Integer.getInteger("wulan.rate", 150);
     options.paddingLength = Integer.getInteger("wulan.padding", options.paddingLength);
-    cluster = new ProcessCluster(directory, dataNodeCount, dedicatedMasters);
+    cluster =
+        new ProcessCluster(
+            directory, dataNodeCount, dedicatedMasters, ProcessCluster.JvmProfile.TEST);
     load = new LoadedCluster(directory, cluster, options);
     load.start();
     load.runLoad(SHORT_LOAD);

@@ -44,6 +44,7 @@ class RandomFaultTest extends FaultScenario {
   void keepsEveryPromise(long seed) throws Exception {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     options.seed = seed;
+    options.dynamicFields = true;
     options.replicaCount = 1 + (int) (seed % 2);
     dedicatedMasters = seed % 3 != 0;
     startCluster(4);

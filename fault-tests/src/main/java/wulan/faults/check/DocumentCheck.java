@@ -7,8 +7,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import wulan.faults.check.Violation.Rule;
 import wulan.faults.history.Call;
@@ -30,6 +32,9 @@ final class DocumentCheck {
   private final List<Violation> violations;
   private final Map<Integer, Map<Key, KeyCheck>> checksByGroup = new TreeMap<>();
 
+  /** The shard of each key that a copy scan returned. */
+  private final Map<Key, Integer> shardsByKey = new HashMap<>();
+
   /** The latest start among the successful refreshes that had ended by a time. */
   private final TreeMap<Long, Long> refreshStartsByEnd = new TreeMap<>();
 
@@ -40,6 +45,8 @@ final class DocumentCheck {
 
   void checkDocuments() {
     checkKeys();
+    history.select(CopyScan.class).forEach(this::locateKeys);
+    checkSequenceNumbers();
     history.select(Refresh.class).stream()
         .filter(Refresh::succeeded)
         .map(Refresh::call)
@@ -52,7 +59,8 @@ final class DocumentCheck {
     history.select(Search.class).stream()
         .filter(search -> search.call().status() == 200)
         .forEach(this::checkSearch);
-    checkCopies();
+    history.select(CopyScan.class).forEach(this::checkScan);
+    compareCopies();
   }
 
   private void checkKeys() {
@@ -82,17 +90,58 @@ final class DocumentCheck {
                     key, new KeyCheck(key, events, hits.getOrDefault(key, List.of()), violations)));
   }
 
+  private void locateKeys(CopyScan scan) {
+    for (Document document : scan.documents()) {
+      int shardNumber = shardsByKey.computeIfAbsent(document.key(), _ -> scan.shardNumber());
+      if (shardNumber != scan.shardNumber()) {
+        violations.add(
+            Violation.of(
+                Rule.WRONG_CONTENT,
+                "a document is in shards " + shardNumber + " and " + scan.shardNumber(),
+                document));
+      }
+    }
+  }
+
+  /** Two primaries that both acknowledge writes reuse sequence numbers, also on different keys. */
+  private void checkSequenceNumbers() {
+    Map<Map.Entry<Integer, Long>, Write> writesByPosition = new HashMap<>();
+    for (Write write : history.select(Write.class)) {
+      Integer shardNumber = shardsByKey.get(write.key());
+      if (shardNumber != null && write.revision() != null) {
+        Write other = writesByPosition.put(Map.entry(shardNumber, write.revision().seqNo()), write);
+        if (other != null) {
+          violations.add(
+              Violation.of(
+                  Rule.LOST_WRITE,
+                  "two writes to shard " + shardNumber + " have one sequence number",
+                  other,
+                  write));
+        }
+      }
+    }
+  }
+
   private void checkSearch(Search search) {
     ShardCounts shards = search.shards();
+    // A shard that fails in the second round of a terms aggregation keeps its hits.
+    boolean hasHitOfFailedShard =
+        search.facets() == null
+            && search.hits().stream()
+                .map(hit -> shardsByKey.get(hit.key()))
+                .filter(Objects::nonNull)
+                .anyMatch(shards.failedShards()::contains);
     if (shards.total() != shards.expectedTotal()
         || shards.successful() + shards.failed() != shards.total()
-        || (shards.failed() > 0 && shards.reasonCount() == 0)) {
+        || shards.failed() != shards.failedShards().size()
+        || (search.timedOut() && shards.failed() == 0)
+        || hasHitOfFailedShard) {
       violations.add(
           Violation.of(Rule.SHARD_ACCOUNTING, "_shards does not account for every shard", search));
     }
     Map<Key, Document> hits = indexByKey(search.hits());
     if (hits.size() != search.hits().size()
-        || (search.succeeded() && search.totalHits() != hits.size())
+        || search.totalHits() != hits.size()
         || hits.keySet().stream().anyMatch(key -> key.group() != search.group())) {
       violations.add(
           Violation.of(
@@ -105,30 +154,61 @@ final class DocumentCheck {
     if (search.succeeded() && search.facets() != null && !search.facets().equals(hitFacets)) {
       violations.add(Violation.of(Rule.WRONG_CONTENT, "the hits amount to " + hitFacets, search));
     }
-    checkHits(search.call(), search.group(), hits, search.succeeded());
+    checkHits(
+        search.call(),
+        search.group(),
+        hits,
+        key ->
+            search.succeeded()
+                || (shardsByKey.containsKey(key)
+                    && !shards.failedShards().contains(shardsByKey.get(key))));
   }
 
-  private void checkHits(Call call, int group, Map<Key, Document> hits, boolean complete) {
+  /** {@code isCovered} selects the keys whose absence from {@code hits} needs an explanation. */
+  private void checkHits(Call call, int group, Map<Key, Document> hits, Predicate<Key> isCovered) {
     long refreshStartMicros = getRefreshStart(call.startMicros());
     checksByGroup
         .getOrDefault(group, Map.of())
         .forEach(
             (key, check) -> {
-              if (complete || hits.containsKey(key)) {
+              if (hits.containsKey(key) || isCovered.test(key)) {
                 check.checkSearch(call, refreshStartMicros, hits.get(key));
               }
             });
   }
 
-  /** Compares the copies of each shard, then checks the union of the shards as one search. */
-  private void checkCopies() {
-    List<CopyScan> scans = history.select(CopyScan.class);
-    if (scans.isEmpty()) {
-      return;
+  /**
+   * Checks a scan as a search of its shard. A key that no scan returned may belong to any shard.
+   */
+  private void checkScan(CopyScan scan) {
+    Map<Key, Document> documents = indexByKey(scan.documents());
+    if (documents.size() != scan.documents().size()) {
+      violations.add(
+          Violation.of(
+              Rule.WRONG_CONTENT,
+              "shard "
+                  + scan.shardNumber()
+                  + " on "
+                  + scan.nodeName()
+                  + " has two documents with one ID"));
     }
-    Map<Integer, CopyScan> firstScans = new TreeMap<>();
-    for (CopyScan scan : scans) {
-      CopyScan first = firstScans.computeIfAbsent(scan.shardNumber(), _ -> scan);
+    for (int group : checksByGroup.keySet()) {
+      checkHits(
+          scan.call(),
+          group,
+          documents,
+          key -> shardsByKey.getOrDefault(key, scan.shardNumber()) == scan.shardNumber());
+    }
+  }
+
+  private void compareCopies() {
+    Map<Map.Entry<Integer, Integer>, CopyScan> firstScans = new HashMap<>();
+    for (CopyScan scan : history.select(CopyScan.class)) {
+      if (scan.superseded()) {
+        continue;
+      }
+      CopyScan first =
+          firstScans.computeIfAbsent(Map.entry(scan.round(), scan.shardNumber()), _ -> scan);
       if (!first.documents().equals(scan.documents())) {
         violations.add(
             Violation.of(
@@ -138,13 +218,6 @@ final class DocumentCheck {
                 describeDifference(scan, first)));
       }
     }
-    Map<Key, Document> documents =
-        indexByKey(
-            firstScans.values().stream().flatMap(scan -> scan.documents().stream()).toList());
-    Call first = scans.getFirst().call();
-    Call allScans =
-        new Call(first.node(), first.startMicros(), first.startMicros(), Long.MAX_VALUE, 200, "");
-    checksByGroup.keySet().forEach(group -> checkHits(allScans, group, documents, true));
   }
 
   private static String describeDifference(CopyScan scan, CopyScan other) {

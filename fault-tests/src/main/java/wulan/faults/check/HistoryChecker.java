@@ -15,7 +15,20 @@ public final class HistoryChecker {
 
   private HistoryChecker() {}
 
+  /** Checks a whole recording, which must have a successful event of every type. */
   public static List<Violation> findViolations(History history) {
+    List<Violation> violations = findContradictions(history);
+    for (Class<?> type : Event.class.getPermittedSubclasses()) {
+      if (history.events().stream()
+          .noneMatch(event -> type.isInstance(event) && event.succeeded())) {
+        violations.add(
+            Violation.of(Rule.INCOMPLETE_HISTORY, "no " + type.getSimpleName() + " succeeded"));
+      }
+    }
+    return violations;
+  }
+
+  static List<Violation> findContradictions(History history) {
     List<Violation> violations = new ArrayList<>();
     new DocumentCheck(history, violations).checkDocuments();
     StateCheck.checkVersions(history, violations);

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.faults.check.Violation.Rule;
+import wulan.faults.history.Call;
 import wulan.faults.history.Document;
 import wulan.faults.history.Event.Outcome;
 import wulan.faults.history.Event.Write;
@@ -55,6 +56,7 @@ final class VersionChain {
                         && !revisionsByWriteId.containsKey(write.writeId()))
             .toList();
     checkGaps();
+    checkBulkOrder();
     entries.values().forEach(this::checkPrecondition);
     observations.forEach(this::checkMergedContent);
   }
@@ -97,6 +99,11 @@ final class VersionChain {
 
   private void addObservation(Observation observation) {
     Document document = observation.document();
+    if (!document.intact()) {
+      violations.add(
+          Violation.of(
+              Rule.WRONG_CONTENT, "the source is not the one that was written", observation));
+    }
     Write write = writesById.get(document.writeId());
     if (write == null || write.call().startMicros() > observation.call().endMicros()) {
       violations.add(Violation.of(Rule.WRONG_CONTENT, "no such write had been sent", observation));
@@ -157,6 +164,19 @@ final class VersionChain {
                     + " writes have an unknown outcome: a write was repeated, or a failed one was applied",
                 entry));
         return;
+      }
+    }
+  }
+
+  /** The items of one request share its node and times, and their write IDs ascend. */
+  private void checkBulkOrder() {
+    Map<Call, Write> lastWritesByRequest = new HashMap<>();
+    for (Entry entry : entries.values()) {
+      Write previous = lastWritesByRequest.put(entry.write.call().withStatus(200, ""), entry.write);
+      if (previous != null && previous.writeId() > entry.write.writeId()) {
+        violations.add(
+            Violation.of(
+                Rule.BULK_ORDER, "a later item has a lower version", entry.write, previous));
       }
     }
   }

@@ -4,7 +4,7 @@ package wulan.faults.check;
 public record Violation(Rule rule, String evidence) {
   /** The checks. docs/guarantees.md maps each to its promise. */
   public enum Rule {
-    /** Two writes received one version, or a write received a version that was already in use. */
+    /** A write received a version or a sequence number that was already in use. */
     LOST_WRITE,
     /**
      * One write received two versions, or there are more versions than writes that may have
@@ -12,6 +12,8 @@ public record Violation(Rule rule, String evidence) {
      */
     REPEATED_WRITE,
     FAILED_WRITE_APPLIED,
+    /** Two items of one document in a bulk request were applied in reverse order. */
+    BULK_ORDER,
     STALE_GET,
     /** A conflict, a missing document or a result that no possible previous version explains. */
     WRONG_WRITE_RESULT,
@@ -28,7 +30,9 @@ public record Violation(Rule rule, String evidence) {
     STATE_HASH,
     METADATA_UNDONE,
     UNEXPECTED_ERROR,
-    NO_RECOVERY
+    NO_RECOVERY,
+    /** No request of some kind succeeded, so its checks had no input. */
+    INCOMPLETE_HISTORY
   }
 
   static Violation of(Rule rule, String description, Object... events) {

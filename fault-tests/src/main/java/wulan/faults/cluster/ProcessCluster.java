@@ -20,6 +20,14 @@ import wulan.server.launcher.NodeProcess;
  * them. All transport connections pass through a {@link PartitionProxy}. Used by one thread.
  */
 public final class ProcessCluster implements AutoCloseable {
+  /** The heap and JVM options of each node. */
+  public enum JvmProfile {
+    /** Starts quickly and uses little memory. */
+    TEST,
+    /** Those of {@code wulan cluster start}. */
+    DEFAULT
+  }
+
   private static final int MASTER_COUNT = 3;
 
   private final PortBlock ports;
@@ -33,7 +41,8 @@ public final class ProcessCluster implements AutoCloseable {
    * Lays the cluster out under {@code directory} without starting a node. Without {@code
    * dedicatedMasters}, the first three data nodes are the masters.
    */
-  public ProcessCluster(Path directory, int dataNodeCount, boolean dedicatedMasters)
+  public ProcessCluster(
+      Path directory, int dataNodeCount, boolean dedicatedMasters, JvmProfile jvmProfile)
       throws IOException {
     ports = PortBlock.reserve();
     ClusterOptions options = new ClusterOptions();
@@ -41,9 +50,11 @@ public final class ProcessCluster implements AutoCloseable {
     options.masterCount = dedicatedMasters ? MASTER_COUNT : 0;
     options.dataNodeCount = dataNodeCount;
     options.firstHttpPort = ports.firstPort();
-    options.heapSize = "256m";
     options.processorCount = 2;
-    options.javaOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
+    if (jvmProfile == JvmProfile.TEST) {
+      options.heapSize = "256m";
+      options.javaOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
+    }
     options.masterAddresses =
         Manifest.plan(options).nodes().stream()
             .limit(MASTER_COUNT)

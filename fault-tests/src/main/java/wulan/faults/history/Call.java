@@ -8,7 +8,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
  *
  * @param node the base URL that the request was sent to
  * @param scheduledMicros when the open loop intended to send it; latency counts from here
- * @param status the HTTP status, {@link #NOT_SENT} or {@link #NO_RESPONSE}
+ * @param status the HTTP status, {@link #NOT_SENT}, {@link #NO_RESPONSE} or {@link #MALFORMED}
  * @param error the error's type and reason; empty if there is none
  */
 public record Call(
@@ -18,6 +18,9 @@ public record Call(
 
   /** The connection broke or the client's timeout expired. */
   public static final int NO_RESPONSE = 0;
+
+  /** The response is not JSON, or lacks the item of a bulk or multi-get request. */
+  public static final int MALFORMED = 599;
 
   @JsonIgnore
   public long getLatencyMicros() {

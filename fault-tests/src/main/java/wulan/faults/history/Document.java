@@ -5,5 +5,7 @@ package wulan.faults.history;
  *
  * @param writeId the unique number of the last write
  * @param baseWriteId the unique number of the last write that was not a partial update
+ * @param intact whether the other fields of the source are those that {@code baseWriteId} wrote
  */
-public record Document(Key key, Revision revision, long writeId, long baseWriteId) {}
+public record Document(
+    Key key, Revision revision, long writeId, long baseWriteId, boolean intact) {}

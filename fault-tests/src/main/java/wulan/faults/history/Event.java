@@ -85,12 +85,16 @@ public sealed interface Event {
   record Get(Call call, Key key, boolean succeeded, @Nullable Document document) implements Event {}
 
   /** The {@code _shards} object, and the shard count that the index was created with. */
-  record ShardCounts(int expectedTotal, int total, int successful, int failed, int reasonCount) {}
+  record ShardCounts(
+      int expectedTotal, int total, int successful, int failed, Set<Integer> failedShards) {}
 
   /** The documents that a terms facet on the key counted, and the sum of their write IDs. */
   record Facets(long documentCount, long writeIdSum) {}
 
-  /** A search for all documents of {@code group}; {@code facets} is null unless it had some. */
+  /**
+   * A search or a whole scroll for all documents of {@code group}; {@code facets} is null unless it
+   * had some.
+   */
   record Search(
       Call call,
       int group,
@@ -109,9 +113,24 @@ public sealed interface Event {
   /** An explicit refresh; it succeeded if no shard was reported as failed. */
   record Refresh(Call call, boolean succeeded) implements Event {}
 
-  /** All documents of one shard copy, read after the final refresh. */
-  record CopyScan(Call call, int shardNumber, String nodeName, List<Document> documents)
+  /**
+   * All documents of one shard copy, read after the load and a refresh.
+   *
+   * @param round numbers the passes over all copies
+   * @param superseded whether the pass was repeated, because a late write may have overlapped it
+   */
+  record CopyScan(
+      Call call,
+      int round,
+      boolean superseded,
+      int shardNumber,
+      String nodeName,
+      List<Document> documents)
       implements Event {
+    public CopyScan markSuperseded() {
+      return new CopyScan(call, round, true, shardNumber, nodeName, documents);
+    }
+
     @Override
     public boolean succeeded() {
       return true;
@@ -128,9 +147,9 @@ public sealed interface Event {
   }
 
   /**
-   * The creation or deletion of an index, or the addition of a field.
+   * The creation or deletion of an index, or the addition of a field or an alias.
    *
-   * @param name {@code INDEX} or {@code INDEX/FIELD}
+   * @param name {@code INDEX}, {@code INDEX/FIELD} or {@code INDEX/ALIAS}
    */
   record MetadataChange(Call call, String name, boolean deletion, boolean succeeded)
       implements Event {}

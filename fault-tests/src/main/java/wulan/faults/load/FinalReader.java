@@ -25,6 +25,7 @@ final class FinalReader {
   private final WorkloadOptions options;
   private final IndexClient client;
   private final Deadline deadline;
+  private int round;
 
   FinalReader(HttpSession session, WorkloadOptions options, Deadline deadline) {
     this.session = session;
@@ -41,15 +42,27 @@ final class FinalReader {
           () -> client.sendMultiGet(batch).stream().allMatch(Get::succeeded),
           () -> "the final gets");
     }
-    finalEdits.stream().gather(Gatherers.windowFixed(BATCH_SIZE)).forEach(client::sendBulk);
-    List<CopyScan> scans = new ArrayList<>();
-    int scanCount = 0;
-    do {
+    // The final edits overwrite deleted keys, which would hide a copy that missed a delete.
+    recordScans();
+    finalEdits.stream()
+        .gather(Gatherers.windowFixed(BATCH_SIZE))
+        .forEach(batch -> client.sendBulk(batch, "false"));
+    recordScans();
+  }
+
+  private void recordScans() throws TimeoutException {
+    boolean superseded = true;
+    for (int scanCount = 1; superseded; scanCount++) {
+      List<CopyScan> scans = new ArrayList<>();
       deadline.waitUntil(
           () -> client.sendRefresh().succeeded() && scanCopies(scans),
           () -> "the final refresh and the scan of every copy");
-    } while (++scanCount < MAX_SCAN_COUNT && !areCopiesEqual(scans));
-    scans.forEach(session.recording::addEvent);
+      superseded = scanCount < MAX_SCAN_COUNT && !areCopiesEqual(scans);
+      for (CopyScan scan : scans) {
+        session.recording.addEvent(superseded ? scan.markSuperseded() : scan);
+      }
+      round++;
+    }
   }
 
   /** Replaces the content of {@code scans}, and returns whether every copy was read. */
@@ -62,7 +75,7 @@ final class FinalReader {
         // A relocating copy's node is followed by its target.
         CopyScan scan =
             client.scanCopy(
-                copy.path("shard").asInt(), copy.path("node").asText().split(" -> ")[0]);
+                round, copy.path("shard").asInt(), copy.path("node").asText().split(" -> ")[0]);
         if (scan == null) {
           return false;
         }

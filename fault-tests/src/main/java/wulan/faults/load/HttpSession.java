@@ -72,10 +72,10 @@ public final class HttpSession {
         json = MAPPER.readTree(response.body());
         status = response.statusCode();
         error = describeError(json);
-      } catch (ExecutionException
-          | TimeoutException
-          | IOException
-          | InterruptedException exception) {
+      } catch (IOException exception) {
+        status = Call.MALFORMED;
+        error = exception.toString();
+      } catch (ExecutionException | TimeoutException | InterruptedException exception) {
         future.cancel(true);
         Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
         status =

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,28 +33,23 @@ final class IndexClient {
    */
   record Edit(Key key, long writeId, WriteKind kind, @Nullable Revision expected) {}
 
-  static final String MAPPINGS =
-      """
-      {"properties": {"key": {"type": "keyword"}, "group": {"type": "keyword"}, "title": {"type": "text"},
-        "padding": {"type": "keyword", "index": false, "doc_values": false},
-        "write_id": {"type": "long"}, "base_write_id": {"type": "long"}}}""";
-
   private static final String AGGREGATIONS =
       """
       {"keys": {"terms": {"field": "key", "size": 100}}, "write_ids": {"sum": {"field": "write_id"}}}""";
   private static final String TIMEOUT_PARAMETER = "timeout=30s";
-  private static final int SCAN_PAGE_SIZE = 5000;
+  private static final int SCAN_PAGE_SIZE = 1000;
+  private static final int SCROLL_PAGE_SIZE = 6;
 
   private final HttpSession session;
   private final String indexPath;
   private final int shardCount;
-  private final int paddingLength;
+  private final Sources sources;
 
   IndexClient(HttpSession session, WorkloadOptions options) {
     this.session = session;
     this.indexPath = "/" + options.indexName;
     this.shardCount = options.shardCount;
-    this.paddingLength = options.paddingLength;
+    this.sources = new Sources(options);
   }
 
   /** Sends one write; {@code refresh} is the value of that parameter. */
@@ -75,10 +68,10 @@ final class IndexClient {
     Response response =
         session.sendRequest(
             edit.kind.isDelete() ? "DELETE" : "POST", path.toString(), createBody(edit));
-    return recordWrite(edit, response.call(), response.json(), !refresh.equals("false"));
+    return recordWrite(edit, response.call(), response.json(), refresh);
   }
 
-  List<Write> sendBulk(List<Edit> edits) {
+  List<Write> sendBulk(List<Edit> edits, String refresh) {
     StringBuilder body = new StringBuilder();
     for (Edit edit : edits) {
       body.append("{\"")
@@ -93,7 +86,10 @@ final class IndexClient {
       body.append("}}\n").append(createBody(edit));
     }
     Response response =
-        session.sendRequest("POST", indexPath + "/_bulk?" + TIMEOUT_PARAMETER, body.toString());
+        session.sendRequest(
+            "POST",
+            indexPath + "/_bulk?" + TIMEOUT_PARAMETER + "&refresh=" + refresh,
+            body.toString());
     List<Write> writes = new ArrayList<>();
     for (Edit edit : edits) {
       JsonNode item = response.json().path("items").path(writes.size()).path(getBulkAction(edit));
@@ -101,9 +97,10 @@ final class IndexClient {
           response.isOk()
               ? response
                   .call()
-                  .withStatus(item.path("status").asInt(500), HttpSession.describeError(item))
+                  .withStatus(
+                      item.path("status").asInt(Call.MALFORMED), HttpSession.describeError(item))
               : response.call();
-      writes.add(recordWrite(edit, call, item, false));
+      writes.add(recordWrite(edit, call, item, refresh));
     }
     return writes;
   }
@@ -128,7 +125,10 @@ final class IndexClient {
           recordGet(
               key,
               response.isOk()
-                  ? response.call().withStatus(200, HttpSession.describeError(item))
+                  ? response
+                      .call()
+                      .withStatus(
+                          item.isObject() ? 200 : Call.MALFORMED, HttpSession.describeError(item))
                   : response.call(),
               item));
     }
@@ -145,13 +145,42 @@ final class IndexClient {
             "POST",
             indexPath + "/_search",
             """
-        {"size": 100, "version": true, "seq_no_primary_term": true, "_source": ["*write_id"],
-         "query": {"bool": {"filter": {"term": {"group": "%d"}}%s}}%s%s}"""
+        {"size": 100, "version": true, "seq_no_primary_term": true,
+         "query": {"bool": {"filter": %s%s}}%s%s}"""
                 .formatted(
-                    group,
+                    sources.chooseGroupFilter(group, random),
                     random.nextBoolean() ? "" : ", \"must\": {\"match\": {\"title\": \"motor\"}}",
                     random.nextBoolean() ? "" : ", \"sort\": [{\"write_id\": \"desc\"}]",
                     random.nextBoolean() ? "" : ", \"aggs\": " + AGGREGATIONS));
+    recordSearch(group, response, parseHits(response));
+  }
+
+  /**
+   * Scrolls through {@code group}, and records all pages as the answer to the first request. A
+   * scroll with a failed page is not recorded, because a fault may end it.
+   */
+  void sendScroll(int group) {
+    Response first =
+        session.sendRequest(
+            "POST",
+            indexPath + "/_search?scroll=10s",
+            """
+        {"size": %d, "version": true, "seq_no_primary_term": true, "query": %s}"""
+                .formatted(SCROLL_PAGE_SIZE, Sources.createGroupFilter(group)));
+    List<Document> hits = new ArrayList<>();
+    Response page = first;
+    while (page.isOk()) {
+      String body = "{\"scroll_id\": " + page.json().path("_scroll_id") + "}";
+      if (!hits.addAll(parseHits(page))) {
+        recordSearch(group, first, hits);
+        session.sendRequest("DELETE", "/_search/scroll", body);
+        return;
+      }
+      page = session.sendRequest("POST", "/_search/scroll?scroll=10s", body);
+    }
+  }
+
+  private void recordSearch(int group, Response response, List<Document> hits) {
     JsonNode shards = response.json().path("_shards");
     session.recording.addEvent(
         new Search(
@@ -162,10 +191,15 @@ final class IndexClient {
                 shards.path("total").asInt(),
                 shards.path("successful").asInt(),
                 shards.path("failed").asInt(),
-                shards.path("failures").size()),
+                shards
+                    .path("failures")
+                    .valueStream()
+                    .filter(failure -> failure.has("reason"))
+                    .map(failure -> failure.path("shard").asInt())
+                    .collect(Collectors.toSet())),
             response.json().path("timed_out").asBoolean(),
             response.json().at("/hits/total/value").asLong(),
-            parseHits(response),
+            hits,
             parseFacets(response.json().path("aggregations"))));
   }
 
@@ -181,7 +215,7 @@ final class IndexClient {
   }
 
   /** Reads one copy without recording it. Returns null if a request fails. */
-  @Nullable CopyScan scanCopy(int shardNumber, String nodeName) {
+  @Nullable CopyScan scanCopy(int round, int shardNumber, String nodeName) {
     List<Document> documents = new ArrayList<>();
     while (true) {
       Response response =
@@ -193,7 +227,7 @@ final class IndexClient {
                   + "%7C_only_nodes:"
                   + nodeName,
               """
-          {"size": %d, "version": true, "seq_no_primary_term": true, "_source": ["*write_id"],
+          {"size": %d, "version": true, "seq_no_primary_term": true,
           "sort": ["key"], "search_after": ["%s"]}"""
                   .formatted(SCAN_PAGE_SIZE, documents.isEmpty() ? "" : documents.getLast().key()));
       if (!response.isOk() || !hasNoShardFailure(response.json())) {
@@ -202,7 +236,7 @@ final class IndexClient {
       List<Document> page = parseHits(response);
       documents.addAll(page);
       if (page.size() < SCAN_PAGE_SIZE) {
-        return new CopyScan(response.call(), shardNumber, nodeName, documents);
+        return new CopyScan(response.call(), round, false, shardNumber, nodeName, documents);
       }
     }
   }
@@ -235,25 +269,10 @@ final class IndexClient {
     } else if (edit.kind == WriteKind.UPDATE) {
       return "{\"doc\": {\"write_id\": " + edit.writeId + "}}\n";
     }
-    return """
-        {"key": "%s", "group": "%d", "title": "sepeda motor bekas %d", "write_id": %d, "base_write_id": %d, "padding": "%s"}
-        """
-        .formatted(
-            edit.key,
-            edit.key.group(),
-            edit.writeId,
-            edit.writeId,
-            edit.writeId,
-            createPadding(edit.writeId));
+    return sources.createSource(edit.key, edit.writeId, edit.writeId) + "\n";
   }
 
-  private String createPadding(long seed) {
-    byte[] bytes = new byte[paddingLength / 2];
-    new SplittableRandom(seed).nextBytes(bytes);
-    return HexFormat.of().formatHex(bytes);
-  }
-
-  private Write recordWrite(Edit edit, Call call, JsonNode json, boolean refresh) {
+  private Write recordWrite(Edit edit, Call call, JsonNode json, String refresh) {
     Outcome outcome =
         switch (json.path("result").asText()) {
           case "created", "not_found" -> Outcome.APPLIED_TO_ABSENT;
@@ -269,7 +288,7 @@ final class IndexClient {
             edit.kind,
             edit.expected == null ? 0 : edit.expected.version(),
             outcome,
-            refresh && hasNoShardFailure(json),
+            !refresh.equals("false") && hasNoShardFailure(json),
             revision));
   }
 
@@ -283,6 +302,7 @@ final class IndexClient {
     return call.status() == Call.NOT_SENT
             || call.status() / 100 == 4
             || call.error().startsWith("unavailable_shards_exception")
+            || call.error().startsWith("cluster_block_exception")
         ? Outcome.FAILED
         : Outcome.UNKNOWN;
   }
@@ -312,16 +332,20 @@ final class IndexClient {
             aggregations.at("/write_ids/value").asLong());
   }
 
-  private static List<Document> parseHits(Response response) {
-    return response.json().at("/hits/hits").valueStream().map(IndexClient::parseDocument).toList();
+  private List<Document> parseHits(Response response) {
+    return response.json().at("/hits/hits").valueStream().map(this::parseDocument).toList();
   }
 
-  private static Document parseDocument(JsonNode json) {
+  private Document parseDocument(JsonNode json) {
+    Key key = Key.parse(json.path("_id").asText());
+    long writeId = json.at("/_source/write_id").asLong();
+    long baseWriteId = json.at("/_source/base_write_id").asLong();
     return new Document(
-        Key.parse(json.path("_id").asText()),
+        key,
         parseRevision(json),
-        json.at("/_source/write_id").asLong(),
-        json.at("/_source/base_write_id").asLong());
+        writeId,
+        baseWriteId,
+        json.path("_source").toString().equals(sources.createSource(key, writeId, baseWriteId)));
   }
 
   private static Revision parseRevision(JsonNode json) {

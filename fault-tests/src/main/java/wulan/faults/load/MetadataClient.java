@@ -16,6 +16,7 @@ import wulan.faults.load.HttpSession.Response;
  */
 final class MetadataClient {
   private static final int CHANGES_PER_INDEX = 20;
+  private static final int CHANGES_PER_ALIAS = 4;
   private static final int RETAINED_INDEX_COUNT = 3;
   private static final String TIMEOUT_PARAMETERS = "?timeout=20s&cluster_manager_timeout=20s";
 
@@ -31,7 +32,7 @@ final class MetadataClient {
     this.options = options;
   }
 
-  /** Creates an index, adds a field to the newest one, or deletes the oldest one. */
+  /** Creates an index, adds a field or an alias to the newest one, or deletes the oldest one. */
   void changeMetadata(HttpSession session) {
     int changeNumber = changeCount.getAndIncrement();
     String newestIndex;
@@ -60,6 +61,14 @@ final class MetadataClient {
           indexNames.addLast(indexName);
         }
       }
+    } else if (newestIndex != null && changeNumber % CHANGES_PER_ALIAS == 0) {
+      String aliasName = "alias-" + options.indexName + "-" + changeNumber;
+      recordChange(
+          session,
+          newestIndex + "/" + aliasName,
+          false,
+          session.sendRequest(
+              "PUT", "/" + newestIndex + "/_alias/" + aliasName + TIMEOUT_PARAMETERS, ""));
     } else if (newestIndex != null) {
       String fieldName = "field_" + changeNumber;
       recordChange(
@@ -74,8 +83,7 @@ final class MetadataClient {
   }
 
   MetadataRead readMetadata(HttpSession session) {
-    Response response =
-        session.sendGet("/" + options.indexName + "-*/_mapping?cluster_manager_timeout=5s");
+    Response response = session.sendGet("/" + options.indexName + "-*?cluster_manager_timeout=5s");
     Set<String> names = new TreeSet<>();
     if (response.isOk()) {
       response
@@ -83,6 +91,9 @@ final class MetadataClient {
           .forEachEntry(
               (indexName, index) -> {
                 names.add(indexName);
+                index
+                    .path("aliases")
+                    .forEachEntry((aliasName, _) -> names.add(indexName + "/" + aliasName));
                 index
                     .at("/mappings/properties")
                     .forEachEntry((fieldName, _) -> names.add(indexName + "/" + fieldName));

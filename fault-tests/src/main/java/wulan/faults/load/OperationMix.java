@@ -52,7 +52,7 @@ final class OperationMix {
     } else if (percentile < 25) {
       client.sendWrite(chooseEdit(random), "false");
     } else if (percentile < 31) {
-      client.sendBulk(Stream.generate(() -> chooseEdit(random)).limit(BULK_SIZE).toList());
+      client.sendBulk(Stream.generate(() -> chooseEdit(random)).limit(BULK_SIZE).toList(), "false");
     } else if (percentile < 43) {
       Document document = client.sendGet(chooseContendedKey(random)).document();
       if (document != null) {
@@ -62,23 +62,22 @@ final class OperationMix {
                 lastWriteId.incrementAndGet(),
                 WriteKind.COMPARE_AND_SET,
                 document.revision());
-        if (random.nextBoolean()) {
-          otherClient.sendWrite(edit, "false");
-        } else {
-          otherClient.sendBulk(List.of(edit));
-        }
+        sendAloneOrInBulk(random, otherClient, edit, "false");
       }
     } else if (percentile < 46) {
-      sellListing(client, otherClient);
+      sellListing(random, client, otherClient);
     } else if (percentile < 49) {
       if (!soldKeys.isEmpty()) {
-        client.sendWrite(
+        sendAloneOrInBulk(
+            random,
+            client,
             createEdit(soldKeys.get(random.nextInt(soldKeys.size())), WriteKind.REPUBLISH),
             "false");
       }
     } else if (percentile < 51) {
       Write write =
-          client.sendWrite(chooseEdit(random), random.nextBoolean() ? "true" : "wait_for");
+          sendAloneOrInBulk(
+              random, client, chooseEdit(random), random.nextBoolean() ? "true" : "wait_for");
       otherClient.sendSearch(write.key().group(), random);
     } else if (percentile < 53) {
       client.sendRefresh();
@@ -87,6 +86,8 @@ final class OperationMix {
       client.sendGet(chooseReadKey(random));
     } else if (percentile < 75) {
       client.sendMultiGet(Stream.generate(() -> chooseReadKey(random)).limit(BULK_SIZE).toList());
+    } else if (percentile < 76) {
+      client.sendScroll(chooseReadKey(random).group());
     } else {
       client.sendSearch(chooseReadKey(random).group(), random);
     }
@@ -108,13 +109,21 @@ final class OperationMix {
     return createEdit(createKey(0, keyCount.getAndIncrement()), WriteKind.CREATE);
   }
 
-  private void sellListing(IndexClient client, IndexClient otherClient) {
+  private void sellListing(RandomGenerator random, IndexClient client, IndexClient otherClient) {
     Key key = createKey(FIRST_LISTING_GROUP, listingCount.getAndIncrement());
     if (client.sendWrite(createEdit(key, WriteKind.PUBLISH), "false").succeeded()
-        && otherClient.sendWrite(createEdit(key, WriteKind.SELL), "false").succeeded()) {
+        && sendAloneOrInBulk(random, otherClient, createEdit(key, WriteKind.SELL), "false")
+            .succeeded()) {
       soldKeys.add(key);
       client.sendGet(key);
     }
+  }
+
+  private static Write sendAloneOrInBulk(
+      RandomGenerator random, IndexClient client, Edit edit, String refresh) {
+    return random.nextBoolean()
+        ? client.sendWrite(edit, refresh)
+        : client.sendBulk(List.of(edit), refresh).getFirst();
   }
 
   private Edit chooseEdit(RandomGenerator random) {

@@ -142,7 +142,8 @@ public final class Workload implements AutoCloseable {
             .sendBulk(
                 Stream.generate(mix::createNewKeyEdit)
                     .limit(PROBE_KEYS_PER_SHARD * options.shardCount)
-                    .toList())
+                    .toList(),
+                "false")
             .stream()
             .allMatch(Event::succeeded);
   }
@@ -168,7 +169,7 @@ public final class Workload implements AutoCloseable {
             "/" + options.indexName,
             """
         {"settings": {"number_of_shards": %d, "number_of_replicas": %d}, "mappings": %s}"""
-                .formatted(options.shardCount, options.replicaCount, IndexClient.MAPPINGS));
+                .formatted(options.shardCount, options.replicaCount, Sources.MAPPINGS));
     if (!response.json().path("acknowledged").asBoolean()) {
       throw new IllegalStateException(
           "could not create index " + options.indexName + ": " + response);

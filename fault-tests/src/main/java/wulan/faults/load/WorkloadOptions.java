@@ -28,6 +28,12 @@ public final class WorkloadOptions {
       description = "Random text in each document. More makes the WAL roll over sooner.")
   public int paddingLength = 500;
 
+  @Option(
+      names = "--dynamic-fields",
+      description =
+          "New documents add fields to the mapping, and searches filter on them. Such writes fail while there is no master.")
+  public boolean dynamicFields;
+
   @Option(names = "--seed", description = "Selects the operations and keys.")
   public long seed = 1;
 

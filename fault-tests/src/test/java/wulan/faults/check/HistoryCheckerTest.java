@@ -49,7 +49,7 @@ import wulan.faults.history.Revision;
  */
 class HistoryCheckerTest {
   private static final Key KEY = new Key(0, 0);
-  private static final ShardCounts COMPLETE = new ShardCounts(2, 2, 2, 0, 0);
+  private static final ShardCounts COMPLETE = new ShardCounts(2, 2, 2, 0, Set.of());
   private static final Write FIRST = createWrite(1, 101, INDEX, APPLIED_TO_ABSENT, 1);
   private static final Write SECOND = createWrite(2, 102, INDEX, APPLIED_TO_EXISTING, 2);
 
@@ -141,7 +141,8 @@ class HistoryCheckerTest {
     assertValid(
         FIRST,
         update,
-        new Get(createCall(3, 200), KEY, true, new Document(KEY, createRevision(2), 102, 101)));
+        new Get(
+            createCall(3, 200), KEY, true, new Document(KEY, createRevision(2), 102, 101, true)));
     assertViolates(Rule.WRONG_CONTENT, FIRST, update, createGet(3, 102, 2));
     assertViolates(Rule.WRONG_CONTENT, FIRST, createGet(3, 999, 1));
     assertViolates(
@@ -204,16 +205,16 @@ class HistoryCheckerTest {
 
   @Test
   void detectsASilentlyPartialSearch() {
-    assertValid(FIRST, createRefresh(2), createSearch(3, new ShardCounts(2, 2, 1, 1, 1)));
+    assertValid(FIRST, createRefresh(2), createSearch(3, createPartialCounts(0)));
     assertViolates(
         Rule.SILENTLY_PARTIAL_SEARCH, FIRST, createRefresh(2), createSearch(3, COMPLETE));
   }
 
   @Test
   void detectsWrongShardCounts() {
-    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 2, 1, 0, 0)));
-    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 1, 1, 0, 0)));
-    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 2, 1, 1, 0)));
+    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 2, 1, 0, Set.of())));
+    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 1, 1, 0, Set.of())));
+    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 2, 1, 1, Set.of())));
   }
 
   @Test
@@ -261,6 +262,106 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsAPartialSearchThatNamesAnotherShard() {
+    Document document = createDocument(101, 1);
+    CopyScan scan = createScan("a", document);
+    assertValid(FIRST, createRefresh(2), createSearch(3, createPartialCounts(0)), scan);
+    assertValid(FIRST, createRefresh(2), createSearch(3, createPartialCounts(1), document), scan);
+    assertViolates(
+        Rule.SILENTLY_PARTIAL_SEARCH,
+        FIRST,
+        createRefresh(2),
+        createSearch(3, createPartialCounts(1)),
+        scan);
+    assertViolates(
+        Rule.SHARD_ACCOUNTING, FIRST, createSearch(3, createPartialCounts(0), document), scan);
+  }
+
+  @Test
+  void detectsATimeoutWithoutAFailedShardAndAWrongTotal() {
+    assertViolates(
+        Rule.SHARD_ACCOUNTING,
+        new Search(createCall(1, 200), 0, COMPLETE, true, 0, List.of(), null));
+    assertViolates(
+        Rule.WRONG_CONTENT,
+        new Search(createCall(1, 200), 0, createPartialCounts(0), false, 1, List.of(), null));
+  }
+
+  @Test
+  void detectsAStaleCopyInASupersededScan() {
+    Write unknown = createWrite(1, 101, INDEX, UNKNOWN, 0);
+    CopyScan current = createScan("a", createDocument(101, 1)).markSuperseded();
+    CopyScan stale = createScan("b").markSuperseded();
+    assertValid(unknown, createRefresh(2), current, stale);
+    assertViolates(Rule.SILENTLY_PARTIAL_SEARCH, FIRST, createRefresh(2), current, stale);
+  }
+
+  @Test
+  void detectsADocumentThatIsStoredTwice() {
+    Document document = createDocument(101, 1);
+    assertViolates(Rule.WRONG_CONTENT, FIRST, createScan("a", document, document));
+    assertViolates(
+        Rule.WRONG_CONTENT,
+        FIRST,
+        createScan("a", document),
+        new CopyScan(createCall(9, 200), 0, false, 1, "a", List.of(document)));
+  }
+
+  @Test
+  void detectsAnAlteredSource() {
+    assertViolates(
+        Rule.WRONG_CONTENT,
+        FIRST,
+        createSearch(2, COMPLETE, new Document(KEY, createRevision(1), 101, 101, false)));
+  }
+
+  @Test
+  void detectsASequenceNumberThatTwoKeysOfAShardShare() {
+    Key otherKey = new Key(0, 1);
+    Write other =
+        new Write(
+            createCall(2, 200),
+            otherKey,
+            102,
+            INDEX,
+            0,
+            APPLIED_TO_ABSENT,
+            false,
+            createRevision(1));
+    Document otherDocument = new Document(otherKey, createRevision(1), 102, 102, true);
+    assertValid(
+        FIRST,
+        other,
+        createScan("a", createDocument(101, 1)),
+        new CopyScan(createCall(9, 200), 0, false, 1, "a", List.of(otherDocument)));
+    assertViolates(
+        Rule.LOST_WRITE, FIRST, other, createScan("a", createDocument(101, 1), otherDocument));
+  }
+
+  @Test
+  void detectsReorderedBulkItems() {
+    assertValid(FIRST, createWrite(1, 102, INDEX, APPLIED_TO_EXISTING, 2));
+    assertViolates(Rule.BULK_ORDER, FIRST, createWrite(1, 100, INDEX, APPLIED_TO_EXISTING, 2));
+  }
+
+  @Test
+  void detectsASoldListingInASearchAfterARefresh() {
+    Write publish = createWrite(1, 101, PUBLISH, APPLIED_TO_ABSENT, 1);
+    Write sell = createWrite(2, 102, SELL, APPLIED_TO_EXISTING, 2);
+    Search search = createSearch(4, COMPLETE, createDocument(101, 1));
+    assertValid(publish, sell, search);
+    assertViolates(Rule.STALE_SEARCH, publish, sell, createRefresh(3), search);
+  }
+
+  @Test
+  void rejectsARecordingInWhichNoGetSucceeded() {
+    History history = new History(List.of(FIRST, new Get(createCall(2, 503), KEY, false, null)));
+    assertThat(HistoryChecker.findViolations(history))
+        .contains(new Violation(Rule.INCOMPLETE_HISTORY, "no Get succeeded"))
+        .doesNotContain(new Violation(Rule.INCOMPLETE_HISTORY, "no Write succeeded"));
+  }
+
+  @Test
   void readsTheHistoryThatItWrote(@TempDir Path directory) throws IOException {
     History history =
         new History(
@@ -279,13 +380,17 @@ class HistoryCheckerTest {
   }
 
   private static void assertValid(Event... events) {
-    assertThat(HistoryChecker.findViolations(new History(List.of(events)))).isEmpty();
+    assertThat(HistoryChecker.findContradictions(new History(List.of(events)))).isEmpty();
   }
 
   private static void assertViolates(Rule rule, Event... events) {
-    assertThat(HistoryChecker.findViolations(new History(List.of(events))))
+    assertThat(HistoryChecker.findContradictions(new History(List.of(events))))
         .extracting(Violation::rule)
         .contains(rule);
+  }
+
+  private static ShardCounts createPartialCounts(int failedShard) {
+    return new ShardCounts(2, 2, 1, 1, Set.of(failedShard));
   }
 
   private static Call createCall(long time, int status) {
@@ -297,7 +402,7 @@ class HistoryCheckerTest {
   }
 
   private static Document createDocument(long writeId, long version) {
-    return new Document(KEY, createRevision(version), writeId, writeId);
+    return new Document(KEY, createRevision(version), writeId, writeId, true);
   }
 
   private static Write createWrite(
@@ -344,7 +449,7 @@ class HistoryCheckerTest {
   }
 
   private static CopyScan createScan(String nodeName, Document... documents) {
-    return new CopyScan(createCall(9, 200), 0, nodeName, List.of(documents));
+    return new CopyScan(createCall(9, 200), 0, false, 0, nodeName, List.of(documents));
   }
 
   private static StatePoll createPoll(long time, String clusterUuid, long version, String hash) {
