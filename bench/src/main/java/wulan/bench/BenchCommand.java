@@ -85,7 +85,8 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--search-time",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "The time after which --find-max starts no further step. Default: unlimited.")
+      description =
+          "The time from the end of the warm-up until --find-max starts no further step. Default: unlimited.")
   @Nullable Duration searchTime;
 
   @Option(
@@ -101,6 +102,12 @@ public final class BenchCommand implements Callable<Integer> {
       converter = DurationConverter.class,
       description = "Unmeasured load before it. Default: 20s.")
   Duration warmup = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--warmup-rate",
+      paramLabel = "R",
+      description = "The rate of the warm-up of --find-max. Default: --start-rate.")
+  @Nullable Double warmupRate;
 
   @Option(
       names = "--visibility-bound",
@@ -184,6 +191,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (findsMax && generatorCount > 1) {
       throw new IllegalArgumentException(
           "--find-max requires --generator-count 1, but it was " + generatorCount);
+    }
+    if (warmupRate != null && !(findsMax && warmupRate > 0)) {
+      throw new IllegalArgumentException(
+          "--warmup-rate requires --find-max and must be positive, but was " + warmupRate);
     }
     if (!(rate > 0) || maxStepCount < 1 || loadConcurrency < 1) {
       throw new IllegalArgumentException(
@@ -300,21 +311,23 @@ public final class BenchCommand implements Callable<Integer> {
    */
   private Measurement findMaxRate(Benchmark benchmark, Instant start) {
     Duration stepDuration = Objects.requireNonNullElse(duration, Duration.ofSeconds(10));
+    Measurement warmupRun =
+        benchmark.run(
+            new Schedule(
+                Objects.requireNonNullElse(warmupRate, rate),
+                start,
+                warmup,
+                Duration.ofMillis(1),
+                false));
+    Instant searchStart = Instant.now();
     MaxRateSearch.findMaxRate(
         rate,
         () ->
             steps.size() < maxStepCount
-                && (searchTime == null || Instant.now().isBefore(start.plus(searchTime))),
+                && (searchTime == null || Instant.now().isBefore(searchStart.plus(searchTime))),
         stepRate -> {
-          boolean isFirst = steps.isEmpty();
           Measurement step =
-              benchmark.run(
-                  new Schedule(
-                      stepRate,
-                      isFirst ? start : Instant.now(),
-                      isFirst ? warmup : STEP_WARMUP,
-                      stepDuration,
-                      true));
+              benchmark.run(new Schedule(stepRate, Instant.now(), STEP_WARMUP, stepDuration, true));
           steps.add(step);
           printLine("STEP " + TextReport.formatPairs(step.createSummary()));
           benchmark.getLoader().refreshIndices(); // Drains the server's indexing backlog.
@@ -326,6 +339,7 @@ public final class BenchCommand implements Callable<Integer> {
             .findFirst()
             .orElse(steps.getLast());
     steps.stream().filter(step -> step != best).forEach(best::addWrongAnswers);
+    best.addWrongAnswers(warmupRun);
     return best;
   }
 

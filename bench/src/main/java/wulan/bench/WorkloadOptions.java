@@ -73,6 +73,11 @@ final class WorkloadOptions {
       description = "Writes in each request of the run. Default: 20 for unique, otherwise 1.")
   @Nullable Integer bulkSize;
 
+  @Option(
+      names = "--constant-size",
+      description = "Creates no new IDs, so the number of listings does not depend on the rate.")
+  boolean hasConstantSize;
+
   Dataset createDataset(IntSupplier dataNodeCountSupplier) {
     Profile profile = Profile.parseName(profileName);
     int dataNodeCount = dataNodeCountSupplier.getAsInt();
@@ -87,10 +92,12 @@ final class WorkloadOptions {
 
   Traffic createTraffic() {
     Profile profile = Profile.parseName(profileName);
-    return Traffic.parseMix(
-        mix,
-        Objects.requireNonNullElse(bulkSize, profile.getBulkSize()),
-        profile.hasUniqueQueries());
+    Traffic traffic =
+        Traffic.parseMix(
+            mix,
+            Objects.requireNonNullElse(bulkSize, profile.getBulkSize()),
+            profile.hasUniqueQueries());
+    return hasConstantSize ? traffic.excludeNewListings() : traffic;
   }
 
   Map<String, String> createIndexSettings() {

@@ -22,11 +22,13 @@ final class OperationSampler {
   private final Zipf indexRanks;
   private final Zipf listingRanks;
   private final int loadedCount;
+  private final double newListingFraction;
 
   OperationSampler(Model model, Traffic traffic) {
     this.model = model;
     queries = new QueryGenerator(model.getGenerator(), traffic.hasUniqueQueries());
     loadedCount = model.getPartition().getLoadedCount();
+    newListingFraction = traffic.addsListings() ? NEW_LISTING_FRACTION : 0;
     indexRanks = new Zipf(model.getDataset().indexCount(), 1);
     listingRanks = new Zipf(loadedCount, 0.8);
   }
@@ -51,7 +53,7 @@ final class OperationSampler {
     int index = sampleIndex(random);
     IndexModel indexModel = model.getIndex(index);
     int nowSecond = (int) (System.currentTimeMillis() / 1000);
-    return random.nextDouble() < NEW_LISTING_FRACTION
+    return random.nextDouble() < newListingFraction
         ? indexModel.beginCreate(nowSecond)
         : indexModel.beginEdit(sampleSlot(index, random), nowSecond);
   }

@@ -5,9 +5,15 @@ package wulan.bench.workload;
  *
  * @param bulkSize the writes in one {@code _bulk} request, or 1 for single-document requests
  * @param hasUniqueQueries whether every query is new instead of drawn from a Zipf distribution
+ * @param addsListings whether some writes create new IDs, so that the indices grow during a run
  */
 public record Traffic(
-    int updateWeight, int searchWeight, int getWeight, int bulkSize, boolean hasUniqueQueries) {
+    int updateWeight,
+    int searchWeight,
+    int getWeight,
+    int bulkSize,
+    boolean hasUniqueQueries,
+    boolean addsListings) {
   public Traffic {
     if (updateWeight + searchWeight + getWeight <= 0 || bulkSize < 1) {
       throw new IllegalArgumentException(
@@ -27,7 +33,12 @@ public record Traffic(
         Integer.parseInt(weights[1]),
         Integer.parseInt(weights[2]),
         bulkSize,
-        hasUniqueQueries);
+        hasUniqueQueries,
+        true);
+  }
+
+  public Traffic excludeNewListings() {
+    return new Traffic(updateWeight, searchWeight, getWeight, bulkSize, hasUniqueQueries, false);
   }
 
   public double getWriteRequestsPerOperation() {
