@@ -229,7 +229,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private static int fetchDataNodeCount(ClientSettings settings) {
     try (HttpClient client = new HttpClient(settings)) {
-      HttpResult result = client.sendAndWait(HttpCall.of("GET", "/"));
+      HttpResult result = client.sendAndWait(HttpCall.createCall("GET", "/"));
       if (result.status() < 0) {
         throw new IllegalStateException("the cluster is unreachable: " + result);
       }
@@ -287,7 +287,7 @@ public final class BenchCommand implements Callable<Integer> {
     Measurement measurement =
         findsMax ? findMaxRate(benchmark, start) : runFixedRate(benchmark, start);
     try {
-      benchmark.verify(measurement);
+      benchmark.verifyResults(measurement);
     } catch (UncheckedIOException e) {
       outputOptions.writeReport(createResult(measurement), spec.commandLine().getOut());
       throw new IllegalStateException(
@@ -303,7 +303,8 @@ public final class BenchCommand implements Callable<Integer> {
     printLine(
         "warm-up starts at %d, measurement at %d"
             .formatted(start.getEpochSecond(), start.plus(warmup).getEpochSecond()));
-    return benchmark.run(new Schedule(rate / generatorCount, start, warmup, measuredTime, false));
+    return benchmark.runSchedule(
+        new Schedule(rate / generatorCount, start, warmup, measuredTime, false));
   }
 
   /**
@@ -312,7 +313,7 @@ public final class BenchCommand implements Callable<Integer> {
   private Measurement findMaxRate(Benchmark benchmark, Instant start) {
     Duration stepDuration = Objects.requireNonNullElse(duration, Duration.ofSeconds(10));
     Measurement warmupRun =
-        benchmark.run(
+        benchmark.runSchedule(
             new Schedule(
                 Objects.requireNonNullElse(warmupRate, rate),
                 start,
@@ -327,7 +328,7 @@ public final class BenchCommand implements Callable<Integer> {
                 && (searchTime == null || Instant.now().isBefore(searchStart.plus(searchTime))),
         stepRate -> {
           Measurement step =
-              benchmark.run(new Schedule(stepRate, Instant.now(), STEP_WARMUP, stepDuration, true));
+              benchmark.runSchedule(new Schedule(stepRate, Instant.now(), STEP_WARMUP, stepDuration, true));
           steps.add(step);
           printLine("STEP " + TextReport.formatPairs(step.createSummary()));
           benchmark.getLoader().refreshIndices(); // Drains the server's indexing backlog.

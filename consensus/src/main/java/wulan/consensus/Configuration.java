@@ -23,7 +23,7 @@ public record Configuration(long groupId, List<Member> voters) {
     return new Configuration(groupId, sortedVoters);
   }
 
-  boolean contains(NodeId nodeId) {
+  boolean containsNode(NodeId nodeId) {
     return voters.stream().anyMatch(voter -> voter.id().equals(nodeId));
   }
 

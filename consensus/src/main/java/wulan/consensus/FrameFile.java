@@ -43,18 +43,18 @@ final class FrameFile<T> {
   FrameFile(Disk disk, String name, Class<T> type) {
     this.disk = disk;
     this.name = name;
-    this.codec = RecordCodec.of(type);
+    this.codec = RecordCodec.getCodec(type);
   }
 
   /** Reads the file, and makes what it read durable. The next write must be a rewrite. */
-  Content<T> read() throws IOException {
+  Content<T> readRecords() throws IOException {
     if (!disk.listFiles().contains(name)) {
       return new Content<>(List.of(), false);
     }
     ByteBuffer bytes;
     try (DiskFile existingFile = disk.openFile(name)) {
-      existingFile.sync();
-      bytes = ByteBuffer.wrap(existingFile.read(0, Math.toIntExact(existingFile.getSize())));
+      existingFile.syncFile();
+      bytes = ByteBuffer.wrap(existingFile.readBytes(0, Math.toIntExact(existingFile.getSize())));
     }
     disk.syncDirectory();
     if (bytes.limit() >= Integer.BYTES
@@ -73,7 +73,8 @@ final class FrameFile<T> {
     for (int length = measureFrame(bytes, offset);
         length > 0;
         length = measureFrame(bytes, offset)) {
-      records.add(codec.read(new BinaryReader(bytes.array(), offset + FRAME_HEADER_BYTES, length)));
+      records.add(
+          codec.readValue(new BinaryReader(bytes.array(), offset + FRAME_HEADER_BYTES, length)));
       offset += FRAME_HEADER_BYTES + length;
     }
     // The first frame is durable before the file has its name, so it is never torn.
@@ -88,7 +89,7 @@ final class FrameFile<T> {
    * Appends {@code record} or, with {@code rewrite}, atomically replaces the file by one that holds
    * only {@code record}. It is durable on return.
    */
-  void write(T record, boolean rewrite) throws IOException {
+  void writeRecord(T record, boolean rewrite) throws IOException {
     if (!rewrite) {
       size = writeFrame(requireNonNull(file), size, record);
       return;
@@ -98,8 +99,8 @@ final class FrameFile<T> {
     }
     String temporaryName = name + ".tmp";
     try (DiskFile temporaryFile = disk.openFile(temporaryName)) {
-      temporaryFile.truncate(0);
-      temporaryFile.write(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, FORMAT_VERSION));
+      temporaryFile.truncateFile(0);
+      temporaryFile.writeBytes(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, FORMAT_VERSION));
       size = writeFrame(temporaryFile, Integer.BYTES, record);
     }
     disk.renameFile(temporaryName, name);
@@ -109,12 +110,12 @@ final class FrameFile<T> {
 
   /** Writes and fsyncs a frame at {@code position}, and returns its end. */
   private long writeFrame(DiskFile destination, long position, T record) throws IOException {
-    byte[] payload = codec.encode(record);
+    byte[] payload = codec.encodeValue(record);
     ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + payload.length);
     frame.putInt(payload.length).putInt(computeChecksum(ByteBuffer.wrap(payload)));
     frame.putInt(computeChecksum(frame.slice(0, 8))).put(payload).flip();
-    destination.write(position, frame);
-    destination.sync();
+    destination.writeBytes(position, frame);
+    destination.syncFile();
     return position + frame.capacity();
   }
 

@@ -17,10 +17,11 @@ record LogCopy(
   /** Asks for a copy on behalf of a log that ends at {@code lastPosition}. */
   record Fetch(LogPosition lastPosition) implements Request<LogCopy> {}
 
-  static LogCopy create(RaftStorage source, LogPosition requesterPosition) {
+  static LogCopy createCopy(RaftStorage source, LogPosition requesterPosition) {
     RaftLog log = source.getLog();
     boolean follows =
-        requesterPosition.index() >= log.getSnapshotIndex() && log.matches(requesterPosition);
+        requesterPosition.index() >= log.getSnapshotIndex()
+            && log.matchesPosition(requesterPosition);
     long firstIndex = (follows ? requesterPosition.index() : log.getSnapshotIndex()) + 1;
     return new LogCopy(
         source.getTerm(),
@@ -34,7 +35,7 @@ record LogCopy(
       destination.installSnapshot(snapshot);
     }
     for (LogEntry entry : entries) {
-      if (!destination.getLog().matches(new LogPosition(entry.term(), entry.index()))) {
+      if (!destination.getLog().matchesPosition(new LogPosition(entry.term(), entry.index()))) {
         destination.putEntry(entry);
       }
     }

@@ -81,7 +81,7 @@ public final class MarkStore {
   }
 
   private static StoredMarks readMarks(FrameFile<StoredMarks> file) throws IOException {
-    FrameFile.Content<StoredMarks> content = file.read();
+    FrameFile.Content<StoredMarks> content = file.readRecords();
     if (content.damaged()) {
       LOGGER.warn("the file of witness marks is corrupt; the marks are lost");
     }
@@ -122,12 +122,12 @@ public final class MarkStore {
     StoredMarks content = new StoredMarks(new TreeMap<>(marks), complete);
     boolean rewrite = recordCount == 0;
     recordCount = (recordCount + 1) % MAX_RECORD_COUNT;
-    executor.submit(
+    executor.submitTask(
         () -> {
-          file.write(content, rewrite);
+          file.writeRecord(content, rewrite);
           return Unit.INSTANCE;
         },
-        Callback.of(
+        Callback.createCallback(
             _ -> {
               writing = false;
               replies.forEach(Runnable::run);

@@ -23,7 +23,7 @@ final class MarkWriter {
     this.lane = lane;
     // Different voters start at different witnesses.
     lane.scheduler()
-        .execute(() -> preferredWitnessIndex = lane.scheduler().getRandom().nextInt(1 << 16));
+        .executeTask(() -> preferredWitnessIndex = lane.scheduler().getRandom().nextInt(1 << 16));
   }
 
   /** Calls {@code onStored} once one witness, or every other voter, has {@code sequence}. */
@@ -31,7 +31,7 @@ final class MarkWriter {
     if (targets.witnesses().isEmpty()) {
       onStored.run();
     } else {
-      new Attempt(targets, new MarkStore.StoreMark(sequence), onStored).start();
+      new Attempt(targets, new MarkStore.StoreMark(sequence), onStored).startAttempt();
     }
   }
 
@@ -52,25 +52,25 @@ final class MarkWriter {
       remainingVoters = new LinkedHashSet<>(targets.otherVoters());
     }
 
-    void start() {
+    void startAttempt() {
       sendToNextWitness();
-      retryTimer = lane.scheduler().schedule(RETRY_NANOS, this::retry);
+      retryTimer = lane.scheduler().scheduleTask(RETRY_NANOS, this::retryAttempt);
     }
 
-    private void retry() {
+    private void retryAttempt() {
       retried = true;
-      retryTimer.cancel();
+      retryTimer.cancelTask();
       if (remainingVoters.isEmpty()) {
         // A sole voter does not depend on its witnesses.
         preferredWitnessIndex++;
-        finish();
+        finishAttempt();
         return;
       }
       for (int i = 0; i < WITNESSES_PER_RETRY; i++) {
         sendToNextWitness();
       }
       remainingVoters.forEach(voter -> sendMark(voter.address(), -1));
-      retryTimer = lane.scheduler().schedule(RETRY_NANOS, this::retry);
+      retryTimer = lane.scheduler().scheduleTask(RETRY_NANOS, this::retryAttempt);
     }
 
     private void sendToNextWitness() {
@@ -83,15 +83,15 @@ final class MarkWriter {
         return;
       }
       Callback<MarkStore.Mark> callback =
-          Callback.of(
+          Callback.createCallback(
               mark -> handleReply(new Member(mark.holder(), address), witnessIndex),
               _ -> {
                 pendingCalls.remove(address);
                 if (!retried) {
-                  retry();
+                  retryAttempt();
                 }
               });
-      pendingCalls.put(address, lane.rpc().call(address, request, TIMEOUT_NANOS, callback));
+      pendingCalls.put(address, lane.rpc().callNode(address, request, TIMEOUT_NANOS, callback));
     }
 
     private void handleReply(Member holder, int witnessIndex) {
@@ -103,13 +103,13 @@ final class MarkWriter {
         preferredWitnessIndex = witnessIndex;
       }
       if (isWitness || (wasVoter && remainingVoters.isEmpty())) {
-        finish();
+        finishAttempt();
       }
     }
 
-    private void finish() {
-      retryTimer.cancel();
-      pendingCalls.values().forEach(Cancellable::cancel);
+    private void finishAttempt() {
+      retryTimer.cancelTask();
+      pendingCalls.values().forEach(Cancellable::cancelTask);
       onStored.run();
     }
   }

@@ -36,10 +36,10 @@ final class RaftFollower {
 
   /** Stores the entries if they follow this log, replies, and returns the new commit index. */
   long handleAppend(RaftMessage.Append append, long commitIndex) {
-    if (log.matches(append.previous())) {
+    if (log.matchesPosition(append.previous())) {
       for (LogEntry entry : append.entries()) {
-        if (!log.matches(new LogPosition(entry.term(), entry.index()))) {
-          Invariants.check(
+        if (!log.matchesPosition(new LogPosition(entry.term(), entry.index()))) {
+          Invariants.checkInvariant(
               entry.index() > commitIndex,
               "entry %s conflicts with the log committed to %s",
               entry.index(),
@@ -59,7 +59,7 @@ final class RaftFollower {
   /** Stores the chunk, installs the snapshot if it is complete and ahead, and replies. */
   void handleSnapshotChunk(RaftMessage.SnapshotChunk chunk) {
     Snapshot part = chunk.part();
-    if (!log.matches(part.position())) {
+    if (!log.matchesPosition(part.position())) {
       if (!part.position().equals(snapshotPosition)) {
         snapshotPosition = part.position();
         snapshotBytes.reset();
@@ -73,7 +73,7 @@ final class RaftFollower {
         snapshotBytes.reset();
       }
     }
-    if (log.matches(part.position())) {
+    if (log.matchesPosition(part.position())) {
       matchedIndex = Math.max(matchedIndex, part.position().index());
     }
     nextIndex = matchedIndex + 1;
@@ -83,7 +83,7 @@ final class RaftFollower {
   /** Tells the leader how much is durable. A reply never waits for the disk. */
   void sendReply(long stamp) {
     latestStamp = Math.max(latestStamp, stamp);
-    network.send(
+    network.sendMessage(
         leader.address(),
         new RaftMessage.AppendReply(
             header,

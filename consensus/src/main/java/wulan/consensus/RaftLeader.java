@@ -132,7 +132,7 @@ final class RaftLeader {
     return peers.values().stream()
         .filter(peer -> peer.durableIndex == log.getLastIndex() && peer.repliedStamp >= stamp)
         .map(peer -> requireNonNull(peer.identity))
-        .filter(identity -> getConfiguration().contains(identity.id()))
+        .filter(identity -> getConfiguration().containsNode(identity.id()))
         .map(NodeIdentity::address)
         .findFirst()
         .orElse(null);
@@ -150,19 +150,19 @@ final class RaftLeader {
     boolean allListedAreVoters = true;
     for (NodeAddress address : masters) {
       Member member = findCaughtUpMember(address);
-      Member occupant =
+      Member voterAtAddress =
           configuration.voters().stream()
               .filter(voter -> voter.address().equals(address))
               .findFirst()
               .orElse(null);
-      allListedAreVoters &= member != null && member.equals(occupant);
-      if (member != null && occupant == null) {
+      allListedAreVoters &= member != null && member.equals(voterAtAddress);
+      if (member != null && voterAtAddress == null) {
         return configuration.withVoter(member);
       } else if (member != null
-          && occupant != null
-          && !member.equals(occupant)
-          && !occupant.id().equals(localMember.id())) {
-        return configuration.withoutVoter(occupant.id());
+          && voterAtAddress != null
+          && !member.equals(voterAtAddress)
+          && !voterAtAddress.id().equals(localMember.id())) {
+        return configuration.withoutVoter(voterAtAddress.id());
       }
     }
     for (Member voter : configuration.listOtherVoters(localMember.id())) {
@@ -204,7 +204,7 @@ final class RaftLeader {
       maxBytes = MAX_MESSAGE_BYTES;
     }
     lane.network()
-        .send(
+        .sendMessage(
             address,
             peer.nextIndex <= log.getSnapshotIndex()
                 ? createSnapshotChunk(peer, maxBytes)

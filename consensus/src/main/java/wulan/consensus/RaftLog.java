@@ -41,7 +41,7 @@ final class RaftLog {
   /**
    * Returns whether the log has {@code position}. Compacted entries are committed, so they match.
    */
-  boolean matches(LogPosition position) {
+  boolean matchesPosition(LogPosition position) {
     return position.index() < getSnapshotIndex()
         || (position.index() <= getLastIndex() && getPosition(position.index()).equals(position));
   }
@@ -83,12 +83,12 @@ final class RaftLog {
     if (record.snapshot() != null) {
       installSnapshot(record.snapshot());
     }
-    truncate(record.firstIndex());
-    record.entries().forEach(this::append);
+    truncateSuffix(record.firstIndex());
+    record.entries().forEach(this::appendEntry);
   }
 
-  void append(LogEntry entry) {
-    Invariants.check(
+  void appendEntry(LogEntry entry) {
+    Invariants.checkInvariant(
         entry.index() == getLastIndex() + 1,
         "entry %s does not follow lastIndex %s",
         entry.index(),
@@ -101,7 +101,7 @@ final class RaftLog {
   }
 
   /** Removes the entries from {@code firstIndex} on. */
-  void truncate(long firstIndex) {
+  void truncateSuffix(long firstIndex) {
     entries.subList(toOffset(firstIndex), entries.size()).clear();
     if (configurationIndex >= firstIndex) {
       updateConfiguration();
@@ -111,7 +111,9 @@ final class RaftLog {
   /** Replaces the entries up to {@code newSnapshot}, and also the later ones if they conflict. */
   void installSnapshot(Snapshot newSnapshot) {
     LogPosition position = newSnapshot.position();
-    entries.subList(0, matches(position) ? toOffset(position.index() + 1) : entries.size()).clear();
+    entries
+        .subList(0, matchesPosition(position) ? toOffset(position.index() + 1) : entries.size())
+        .clear();
     snapshot = newSnapshot;
     updateConfiguration();
   }

@@ -94,7 +94,7 @@ public final class RaftNode {
     lane.network().registerHandler(RaftMessage.class, this::handleMessage);
     lane.network().addDisconnectListener(this::handleDisconnect);
     lane.scheduler()
-        .execute(
+        .executeTask(
             () -> {
               commitTo(0);
               lane.scheduler().scheduleRepeating(TICK_NANOS, this::handleTick);
@@ -102,7 +102,7 @@ public final class RaftNode {
   }
 
   /** Appends {@code data} at the next index, if this node still leads {@code term}. */
-  public void propose(long term, byte[] data) {
+  public void proposeEntry(long term, byte[] data) {
     if (leader != null && storage.getTerm() == term && handoverCallback == null) {
       leader.appendEntry(data);
     }
@@ -142,7 +142,7 @@ public final class RaftNode {
   }
 
   /** Stops campaigning for good. Calls back once another voter leads, or after a timeout. */
-  public void handOverLeadership(Runnable callback) {
+  public void requestLeadershipTransfer(Runnable callback) {
     Configuration configuration = log.getConfiguration();
     if (configuration != null && configuration.listOtherVoters(localMember.id()).isEmpty()) {
       callback.run();
@@ -156,7 +156,7 @@ public final class RaftNode {
     }
     handoverCallback = callback;
     leader.sendHeartbeats();
-    lane.scheduler().schedule(HANDOVER_TIMEOUT_NANOS, this::finishHandover);
+    lane.scheduler().scheduleTask(HANDOVER_TIMEOUT_NANOS, this::finishHandover);
   }
 
   public RaftStatus getStatus() {
@@ -212,7 +212,7 @@ public final class RaftNode {
     return admission.isAdmitted()
         && retirementNanos == 0
         && configuration != null
-        && configuration.contains(localMember.id());
+        && configuration.containsNode(localMember.id());
   }
 
   private void scheduleElection(int delayTicks) {
@@ -251,7 +251,7 @@ public final class RaftNode {
               new RaftMessage.VoteRequest(
                   createHeader(), preVote, started.round(), log.getLastPosition());
           log.listPeerAddresses(masters, localMember)
-              .forEach(address -> lane.network().send(address, request));
+              .forEach(address -> lane.network().sendMessage(address, request));
           countVote(started, localMember.id());
         });
   }
@@ -322,7 +322,7 @@ public final class RaftNode {
         || message instanceof RaftMessage.SnapshotChunk) {
       // Tells a deposed leader the term.
       lane.network()
-          .send(
+          .sendMessage(
               sender.address(),
               new RaftMessage.VoteReply(
                   new RaftMessage.Header(header.groupId(), storage.getTerm()), 0, false));
@@ -370,7 +370,7 @@ public final class RaftNode {
       campaign = null;
       storage.setTermAndVote(storage.getTerm(), sender.id());
       scheduleElection(ELECTION_TIMEOUT_TICKS);
-      storage.runWhenDurable(() -> lane.network().send(sender.address(), reply));
+      storage.runWhenDurable(() -> lane.network().sendMessage(sender.address(), reply));
       return;
     }
     if (granted
@@ -380,11 +380,12 @@ public final class RaftNode {
       campaign = null;
       electionTick = Math.max(electionTick, tickCount + 2 * RETRY_TICKS);
     }
-    lane.network().send(sender.address(), reply);
+    lane.network().sendMessage(sender.address(), reply);
   }
 
   private RaftFollower followLeader(NodeIdentity sender, RaftMessage.Header header) {
-    Invariants.check(leader == null, "%s and this node both lead term %s", sender, header.term());
+    Invariants.checkInvariant(
+        leader == null, "%s and this node both lead term %s", sender, header.term());
     RaftFollower current = follower;
     if (current == null) {
       LOGGER.info("following master {} in term {}", sender.address(), header.term());
@@ -435,7 +436,7 @@ public final class RaftNode {
     NodeAddress successor =
         handoverCallback == null ? null : currentLeader.findSuccessor(retirementNanos);
     if (successor != null) {
-      lane.network().send(successor, new RaftMessage.TimeoutNow(createHeader()));
+      lane.network().sendMessage(successor, new RaftMessage.TimeoutNow(createHeader()));
       stepDown("handing over to " + successor);
     }
   }

@@ -55,7 +55,7 @@ final class RaftStorage {
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
     markWriter = new MarkWriter(lane);
     file = openFile(runtime.getDisk());
-    FrameFile.Content<LogRecord> content = file.read();
+    FrameFile.Content<LogRecord> content = file.readRecords();
     damaged = content.damaged();
     content.records().forEach(this::replayRecord);
     witnesses = targets.witnesses();
@@ -145,14 +145,14 @@ final class RaftStorage {
 
   /** Appends {@code entry}, replacing any entries at and after its index. */
   void putEntry(LogEntry entry) {
-    log.truncate(entry.index());
+    log.truncateSuffix(entry.index());
     discardProgressAfter(entry.index() - 1);
-    log.append(entry);
+    log.appendEntry(entry);
     markDirty();
   }
 
   void installSnapshot(Snapshot snapshot) {
-    if (!log.matches(snapshot.position())) {
+    if (!log.matchesPosition(snapshot.position())) {
       discardProgressAfter(log.getSnapshotIndex());
     }
     log.installSnapshot(snapshot);
@@ -180,7 +180,7 @@ final class RaftStorage {
   private void markDirty() {
     if (!dirty) {
       dirty = true;
-      scheduler.execute(this::writeRecord);
+      scheduler.executeTask(this::writeRecord);
     }
   }
 
@@ -199,14 +199,14 @@ final class RaftStorage {
     writtenIndex = log.getLastIndex();
     // An old copy of the file names the previous targets, so they must get the first later mark.
     MarkTargets markTargets = Objects.requireNonNullElse(previousTargets, targets);
-    executor.submit(
+    executor.submitTask(
         () -> {
-          file.write(record, rewrite);
+          file.writeRecord(record, rewrite);
           return Unit.INSTANCE;
         },
-        Callback.of(
+        Callback.createCallback(
             _ -> markWriter.storeMark(markTargets, record.sequence(), this::completeWrite),
-            failure -> runtime.halt("cannot write the Raft log: " + failure.getMessage())));
+            failure -> runtime.haltNode("cannot write the Raft log: " + failure.getMessage())));
   }
 
   private LogRecord createRecord(boolean rewrite) {

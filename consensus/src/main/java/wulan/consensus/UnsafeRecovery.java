@@ -18,22 +18,22 @@ public final class UnsafeRecovery {
    */
   public static long forceSoleVoter(Disk dataDirectory, NodeId nodeId) throws IOException {
     FrameFile<LogRecord> file = RaftStorage.openFile(dataDirectory);
-    List<LogRecord> records = file.read().records();
+    List<LogRecord> records = file.readRecords().records();
     RaftLog log = new RaftLog();
     records.forEach(log::replayRecord);
     Configuration configuration = log.getConfiguration();
-    if (configuration == null || !configuration.contains(nodeId)) {
+    if (configuration == null || !configuration.containsNode(nodeId)) {
       throw new IOException("the data directory does not hold the Raft log of a voter");
     }
     long lastIndex = log.getLastIndex();
     long term = records.getLast().term() + TERM_INCREMENT;
     List<Member> voters =
         configuration.voters().stream().filter(voter -> voter.id().equals(nodeId)).toList();
-    log.append(
+    log.appendEntry(
         new LogEntry(
             term, lastIndex + 1, new Configuration(configuration.groupId(), voters), new byte[0]));
     long firstIndex = log.getSnapshotIndex() + 1;
-    file.write(
+    file.writeRecord(
         new LogRecord(
             RaftStorage.computeNextSequence(records.getLast().sequence(), term, 0),
             term,

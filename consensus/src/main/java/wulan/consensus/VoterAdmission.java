@@ -93,9 +93,10 @@ final class VoterAdmission {
     lane.rpc()
         .registerHandler(
             LogCopy.Fetch.class,
-            (_, fetch, reply) -> reply.onSuccess(LogCopy.create(storage, fetch.lastPosition())));
+            (_, fetch, reply) ->
+                reply.onSuccess(LogCopy.createCopy(storage, fetch.lastPosition())));
     lane.scheduler()
-        .execute(
+        .executeTask(
             () -> {
               startNanos = lane.scheduler().getNanos();
               pollNodes();
@@ -129,7 +130,7 @@ final class VoterAdmission {
       addresses.remove(localMember.address());
       addresses.forEach(
           address ->
-              poll(
+              pollPeer(
                   address,
                   new StatusRequest(),
                   POLL_TIMEOUT_NANOS,
@@ -147,13 +148,13 @@ final class VoterAdmission {
     if (waiting || restarted) {
       boolean fast = waiting && pollCount < FAST_POLL_COUNT;
       lane.scheduler()
-          .schedule(POLL_INTERVAL_NANOS * (fast ? 1 : SLOW_POLL_FACTOR), this::pollNodes);
+          .scheduleTask(POLL_INTERVAL_NANOS * (fast ? 1 : SLOW_POLL_FACTOR), this::pollNodes);
     }
   }
 
   /** Later records must be numbered past every mark, or this disk would look old for ever. */
   private void readMark(Member holder) {
-    poll(
+    pollPeer(
         holder.address(),
         new MarkStore.ReadMark(),
         POLL_TIMEOUT_NANOS,
@@ -165,16 +166,16 @@ final class VoterAdmission {
         });
   }
 
-  private <R extends Message> void poll(
+  private <R extends Message> void pollPeer(
       NodeAddress address, Request<R> request, long timeoutNanos, Consumer<R> onReply) {
     List<Object> callKey = List.of(address, request);
     if (pendingCalls.add(callKey)) {
       lane.rpc()
-          .call(
+          .callNode(
               address,
               request,
               timeoutNanos,
-              Callback.of(
+              Callback.createCallback(
                   reply -> {
                     pendingCalls.remove(callKey);
                     onReply.accept(reply);
@@ -210,7 +211,7 @@ final class VoterAdmission {
     if (masters.size() == 1
         && (wasSoleVoter() || startSequence == 0)
         && (storage.isDamaged() || getHighestMark() > startSequence)) {
-      runtime.halt(
+      runtime.haltNode(
           "the Raft log of the only master is "
               + (storage.isDamaged() ? "corrupt" : "older than a witness mark")
               + "; restore its current data directory");
@@ -231,7 +232,8 @@ final class VoterAdmission {
       storage.advanceSequence(getHighestMark());
     }
     waitReason = "waiting for the elected master to add this node as a voter";
-    if (storage.getLog().getConfiguration() == null && configuration.contains(localMember.id())) {
+    if (storage.getLog().getConfiguration() == null
+        && configuration.containsNode(localMember.id())) {
       storage.installSnapshot(new Snapshot(LogPosition.START, configuration, new byte[0]));
     }
   }
@@ -288,7 +290,7 @@ final class VoterAdmission {
                 voter ->
                     replies.stream().noneMatch(status -> status.member().id().equals(voter.id())))
             .toList();
-    if (otherVoters.isEmpty() && configuration.contains(localMember.id())) {
+    if (otherVoters.isEmpty() && configuration.containsNode(localMember.id())) {
       waitReason =
           "restarted; waiting for the witnesses " + listAddresses(listUnreadHolders(startTargets));
       return listUnreadHolders(startTargets).isEmpty()
@@ -345,7 +347,7 @@ final class VoterAdmission {
 
   private void fetchLog(Status source) {
     NodeAddress address = source.member().address();
-    poll(
+    pollPeer(
         address,
         new LogCopy.Fetch(storage.getLog().getLastPosition()),
         COPY_TIMEOUT_NANOS,

@@ -19,9 +19,10 @@ class RaftDiskTest {
   private static void corruptLog(SimulatedDisk disk, String text) throws IOException {
     try (DiskFile file = disk.getRoot().openDirectory("raft").openFile("log")) {
       int offset =
-          new String(file.read(0, (int) file.getSize()), StandardCharsets.ISO_8859_1).indexOf(text);
-      file.write(offset, ByteBuffer.allocate(1));
-      file.sync();
+          new String(file.readBytes(0, (int) file.getSize()), StandardCharsets.ISO_8859_1)
+              .indexOf(text);
+      file.writeBytes(offset, ByteBuffer.allocate(1));
+      file.syncFile();
     }
   }
 
@@ -30,9 +31,9 @@ class RaftDiskTest {
   void committedEntrySurvivesPowerLossOfAllVoters() {
     for (int seed = 0; seed < 30; seed++) {
       RaftGroup group = new RaftGroup(seed, 3, seed % 2);
-      group.commit("entry");
+      group.commitEntry("entry");
       group.voters.forEach(voter -> voter.machine.losePower());
-      group.voters.forEach(Voter::start);
+      group.voters.forEach(Voter::startVoter);
       group.awaitConvergence();
       assertThat(group.awaitLeader().appliedIndex).isGreaterThan(2);
     }
@@ -44,7 +45,7 @@ class RaftDiskTest {
     Simulation simulation = new Simulation(1);
     SimulatedMachine machine = simulation.addMachine("voter");
     AtomicInteger writeCount = new AtomicInteger();
-    RaftStorage storage = new RaftStorage(machine.start(), writeCount::incrementAndGet);
+    RaftStorage storage = new RaftStorage(machine.startProcess(), writeCount::incrementAndGet);
     machine.setDiskStalled(true);
     storage.putEntry(new LogEntry(1, 1, null, new byte[1]));
     storage.putEntry(new LogEntry(1, 2, null, new byte[1]));
@@ -55,7 +56,7 @@ class RaftDiskTest {
     assertThat(storage.getDurableIndex()).isEqualTo(1);
     simulation.runUntil(() -> storage.getDurableIndex() == 2, RaftGroup.TIMEOUT_NANOS);
     machine.losePower();
-    assertThat(new RaftStorage(machine.start(), () -> {}).getLog().getLastPosition())
+    assertThat(new RaftStorage(machine.startProcess(), () -> {}).getLog().getLastPosition())
         .isEqualTo(new LogPosition(2, 2));
   }
 
@@ -65,15 +66,15 @@ class RaftDiskTest {
     RaftGroup group = new RaftGroup(2, 3, 1);
     Voter leader = group.awaitLeader();
     Voter wiped = group.listFollowers().getFirst();
-    leader.machine.kill();
+    leader.machine.killProcess();
     wiped.restartWithDisk(new SimulatedDisk());
     group.runSeconds(20);
     assertThat(group.hasLeader()).isFalse();
-    leader.start();
+    leader.startVoter();
     group.awaitConvergence();
     group.runSeconds(1);
-    leader.machine.kill();
-    group.commit("with the vote of the new disk");
+    leader.machine.killProcess();
+    group.commitEntry("with the vote of the new disk");
   }
 
   /** Scenario 7. */
@@ -89,7 +90,7 @@ class RaftDiskTest {
       group.simulation.runFor(Nanos.ofMillis(delayMillis));
       leader.machine.losePower();
       group.runSeconds(3);
-      leader.start();
+      leader.startVoter();
       group.awaitConvergence();
       assertThat(group.awaitLeader().raft.getStatus().voters()).hasSize(5);
     }
@@ -102,17 +103,17 @@ class RaftDiskTest {
     Voter leader = group.awaitLeader();
     List<Voter> followers = group.listFollowers();
     Voter corrupted = followers.getFirst();
-    group.isolate(followers.getLast());
-    group.commit("committed");
-    group.commit("later");
-    leader.machine.kill();
-    corrupted.machine.kill();
+    group.isolateVoter(followers.getLast());
+    group.commitEntry("committed");
+    group.commitEntry("later");
+    leader.machine.killProcess();
+    corrupted.machine.killProcess();
     corruptLog(corrupted.machine.getDisk(), "committed");
-    group.network.heal();
-    corrupted.start();
+    group.network.healPartitions();
+    corrupted.startVoter();
     group.runSeconds(20);
     assertThat(group.hasLeader()).isFalse();
-    leader.start();
+    leader.startVoter();
     group.awaitConvergence();
   }
 
@@ -121,11 +122,11 @@ class RaftDiskTest {
   void soleVoterWithACorruptEntryStops() throws IOException {
     RaftGroup group = new RaftGroup(4, 1, 0);
     Voter voter = group.voters.getFirst();
-    group.commit("committed");
-    group.commit("later");
-    voter.machine.kill();
+    group.commitEntry("committed");
+    group.commitEntry("later");
+    voter.machine.killProcess();
     corruptLog(voter.machine.getDisk(), "committed");
-    voter.start();
+    voter.startVoter();
     group.runSeconds(1);
     assertThat(voter.machine.getHaltReason()).contains("corrupt");
   }
@@ -138,15 +139,15 @@ class RaftDiskTest {
       Voter leader = group.awaitLeader();
       List<Voter> followers = group.listFollowers();
       Voter restored = followers.getFirst();
-      SimulatedDisk backup = restored.machine.getDisk().copy();
-      group.isolate(followers.getLast());
-      group.commit("committed");
-      leader.machine.kill();
+      SimulatedDisk backup = restored.machine.getDisk().copyDisk();
+      group.isolateVoter(followers.getLast());
+      group.commitEntry("committed");
+      leader.machine.killProcess();
       restored.restartWithDisk(backup);
-      group.network.heal();
+      group.network.healPartitions();
       group.runSeconds(20);
       assertThat(group.hasLeader()).isFalse();
-      leader.start();
+      leader.startVoter();
 
       group.awaitConvergence();
     }
@@ -155,27 +156,27 @@ class RaftDiskTest {
   @Test
   void witnessMarksLetTwoOfThreeVotersRestartIntoAQuorum() {
     RaftGroup group = new RaftGroup(5, 3, 3);
-    group.commit("before");
+    group.commitEntry("before");
     group.voters.forEach(voter -> voter.machine.losePower());
     SimulatedMachine witness = group.witnesses.getLast();
-    witness.kill();
-    group.voters.subList(0, 2).forEach(Voter::start);
+    witness.killProcess();
+    group.voters.subList(0, 2).forEach(Voter::startVoter);
     group.runSeconds(5);
     assertThat(group.voters.getFirst().raft.getStatus().description()).contains("witness-2");
     group.startWitness(witness);
-    group.commit("after");
+    group.commitEntry("after");
   }
 
   @Test
   void marksGoToAllOtherVotersWhileNoWitnessAnswers() {
     RaftGroup group = new RaftGroup(6, 3, 2);
     Voter restored = group.listFollowers().getFirst();
-    SimulatedDisk backup = restored.machine.getDisk().copy();
-    group.witnesses.forEach(SimulatedMachine::kill);
-    group.commit("committed");
+    SimulatedDisk backup = restored.machine.getDisk().copyDisk();
+    group.witnesses.forEach(SimulatedMachine::killProcess);
+    group.commitEntry("committed");
     group.runSeconds(1);
     group.witnesses.forEach(group::startWitness);
-    group.awaitLeader().machine.kill();
+    group.awaitLeader().machine.killProcess();
     restored.restartWithDisk(backup);
     group.runSeconds(10);
     assertThat(group.hasLeader()).isFalse();
@@ -185,8 +186,8 @@ class RaftDiskTest {
   void soleVoterStopsOnAMarkPastItsDisk() {
     RaftGroup group = new RaftGroup(7, 1, 2);
     Voter voter = group.voters.getFirst();
-    SimulatedDisk backup = voter.machine.getDisk().copy();
-    group.commit("committed");
+    SimulatedDisk backup = voter.machine.getDisk().copyDisk();
+    group.commitEntry("committed");
     voter.restartWithDisk(backup);
     group.runSeconds(10);
     assertThat(voter.machine.getHaltReason()).contains("older than a witness mark");
@@ -196,14 +197,14 @@ class RaftDiskTest {
   @Test
   void restartOfAllWithAWipedVoterAndAWipedWitnessNeedsNoOperator() {
     RaftGroup group = new RaftGroup(9, 3, 2);
-    group.commit("before");
-    group.voters.forEach(voter -> voter.machine.kill());
+    group.commitEntry("before");
+    group.voters.forEach(voter -> voter.machine.killProcess());
     SimulatedMachine witness = group.witnesses.getFirst();
-    witness.kill();
+    witness.killProcess();
     witness.replaceDisk(new SimulatedDisk());
     group.startWitness(witness);
     group.voters.getFirst().machine.replaceDisk(new SimulatedDisk());
-    group.voters.forEach(Voter::start);
+    group.voters.forEach(Voter::startVoter);
     group.awaitConvergence();
   }
 
@@ -212,16 +213,16 @@ class RaftDiskTest {
     RaftGroup group = new RaftGroup(12, 3, 2);
     Voter repaired = group.listFollowers().getFirst();
     for (int i = 0; i < 30; i++) {
-      group.commit("entry-" + i);
+      group.commitEntry("entry-" + i);
     }
-    repaired.machine.kill();
+    repaired.machine.killProcess();
     repaired.machine.getDisk().getRoot().openDirectory("raft").deleteFile("log");
-    repaired.start();
+    repaired.startVoter();
     group.awaitConvergence();
     group.runSeconds(3);
-    group.awaitLeader().machine.kill();
+    group.awaitLeader().machine.killProcess();
     repaired.restartWithDisk(repaired.machine.getDisk());
-    group.commit("after an admission by marks");
+    group.commitEntry("after an admission by marks");
   }
 
   @Test
@@ -229,12 +230,12 @@ class RaftDiskTest {
     RaftGroup group = new RaftGroup(10, 3, 2);
     Voter leader = group.awaitLeader();
     List<Voter> followers = group.listFollowers();
-    SimulatedDisk backup = leader.machine.getDisk().copy();
-    group.isolate(followers.getLast());
-    group.commit("committed");
+    SimulatedDisk backup = leader.machine.getDisk().copyDisk();
+    group.isolateVoter(followers.getLast());
+    group.commitEntry("committed");
     leader.restartWithDisk(backup);
     followers.getFirst().restartWithDisk(new SimulatedDisk());
-    group.network.heal();
+    group.network.healPartitions();
     group.runSeconds(20);
     assertThat(group.hasLeader()).isFalse();
   }
@@ -243,18 +244,18 @@ class RaftDiskTest {
   void forcedSoleVoterRebuildsAGroupThatHasLostItsQuorum() throws IOException {
     RaftGroup group = new RaftGroup(11, 3, 2);
     Voter survivor = group.awaitLeader();
-    group.commit("before");
+    group.commitEntry("before");
     group.listFollowers().forEach(voter -> voter.restartWithDisk(new SimulatedDisk()));
     group.runSeconds(20);
     assertThat(group.hasLeader()).isFalse();
-    survivor.machine.kill();
+    survivor.machine.killProcess();
     group.allowForcedConfiguration();
     UnsafeRecovery.forceSoleVoter(survivor.machine.getDisk().getRoot(), survivor.getId());
-    survivor.start();
+    survivor.startVoter();
     group.awaitConvergence();
     group.runSeconds(1);
-    survivor.machine.kill();
-    group.commit("after");
+    survivor.machine.killProcess();
+    group.commitEntry("after");
   }
 
   @Test
@@ -262,7 +263,7 @@ class RaftDiskTest {
     RaftGroup group = new RaftGroup(8, 3, 1);
     Voter follower = group.listFollowers().getFirst();
     follower.machine.getDisk().failNextSync();
-    group.commit("entry");
+    group.commitEntry("entry");
     group.runSeconds(1);
     assertThat(follower.machine.getHaltReason()).contains("cannot write the Raft log");
   }

@@ -17,10 +17,10 @@ class RaftElectionTest {
       RaftGroup group = new RaftGroup(seed, 3, 1);
       Voter leader = group.awaitLeader();
       List<Voter> followers = group.listFollowers();
-      group.isolate(followers.getFirst());
-      group.commit("mapping");
-      group.network.heal();
-      group.isolate(leader);
+      group.isolateVoter(followers.getFirst());
+      group.commitEntry("mapping");
+      group.network.healPartitions();
+      group.isolateVoter(leader);
       group.runSeconds(5);
       assertThat(group.awaitLeader()).isSameAs(followers.getLast());
     }
@@ -42,10 +42,10 @@ class RaftElectionTest {
                       append.entries().stream().allMatch(entry -> entry.term() == oldTerm);
                   default -> true;
                 });
-    group.isolate(leader);
-    leader.propose(fullMessage);
+    group.isolateVoter(leader);
+    leader.proposeEntry(fullMessage);
     group.runSeconds(4);
-    group.network.heal();
+    group.network.healPartitions();
     AtomicBoolean durableOnFollower = new AtomicBoolean();
     group.network.addFilter(
         (_, _, message) -> {
@@ -58,7 +58,7 @@ class RaftElectionTest {
     group.runSeconds(5);
     assertThat(durableOnFollower).isTrue();
     assertThat(group.isCommitted(fullMessage)).isFalse();
-    filter.cancel();
+    filter.cancelTask();
     group.runUntil(() -> group.isCommitted(fullMessage));
   }
 
@@ -69,8 +69,8 @@ class RaftElectionTest {
     group.network.blockOneWay(
         group.awaitLeader().getAddress(), group.listFollowers().getFirst().getAddress());
     group.runSeconds(30);
-    group.network.heal();
-    group.commit("entry");
+    group.network.healPartitions();
+    group.commitEntry("entry");
     assertThat(group.leaderTerms).hasSize(1);
   }
 
@@ -84,7 +84,7 @@ class RaftElectionTest {
         .forEach(follower -> group.network.blockOneWay(follower.getAddress(), leader.getAddress()));
     group.runSeconds(5);
     assertThat(leader.isLeader()).isFalse();
-    group.commit("entry");
+    group.commitEntry("entry");
   }
 
   @Test
@@ -92,9 +92,10 @@ class RaftElectionTest {
     for (boolean keepsDisk : List.of(true, false)) {
       RaftGroup group = new RaftGroup(7, 3, 1);
       Voter retired = group.voters.removeLast();
-      retired.machine.kill();
+      retired.machine.killProcess();
       Voter moved = group.new Voter("moved");
-      moved.machine.replaceDisk(keepsDisk ? retired.machine.getDisk().copy() : new SimulatedDisk());
+      moved.machine.replaceDisk(
+          keepsDisk ? retired.machine.getDisk().copyDisk() : new SimulatedDisk());
       group.voters.add(moved);
       for (Voter voter : group.voters.reversed()) {
         voter.restartWithDisk(voter.machine.getDisk());
@@ -102,8 +103,8 @@ class RaftElectionTest {
       }
       assertThat(group.awaitLeader().raft.getStatus().voters())
           .containsExactlyInAnyOrderElementsOf(group.voters.stream().map(Voter::getId).toList());
-      group.voters.getFirst().machine.kill();
-      group.commit("with the moved voter");
+      group.voters.getFirst().machine.killProcess();
+      group.commitEntry("with the moved voter");
     }
   }
 
@@ -115,7 +116,7 @@ class RaftElectionTest {
     leader.machine.setPaused(true);
     group.runSeconds(5);
     AtomicBoolean confirmed = new AtomicBoolean();
-    leader.execute(() -> leader.raft.confirmLeadership(term, () -> confirmed.set(true)));
+    leader.executeAction(() -> leader.raft.confirmLeadership(term, () -> confirmed.set(true)));
     group.runSeconds(1);
     leader.machine.setPaused(false);
     group.runSeconds(5);
@@ -127,7 +128,7 @@ class RaftElectionTest {
     RaftGroup group = new RaftGroup(5, 3, 1);
     Voter leader = group.awaitLeader();
     leader.machine.setDiskStalled(true);
-    group.commit("entry");
+    group.commitEntry("entry");
     group.runSeconds(10);
     assertThat(group.awaitLeader()).isNotSameAs(leader);
   }
@@ -136,11 +137,11 @@ class RaftElectionTest {
   void voterBehindTheCompactedLogGetsTheSnapshotInChunks() {
     RaftGroup group = new RaftGroup(6, 3, 1);
     Voter follower = group.listFollowers().getFirst();
-    follower.machine.kill();
-    group.commit("compacted");
+    follower.machine.killProcess();
+    group.commitEntry("compacted");
     group.awaitLeader().compactLog(2_000_000);
-    group.commit("kept");
-    follower.start();
+    group.commitEntry("kept");
+    follower.startVoter();
     group.awaitConvergence();
     assertThat(follower.snapshotCount).isEqualTo(1);
   }

@@ -45,8 +45,8 @@ final class RaftGroup {
       machine = simulation.addMachine(name);
     }
 
-    void start() {
-      runtime = machine.start();
+    void startVoter() {
+      runtime = machine.startProcess();
       appliedIndex = 0;
       leaderTerm = 0;
       try {
@@ -58,9 +58,9 @@ final class RaftGroup {
     }
 
     void restartWithDisk(SimulatedDisk disk) {
-      machine.kill();
+      machine.killProcess();
       machine.replaceDisk(disk);
-      start();
+      startVoter();
     }
 
     NodeAddress getAddress() {
@@ -76,17 +76,17 @@ final class RaftGroup {
     }
 
     /** Runs {@code action} on the control loop, unless the process stops first. */
-    void execute(Runnable action) {
-      runtime.getLane(Lane.Kind.CONTROL).scheduler().execute(action);
+    void executeAction(Runnable action) {
+      runtime.getLane(Lane.Kind.CONTROL).scheduler().executeTask(action);
     }
 
-    void propose(String text) {
-      execute(() -> raft.propose(leaderTerm, text.getBytes(UTF_8)));
+    void proposeEntry(String text) {
+      executeAction(() -> raft.proposeEntry(leaderTerm, text.getBytes(UTF_8)));
     }
 
     /** Compacts the log into a snapshot of {@code byteCount} bytes that names its own index. */
     void compactLog(int byteCount) {
-      execute(
+      executeAction(
           () ->
               raft.compactLog(
                   appliedIndex,
@@ -106,7 +106,7 @@ final class RaftGroup {
       for (LogEntry entry : entries) {
         assertThat(entry.index()).isEqualTo(++appliedIndex);
         recordCommit(entry);
-        execute(() -> raft.setWitnesses(entry.term(), List.copyOf(witnessMembers)));
+        executeAction(() -> raft.setWitnesses(entry.term(), List.copyOf(witnessMembers)));
       }
     }
 
@@ -123,7 +123,7 @@ final class RaftGroup {
 
     @Override
     public void onProposalNeeded() {
-      propose("");
+      proposeEntry("");
     }
   }
 
@@ -148,13 +148,13 @@ final class RaftGroup {
     for (int i = 0; i < voterCount; i++) {
       voters.add(new Voter("voter-" + i));
     }
-    voters.forEach(Voter::start);
+    voters.forEach(Voter::startVoter);
     awaitConvergence();
     runSeconds(1);
   }
 
   void startWitness(SimulatedMachine machine) {
-    NodeRuntime runtime = machine.start();
+    NodeRuntime runtime = machine.startProcess();
     witnessMembers.add(new Member(runtime.getIdentity().id(), machine.getAddress()));
     try {
       MarkStore.registerHandlers(runtime);
@@ -180,8 +180,8 @@ final class RaftGroup {
     return voters.stream().filter(voter -> voter != leader).toList();
   }
 
-  void commit(String text) {
-    awaitLeader().propose(text);
+  void commitEntry(String text) {
+    awaitLeader().proposeEntry(text);
     runUntil(() -> isCommitted(text));
   }
 
@@ -198,7 +198,7 @@ final class RaftGroup {
             .allMatch(
                 voter ->
                     voter.appliedIndex == committedEntries.size()
-                        && configuration.contains(voter.getId()));
+                        && configuration.containsNode(voter.getId()));
   }
 
   void awaitConvergence() {
@@ -210,8 +210,8 @@ final class RaftGroup {
     soleVoterForced = true;
   }
 
-  void isolate(Voter isolated) {
-    network.partition(
+  void isolateVoter(Voter isolated) {
+    network.partitionNetwork(
         List.of(isolated.getAddress()),
         voters.stream().filter(voter -> voter != isolated).map(Voter::getAddress).toList());
   }

@@ -25,7 +25,7 @@ class RaftRandomizedTest {
     SplittableRandom random = group.simulation.getRandom();
     // One disk is unreliable, since an entry is lost for certain when a quorum loses it.
     Voter unreliable = group.voters.getFirst();
-    List<SimulatedDisk> backups = new ArrayList<>(List.of(unreliable.machine.getDisk().copy()));
+    List<SimulatedDisk> backups = new ArrayList<>(List.of(unreliable.machine.getDisk().copyDisk()));
     group.network.setConditions(
         new SimulatedNetwork.Conditions(
             Nanos.ofMillis(1 + random.nextInt(20)), random.nextDouble(0.1), 0.05, 0.05));
@@ -33,9 +33,9 @@ class RaftRandomizedTest {
       Voter voter = group.voters.get(random.nextInt(group.voters.size()));
       int fault = random.nextInt(20);
       if (fault == 0 && !backups.isEmpty()) {
-        unreliable.restartWithDisk(backups.get(random.nextInt(backups.size())).copy());
+        unreliable.restartWithDisk(backups.get(random.nextInt(backups.size())).copyDisk());
       } else if (fault == 1) {
-        backups.add(unreliable.machine.getDisk().copy());
+        backups.add(unreliable.machine.getDisk().copyDisk());
       } else if (fault == 2 && seed % 5 == 0 && group.isConverged()) {
         backups.clear();
         unreliable.restartWithDisk(new SimulatedDisk());
@@ -44,7 +44,7 @@ class RaftRandomizedTest {
       }
       for (int i = random.nextInt(4); i > 0; i--) {
         String text = step + "-" + i;
-        group.voters.stream().filter(Voter::isLeader).forEach(leader -> leader.propose(text));
+        group.voters.stream().filter(Voter::isLeader).forEach(leader -> leader.proposeEntry(text));
         group.simulation.runFor(Nanos.ofMillis(random.nextInt(random.nextBoolean() ? 10 : 1500)));
       }
     }
@@ -52,16 +52,16 @@ class RaftRandomizedTest {
     group.network.setConditions(SimulatedNetwork.Conditions.RELIABLE);
     group.runSeconds(10);
     group.awaitConvergence();
-    group.commit("final");
+    group.commitEntry("final");
   }
 
   private static void injectFault(RaftGroup group, Voter voter, int fault) {
     SplittableRandom random = group.simulation.getRandom();
     switch (fault) {
-      case 3 -> voter.machine.kill();
+      case 3 -> voter.machine.killProcess();
       case 4 -> voter.machine.losePower();
       case 5 -> voter.machine.setPaused(true);
-      case 6 -> group.isolate(voter);
+      case 6 -> group.isolateVoter(voter);
       case 7 ->
           group.network.blockOneWay(
               voter.getAddress(),
@@ -74,7 +74,7 @@ class RaftRandomizedTest {
               .filter(_ -> random.nextBoolean())
               .forEach(SimulatedMachine::losePower);
       case 12, 13 -> repairVoter(voter);
-      case 14 -> group.network.heal();
+      case 14 -> group.network.healPartitions();
       case 15, 16, 17 -> repairAll(group);
       default -> {}
     }
@@ -85,12 +85,12 @@ class RaftRandomizedTest {
     voter.machine.setDiskStalled(false);
     voter.machine.setPaused(false);
     if (!voter.machine.isRunning()) {
-      voter.start();
+      voter.startVoter();
     }
   }
 
   private static void repairAll(RaftGroup group) {
-    group.network.heal();
+    group.network.healPartitions();
     group.voters.forEach(RaftRandomizedTest::repairVoter);
     group.witnesses.stream().filter(witness -> !witness.isRunning()).forEach(group::startWitness);
   }

@@ -94,21 +94,23 @@ public final class NodeServices {
         .setRelayCandidates(
             () ->
                 view.getState().nodes().values().stream()
-                    .filter(node -> node.online() && !node.id().equals(dependencies.localNode.id()))
-                    .map(NodeInfo::address)
+                    .filter(
+                        node ->
+                            node.online() && !node.getId().equals(dependencies.localNode.getId()))
+                    .map(NodeInfo::getAddress)
                     .toList());
     Storage storage = dependencies.storage;
     if (storage == null) {
       replication = null;
       shardSearches = null;
       NodeReport report = new NodeReport(0, 0, runtime.getDisk().getUsage());
-      cluster.start(() -> report);
+      cluster.startService(() -> report);
     } else {
       replication =
           new ReplicationService(
               runtime, view, masterClient, storage.stores, storage.documents, storage.options);
       ShardSearchCounter searchCounter = new ShardSearchCounter();
-      SearchLoadReporter.start(
+      SearchLoadReporter.startReporting(
           runtime.getLane(Lane.Kind.DATA).scheduler(), searchCounter, masterClient);
       shardSearches =
           new ShardSearchService(
@@ -118,7 +120,7 @@ public final class NodeServices {
               storage.searcher,
               searchCounter,
               replication::recordSearchLatency);
-      cluster.start(replication::createNodeReport);
+      cluster.startService(replication::createNodeReport);
     }
     documents = new DocumentCoordinator(runtime, view, masterClient, dependencies.maxInFlightBytes);
     searches =

@@ -73,7 +73,7 @@ public final class CheckHistoryCommand implements Callable<Integer> {
     if (!urls.isEmpty()) {
       history = recordHistory(output);
     } else if (historyFile != null) {
-      history = History.read(historyFile);
+      history = History.readHistory(historyFile);
     } else {
       throw new CommandLine.ParameterException(
           new CommandLine(this), "--urls or --history is required");
@@ -94,7 +94,7 @@ public final class CheckHistoryCommand implements Callable<Integer> {
       output.println("load stopped; waiting for green");
       History history = workload.finishHistory();
       if (historyFile != null) {
-        history.write(historyFile);
+        history.writeHistory(historyFile);
       }
       return history;
     }

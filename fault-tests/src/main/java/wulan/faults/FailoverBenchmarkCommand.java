@@ -99,7 +99,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
                 true,
                 ProcessCluster.JvmProfile.DEFAULT);
         LoadedCluster load = new LoadedCluster(directory, cluster, workloadOptions)) {
-      load.start();
+      load.startCluster();
       load.runLoad(WARM_UP);
       for (int run = 0; run < runCount; run++) {
         for (Fault fault : faults) {
@@ -155,14 +155,15 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
   private static void printTrial(PrintWriter output, Trial trial, History history) {
     History measured = history.selectNodes(trial.measuredNodes);
     Statistics statistics =
-        Statistics.compute(measured.slice(trial.startMicros - LEAD_MICROS, trial.endMicros));
+        Statistics.computeStatistics(
+            measured.sliceHistory(trial.startMicros - LEAD_MICROS, trial.endMicros));
     String oldMasterId =
         measured
-            .slice(0, trial.startMicros - LEAD_MICROS)
-            .select(StatePoll.class)
+            .sliceHistory(0, trial.startMicros - LEAD_MICROS)
+            .selectEvents(StatePoll.class)
             .getLast()
             .masterId();
-    History duringFault = measured.slice(trial.startMicros, trial.endMicros);
+    History duringFault = measured.sliceHistory(trial.startMicros, trial.endMicros);
     output.printf(
         "%-17s  %16d  %18d  %13d  %8d  %6d  %7d  %13s  %23s  %12.0f%n",
         trial.fault,
@@ -174,14 +175,14 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
         statistics.partialSearchCount(),
         formatFirstSuccess(
             trial,
-            duringFault.select(StatePoll.class).stream()
+            duringFault.selectEvents(StatePoll.class).stream()
                 .filter(
                     poll -> !poll.masterId().isEmpty() && !poll.masterId().equals(oldMasterId))),
         formatFirstSuccess(
             trial,
             duringFault
-                .slice(trial.startMicros + LEAD_MICROS, trial.endMicros)
-                .select(MetadataChange.class)
+                .sliceHistory(trial.startMicros + LEAD_MICROS, trial.endMicros)
+                .selectEvents(MetadataChange.class)
                 .stream()),
         trial.loadAverage);
   }

@@ -33,7 +33,7 @@ final class Report {
                 Collectors.toList()))
         .forEach(
             (windowIndex, events) -> {
-              Statistics statistics = Statistics.compute(new History(events));
+              Statistics statistics = Statistics.computeStatistics(new History(events));
               output.printf(
                   "%6d  %8d  %6d  %7d  %16d  %18d  %13d%n",
                   windowIndex * window.toSeconds(),
@@ -48,7 +48,7 @@ final class Report {
 
   /** Prints the commonest errors, the first violations of each rule, and the summary. */
   static void printResult(PrintWriter output, History history, List<Violation> violations) {
-    Statistics statistics = Statistics.compute(history);
+    Statistics statistics = Statistics.computeStatistics(history);
     countBy(
             statistics.failures(),
             event ->
@@ -73,7 +73,7 @@ final class Report {
             + countBy(
                 history.events().stream().filter(Event::succeeded).toList(),
                 event -> event.getClass().getSimpleName()));
-    output.println("write outcomes: " + countBy(history.select(Write.class), Write::outcome));
+    output.println("write outcomes: " + countBy(history.selectEvents(Write.class), Write::outcome));
     output.printf(
         "requests: %d, failed: %d, longest write: %d ms, search p99: %d ms%n",
         statistics.requestCount(),

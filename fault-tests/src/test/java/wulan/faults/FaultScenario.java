@@ -56,7 +56,7 @@ abstract class FaultScenario {
         new ProcessCluster(
             directory, dataNodeCount, dedicatedMasters, ProcessCluster.JvmProfile.TEST);
     load = new LoadedCluster(directory, cluster, options);
-    load.start();
+    load.startCluster();
     load.runLoad(SHORT_LOAD);
   }
 
@@ -81,9 +81,9 @@ abstract class FaultScenario {
       assertThat(violations.size()).as("violations in %s:%n%s", directory, report).isZero();
       for (AvailabilityPeriod period : availabilityPeriods) {
         Statistics statistics =
-            Statistics.compute(
+            Statistics.computeStatistics(
                 history
-                    .slice(period.startMicros, period.endMicros)
+                    .sliceHistory(period.startMicros, period.endMicros)
                     .selectNodes(period.nodes.stream().map(NodeProcess::http).toList()));
         assertThat(statistics.requestCount()).isPositive();
         assertThat(statistics.failures().stream().limit(5).toList())

@@ -41,7 +41,7 @@ class RandomFaultTest extends FaultScenario {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void keepsEveryPromise(long seed) throws Exception {
+  void satisfiesEveryGuarantee(long seed) throws Exception {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     options.seed = seed;
     options.dynamicFields = true;

@@ -21,5 +21,5 @@ public interface MasterComponent {
    * first call of a term examines the whole state. A builder's changes are the base of the next
    * builder, or else the term has ended.
    */
-  void reconcile(StateBuilder builder);
+  void reconcileState(StateBuilder builder);
 }

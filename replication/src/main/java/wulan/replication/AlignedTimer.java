@@ -26,7 +26,7 @@ final class AlignedTimer {
             _ ->
                 new Batch(
                     new ArrayList<>(),
-                    scheduler.schedule(periodNanos, () -> runBatch(periodNanos))))
+                    scheduler.scheduleTask(periodNanos, () -> runBatch(periodNanos))))
         .tasks
         .add(task);
   }
@@ -35,7 +35,7 @@ final class AlignedTimer {
   void runBatch(long periodNanos) {
     Batch batch = batchesByPeriod.remove(periodNanos);
     if (batch != null) {
-      batch.timer.cancel();
+      batch.timer.cancelTask();
       batch.tasks.forEach(Runnable::run);
     }
   }

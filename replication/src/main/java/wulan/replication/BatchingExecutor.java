@@ -29,15 +29,15 @@ final class BatchingExecutor implements BlockingExecutor {
 
   private record Job<T>(Task<T> task, Callback<T> callback) {
     /** Runs the task, and returns the call of its callback. */
-    Runnable run() {
+    Runnable runJob() {
       try {
-        T result = task.run();
+        T result = task.runTask();
         return () -> callback.onSuccess(result);
       } catch (IOException | RuntimeException | StackOverflowError exception) {
         if (!(exception instanceof WulanException || exception instanceof IOException)) {
           LOG.error("a task failed unexpectedly", exception);
         }
-        return () -> callback.onFailure(WulanException.from(exception));
+        return () -> callback.onFailure(WulanException.convertException(exception));
       }
     }
   }
@@ -58,10 +58,10 @@ final class BatchingExecutor implements BlockingExecutor {
   }
 
   @Override
-  public <T> void submit(Task<T> task, Callback<T> callback) {
+  public <T> void submitTask(Task<T> task, Callback<T> callback) {
     jobs.add(new Job<>(task, callback));
     if (jobs.size() == 1) {
-      scheduler.execute(this::submitBatch);
+      scheduler.executeTask(this::submitBatch);
     } else if (jobs.size() == MAX_BATCH_SIZE) {
       submitBatch();
     }
@@ -74,12 +74,12 @@ final class BatchingExecutor implements BlockingExecutor {
     }
     jobs = new ArrayList<>();
     if (batch.size() <= maxInlineBatchSize && penalty == 0) {
-      complete(runBatch(batch));
+      completeJob(runBatch(batch));
     } else {
-      pool.submit(
+      pool.submitTask(
           () -> runBatch(batch),
-          Callback.of(
-              this::complete, failure -> batch.forEach(job -> job.callback.onFailure(failure))));
+          Callback.createCallback(
+              this::completeJob, failure -> batch.forEach(job -> job.callback.onFailure(failure))));
     }
   }
 
@@ -87,12 +87,12 @@ final class BatchingExecutor implements BlockingExecutor {
     long startNanos = scheduler.getNanos();
     List<Runnable> completions = new ArrayList<>(batch.size());
     for (Job<?> job : batch) {
-      completions.add(job.run());
+      completions.add(job.runJob());
     }
     return new Outcome(completions, scheduler.getNanos() - startNanos);
   }
 
-  private void complete(Outcome outcome) {
+  private void completeJob(Outcome outcome) {
     int taskCount = outcome.completions.size();
     boolean slow = outcome.elapsedNanos > SLOW_TASK_NANOS * taskCount;
     penalty = Math.clamp(penalty + (slow ? SLOW_TASK_PENALTY : -1L) * taskCount, 0, MAX_PENALTY);

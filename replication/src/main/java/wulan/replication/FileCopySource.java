@@ -70,7 +70,7 @@ final class FileCopySource {
     context.throttle.awaitSendPermit(
         request.length(),
         () ->
-            context.backgroundExecutor.submit(
+            context.backgroundExecutor.submitTask(
                 () ->
                     new Chunk(
                         pin.commit.readFile(request.name(), request.offset(), request.length())),
@@ -102,12 +102,12 @@ final class FileCopySource {
       Pin pin = pins.next();
       if (predicate.test(pin)) {
         pins.remove();
-        context.backgroundExecutor.submit(
+        context.backgroundExecutor.submitTask(
             () -> {
               pin.commit.close();
               return Unit.INSTANCE;
             },
-            Callback.of(
+            Callback.createCallback(
                 _ -> {},
                 failure ->
                     LOG.debug(

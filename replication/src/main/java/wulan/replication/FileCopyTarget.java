@@ -90,22 +90,22 @@ final class FileCopyTarget {
     return new CopyStats.Recovery(source.id(), totalBytes, copiedBytes, elapsedNanos);
   }
 
-  void start() {
+  void startCopy() {
     context
         .recoveryLane
         .rpc()
-        .call(
+        .callNode(
             source.address(),
             new FileCopyMessages.ListFiles(header),
             LIST_TIMEOUT_NANOS,
-            Callback.of(this::planTransfers, this::abort));
+            Callback.createCallback(this::planTransfers, this::abortCopy));
   }
 
   /** Ends the attempt; the callback runs once the disk is no longer in use. */
-  void abort(WulanException cause) {
+  void abortCopy(WulanException cause) {
     if (failure == null) {
       failure = cause;
-      advance();
+      advanceCopy();
     }
   }
 
@@ -144,7 +144,7 @@ final class FileCopyTarget {
     return remainders;
   }
 
-  private void advance() {
+  private void advanceCopy() {
     if (failure == null) {
       requestChunks();
     }
@@ -152,7 +152,7 @@ final class FileCopyTarget {
       return;
     }
     if (failure != null || installed) {
-      finish();
+      finishCopy();
     } else if (transfers.isEmpty()) {
       installCommit(requireNonNull(receiver));
     } else if (transfers.getFirst().bytes != null) {
@@ -181,7 +181,7 @@ final class FileCopyTarget {
         context
             .recoveryLane
             .rpc()
-            .call(
+            .callNode(
                 source.address(),
                 new FileCopyMessages.ReadChunk(
                     header,
@@ -190,16 +190,16 @@ final class FileCopyTarget {
                     transfer.offset,
                     transfer.length),
                 CHUNK_TIMEOUT_NANOS * attempt * attempt,
-                Callback.of(
+                Callback.createCallback(
                     chunk -> {
                       transfer.bytes = chunk.bytes();
-                      advance();
+                      advanceCopy();
                     },
                     cause -> {
                       if (cause.hasType(Rpc.TIMEOUT) && attempt < MAX_CHUNK_ATTEMPTS) {
                         requestChunk(transfer, attempt + 1);
                       } else {
-                        abort(cause);
+                        abortCopy(cause);
                       }
                     }));
   }
@@ -218,7 +218,7 @@ final class FileCopyTarget {
   private void installCommit(ShardStoreProvider.FileReceiver target) {
     diskBusy = true;
     List<StoreFile> files = fileList.files();
-    log.reset(
+    log.resetLog(
         () ->
             runOnDisk(
                 () -> {
@@ -230,28 +230,28 @@ final class FileCopyTarget {
 
   private <T> void runOnDisk(BlockingExecutor.Task<T> task, Consumer<T> onSuccess) {
     diskBusy = true;
-    context.backgroundExecutor.submit(
+    context.backgroundExecutor.submitTask(
         task,
-        Callback.of(
+        Callback.createCallback(
             result -> {
               diskBusy = false;
               onSuccess.accept(result);
-              advance();
+              advanceCopy();
             },
             cause -> {
               diskBusy = false;
               failure = failure != null ? failure : cause;
-              advance();
+              advanceCopy();
             }));
   }
 
-  private void finish() {
+  private void finishCopy() {
     endNanos = context.scheduler.getNanos();
-    transfers.forEach(transfer -> transfer.call.cancel());
+    transfers.forEach(transfer -> transfer.call.cancelTask());
     transfers.clear();
     ShardStoreProvider.FileReceiver opened = receiver;
     WulanException cause = installed ? null : failure;
-    context.backgroundExecutor.submit(
+    context.backgroundExecutor.submitTask(
         () -> {
           if (opened != null) {
             opened.close();

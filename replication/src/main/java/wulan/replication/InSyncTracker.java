@@ -59,7 +59,7 @@ final class InSyncTracker {
   }
 
   /** Returns whether every copy that counts satisfies {@code condition}. */
-  boolean allCountedMatch(Predicate<ReplicaStream> condition) {
+  boolean matchesAllCounted(Predicate<ReplicaStream> condition) {
     for (ReplicaStream stream : streams) {
       if (stream.counted && !(stream.isStreaming() && condition.test(stream))) {
         return false;
@@ -127,7 +127,7 @@ final class InSyncTracker {
     // The master adds neither a copy that has left the routing nor one of an earlier process.
     streams.stream()
         .filter(stream -> !currentStreams.contains(stream))
-        .forEach(this::noteStaleLease);
+        .forEach(this::recordStaleLease);
     streams.clear();
     streams.addAll(currentStreams);
     routing = newRouting;
@@ -191,7 +191,7 @@ final class InSyncTracker {
       offlineCopies.forEach(copy -> removals.add(copy.allocationId()));
     }
     if (!additions.isEmpty() || !removals.isEmpty()) {
-      submit(
+      submitRequest(
           new ChangeInSyncRequest(
               group.shardId, group.primaryTerm, routing.epoch(), additions, removals),
           () -> {});
@@ -201,7 +201,7 @@ final class InSyncTracker {
   }
 
   /** Returns whether the copy's log may be discarded: no process of it is or can become in sync. */
-  boolean isExpendable(ReplicaStream stream) {
+  boolean isRemovable(ReplicaStream stream) {
     ShardCopy copy = routing.findAllocation(stream.allocationId);
     return !stream.counted && copy != null && !copy.isInSync();
   }
@@ -212,7 +212,7 @@ final class InSyncTracker {
    * instead. Otherwise the last in-sync copy could be the one that nobody reaches.
    */
   private void reportSilentStreams(List<ReplicaStream> silentStreams) {
-    submit(
+    submitRequest(
         new ReportUnreachableRequest(
             silentStreams.stream().map(stream -> stream.node.id()).toList()),
         () ->
@@ -221,20 +221,20 @@ final class InSyncTracker {
                     stream.removalNanos = context.scheduler.getNanos() + REMOVAL_DELAY_NANOS));
   }
 
-  private void submit(ShardRequest request, Runnable onSuccess) {
+  private void submitRequest(ShardRequest request, Runnable onSuccess) {
     requestInFlight = true;
-    context.masterClient.submit(
+    context.masterClient.submitRequest(
         request,
         MasterClient.Completion.APPLIED_LOCALLY,
         REQUEST_TIMEOUT_NANOS,
-        Callback.of(
+        Callback.createCallback(
             _ -> {
               requestInFlight = false;
               onSuccess.run();
-              group.update();
+              group.updateProgress();
             },
             _ ->
-                context.scheduler.schedule(
+                context.scheduler.scheduleTask(
                     ReplicationContext.TICK_NANOS, () -> requestInFlight = false)));
   }
 
@@ -248,10 +248,10 @@ final class InSyncTracker {
   private void stopCounting(ReplicaStream stream) {
     stream.counted = false;
     stream.additionEpoch = -1;
-    noteStaleLease(stream);
+    recordStaleLease(stream);
   }
 
-  private void noteStaleLease(ReplicaStream stream) {
+  private void recordStaleLease(ReplicaStream stream) {
     staleLeaseExpiryNanos = Math.max(staleLeaseExpiryNanos, stream.leaseExpiryNanos);
   }
 }

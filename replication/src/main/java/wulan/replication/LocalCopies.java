@@ -74,10 +74,10 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
     }
     context.throttle.applySettings(state);
     context.pacer.applySettings(state);
-    listCopies().forEach(LocalCopy::reconcile);
+    listCopies().forEach(LocalCopy::reconcileState);
   }
 
-  void tick() {
+  void handleTick() {
     if (!joined) {
       return;
     }
@@ -87,20 +87,20 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
       if (primary != null && tickCount % LEASE_ROUND_TICKS == 0) {
         primary.group.startLeaseRound();
       }
-      copy.tick();
+      copy.handleTick();
     }
     if (tickCount % REPORT_TICKS == 0) {
       sendReports();
     }
     trimWal();
-    context.throttle.tick();
+    context.throttle.handleTick();
   }
 
   @Override
   public void scheduleReports() {
     if (!reportScheduled) {
       reportScheduled = true;
-      context.scheduler.schedule(Nanos.ofMillis(10), this::sendReports);
+      context.scheduler.scheduleTask(Nanos.ofMillis(10), this::sendReports);
     }
   }
 
@@ -145,11 +145,11 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
       return;
     }
     reportInFlight = true;
-    context.masterClient.submit(
+    context.masterClient.submitRequest(
         new ReportCopiesRequest(reports),
         MasterClient.Completion.APPLIED_LOCALLY,
         REPORT_TIMEOUT_NANOS,
-        Callback.of(_ -> reportInFlight = false, _ -> reportInFlight = false));
+        Callback.createCallback(_ -> reportInFlight = false, _ -> reportInFlight = false));
   }
 
   /** Releases the oldest segment, after flushing or rewriting what the copies still need of it. */

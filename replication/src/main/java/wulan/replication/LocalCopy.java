@@ -104,7 +104,7 @@ final class LocalCopy implements StoreDriver.Listener {
   }
 
   /** Takes the next step toward what the applied cluster state asks for. */
-  void reconcile() {
+  void reconcileState() {
     ClusterState state = context.clusterView.getState();
     IndexState index = state.getIndex(shardId.index());
     applyRouting(index == null ? ShardRouting.UNASSIGNED : index.shards().get(shardId.number()));
@@ -115,7 +115,7 @@ final class LocalCopy implements StoreDriver.Listener {
     }
     if (index == null || copy == null) {
       if (store != null) {
-        closeStore(this::reconcile);
+        closeStore(this::reconcileState);
       } else if (index == null
           || routing.listActiveCopies(state).size() > index.metadata().replicaCount()) {
         deleteStore(this::removeIfUnassigned);
@@ -126,21 +126,21 @@ final class LocalCopy implements StoreDriver.Listener {
     } else if (isReplaceable(state, copy)) {
       failedAllocationId = 0;
       corrupt = false;
-      deleteStore(this::reconcile);
-    } else if (!awaitsVerdict(state, copy)) {
+      deleteStore(this::reconcileState);
+    } else if (!awaitsDiskCheck(state, copy)) {
       openStore(index.metadata());
     }
     waiters.completeSatisfied();
   }
 
-  void tick() {
+  void handleTick() {
     long nowNanos = context.scheduler.getNanos();
     if (retryNanos != 0 && nowNanos >= retryNanos) {
       retryNanos = 0;
-      reconcile();
+      reconcileState();
     }
     if (primary != null) {
-      primary.tick();
+      primary.handleTick();
     }
     if (store != null) {
       store.flushIfOld(nowNanos);
@@ -160,7 +160,7 @@ final class LocalCopy implements StoreDriver.Listener {
     if (current == null
         || current.getPrimaryTerm() != header.primaryTerm()
         || requireNonNull(assignment).allocationId() != header.allocationId()) {
-      context.network.send(
+      context.network.sendMessage(
           sender.address(), new StreamMessage.Unmatched(header, StreamMessage.Reason.NOT_READY));
       return;
     }
@@ -183,7 +183,7 @@ final class LocalCopy implements StoreDriver.Listener {
 
   /** Calls back once this copy is the primary; fails at once if the state does not make it so. */
   void awaitPrimary(long deadlineNanos, Callback<Primary> callback) {
-    waiters.await(
+    waiters.awaitCondition(
         () -> primary != null || !isAssignedPrimary(),
         deadlineNanos,
         callback.onResult(
@@ -200,7 +200,7 @@ final class LocalCopy implements StoreDriver.Listener {
 
   /** Calls back once the store is open; fails if the copy is no longer assigned. */
   void awaitStore(long deadlineNanos, Callback<StoreDriver> callback) {
-    waiters.await(
+    waiters.awaitCondition(
         () -> store != null || assignment == null,
         deadlineNanos,
         callback.onResult(
@@ -221,10 +221,10 @@ final class LocalCopy implements StoreDriver.Listener {
 
   void awaitReadable(long deadlineNanos, Callback<Unit> callback) {
     boolean firstWaiter = waiters.isEmpty();
-    waiters.await(
+    waiters.awaitCondition(
         () -> isReadable() || assignment == null || !assignment.isInSync(),
         deadlineNanos,
-        Callback.of(
+        Callback.createCallback(
             _ -> {
               if (isReadable()) {
                 callback.onSuccess(Unit.INSTANCE);
@@ -236,7 +236,7 @@ final class LocalCopy implements StoreDriver.Listener {
     // The primary removes an unreachable copy only when it knows that a request is held up.
     if (firstWaiter && !waiters.isEmpty()) {
       if (primary != null) {
-        primary.group.update();
+        primary.group.updateProgress();
       } else if (replica != null) {
         replica.scheduleAck();
       }
@@ -304,7 +304,7 @@ final class LocalCopy implements StoreDriver.Listener {
   public void onStoreFailure(WulanException failure) {
     logCorrupt |= failure.hasType(StoreDriver.CORRUPT_LOG);
     recordFailure(failure);
-    closeStore(this::reconcile);
+    closeStore(this::reconcileState);
   }
 
   private CopyStats.Phase getPhase() {
@@ -334,13 +334,13 @@ final class LocalCopy implements StoreDriver.Listener {
     routing = newRouting;
     assignment = copy;
     if (reallocated || !requireNonNull(copy).isInSync()) {
-      lease.revoke();
+      lease.revokeLease();
     }
     if (termEnded || (primary != null && !isAssignedPrimary())) {
       endRole();
     }
     if (termEnded && fileCopy != null) {
-      fileCopy.abort(
+      fileCopy.abortCopy(
           ShardFailures.createNotPrimary(shardId, "the source's term has ended").toException());
     }
   }
@@ -353,7 +353,7 @@ final class LocalCopy implements StoreDriver.Listener {
         owner.scheduleReports();
         return;
       }
-      log.repair();
+      log.repairLog();
     }
     if (primary == null && isAssignedPrimary()) {
       servedAllocationId = copy.allocationId();
@@ -374,13 +374,15 @@ final class LocalCopy implements StoreDriver.Listener {
     NodeInfo primaryNode = primaryCopy == null ? null : state.getNode(primaryCopy.nodeId());
     if (primary != null) {
       primary.applyRouting(state, routing);
-    } else if (replica == null && primaryNode != null && !primaryNode.id().equals(copy.nodeId())) {
+    } else if (replica == null
+        && primaryNode != null
+        && !primaryNode.getId().equals(copy.nodeId())) {
       Header header =
           new Header(
               shardId, routing.primaryTerm(), copy.allocationId(), context.identity.bootId(), 0);
       replica =
           new Replica(
-              context, log, driver, lease, primaryNode.address(), header, routing.historyId());
+              context, log, driver, lease, primaryNode.getAddress(), header, routing.historyId());
     }
     if (primary == null && createReport() != null) {
       owner.scheduleReports();
@@ -413,7 +415,7 @@ final class LocalCopy implements StoreDriver.Listener {
    * A failed store can reopen with less than it acknowledged, and a primary cannot resume its term.
    * So it stays closed until the master has dropped the copy or made it inactive.
    */
-  private boolean awaitsVerdict(ClusterState state, ShardCopy copy) {
+  private boolean awaitsDiskCheck(ClusterState state, ShardCopy copy) {
     return failing
         && failedAllocationId == copy.allocationId()
         && (isVerified(copy) || !copy.isInSync() || routing.findActivePrimary(state) != null);
@@ -440,7 +442,7 @@ final class LocalCopy implements StoreDriver.Listener {
 
   private void openStore(IndexMetadata index) {
     busy = true;
-    context.backgroundExecutor.submit(
+    context.backgroundExecutor.submitTask(
         () -> {
           try {
             return readCommit(context.stores.openStore(shardId, index));
@@ -448,7 +450,7 @@ final class LocalCopy implements StoreDriver.Listener {
             throw new WulanException(500, CORRUPT_STORE, exception.toString());
           }
         },
-        Callback.of(
+        Callback.createCallback(
             opened -> {
               busy = false;
               failing = false;
@@ -459,8 +461,8 @@ final class LocalCopy implements StoreDriver.Listener {
               }
               log.attachCommit(opened.seqNo, opened.terms);
               store = new StoreDriver(context, log, opened.store, index, this);
-              store.advance();
-              reconcile();
+              store.advanceStore();
+              reconcileState();
             },
             failure -> {
               busy = false;
@@ -483,7 +485,7 @@ final class LocalCopy implements StoreDriver.Listener {
     StoreDriver closed = requireNonNull(store);
     busy = true;
     store = null;
-    lease.revoke();
+    lease.revokeLease();
     endRole();
     closed.close(
         () -> {
@@ -495,14 +497,14 @@ final class LocalCopy implements StoreDriver.Listener {
 
   private void deleteStore(Runnable onDeleted) {
     busy = true;
-    log.reset(
+    log.resetLog(
         () ->
-            context.backgroundExecutor.submit(
+            context.backgroundExecutor.submitTask(
                 () -> {
                   context.stores.deleteStore(shardId);
                   return Unit.INSTANCE;
                 },
-                Callback.of(
+                Callback.createCallback(
                     _ -> {
                       busy = false;
                       failing = false;
@@ -518,7 +520,7 @@ final class LocalCopy implements StoreDriver.Listener {
     if (assignment == null) {
       owner.removeCopy(shardId);
     } else {
-      reconcile();
+      reconcileState();
     }
   }
 
@@ -529,7 +531,7 @@ final class LocalCopy implements StoreDriver.Listener {
             log,
             source,
             header,
-            Callback.of(
+            Callback.createCallback(
                 _ -> finishFileCopy(),
                 failure -> {
                   LOG.warn(
@@ -545,12 +547,12 @@ final class LocalCopy implements StoreDriver.Listener {
           if (assignment == null
               || assignment.allocationId() != header.allocationId()
               || routing.primaryTerm() != header.primaryTerm()) {
-            reconcile();
+            reconcileState();
             return;
           }
           busy = true;
           fileCopy = target;
-          target.start();
+          target.startCopy();
         });
   }
 
@@ -558,7 +560,7 @@ final class LocalCopy implements StoreDriver.Listener {
     lastRecovery = requireNonNull(fileCopy).getProgress();
     fileCopy = null;
     busy = false;
-    reconcile();
+    reconcileState();
   }
 
   private void recordFailure(WulanException failure) {

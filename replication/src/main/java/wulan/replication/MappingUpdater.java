@@ -41,7 +41,7 @@ final class MappingUpdater {
     submitPatch(
         write,
         needed.combinedPatch(),
-        Callback.of(
+        Callback.createCallback(
             _ -> {
               if (getMappingVersion() == mappingVersion) {
                 // Resolving again would ask for the same change without end.
@@ -87,7 +87,7 @@ final class MappingUpdater {
     submitPatch(
         write,
         patch.getKey(),
-        Callback.of(
+        Callback.createCallback(
             _ -> submitNext(write, patches, callback),
             failure -> {
               if (isRefusal(failure)) {
@@ -100,7 +100,7 @@ final class MappingUpdater {
   }
 
   private void submitPatch(PendingWrite write, JsonNode patch, Callback<ClusterState> callback) {
-    context.masterClient.submit(
+    context.masterClient.submitRequest(
         new PutMappingRequest(List.of(indexUuid), patch),
         MasterClient.Completion.APPLIED_LOCALLY,
         Math.max(1, write.deadlineNanos - context.scheduler.getNanos()),

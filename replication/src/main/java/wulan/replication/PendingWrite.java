@@ -37,7 +37,7 @@ final class PendingWrite {
     this.onOutcome = onOutcome;
   }
 
-  void complete(WriteResponse.Outcome outcome) {
+  void completeWrite(WriteResponse.Outcome outcome) {
     onOutcome.accept(outcome);
   }
 

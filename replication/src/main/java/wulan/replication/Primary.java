@@ -51,12 +51,12 @@ final class Primary {
 
   void handleStoreProgress() {
     writes.handleStoreProgress();
-    group.update();
+    group.updateProgress();
   }
 
-  void tick() {
+  void handleTick() {
     long nowNanos = context.scheduler.getNanos();
-    group.tick();
+    group.handleTick();
     writes.refuseExpired(nowNanos, "timed out waiting for the in-sync copies or the store");
     fileCopies.releaseIdle(nowNanos);
     handOverIfDue();
@@ -77,7 +77,7 @@ final class Primary {
       ResponseBudget budget,
       long deadlineNanos,
       Callback<List<@Nullable StoredDocument>> callback) {
-    group.await(
+    group.awaitCondition(
         group::isActive,
         deadlineNanos,
         callback.onResult(_ -> readDocuments(request, budget, deadlineNanos, callback)));
@@ -86,7 +86,7 @@ final class Primary {
   /** Refreshes every copy, and returns how many are in sync. */
   void refreshCopies(long deadlineNanos, Callback<Integer> callback) {
     long stamp = group.startBarrier();
-    group.await(
+    group.awaitCondition(
         () -> group.isActive() && group.isConfirmed(stamp),
         deadlineNanos,
         callback.onResult(
@@ -117,9 +117,9 @@ final class Primary {
             ? context.lookupExecutor
             : context.writeExecutor,
         shardStore -> lookUpDocuments(shardStore, request, budget, unapplied),
-        Callback.of(
+        Callback.createCallback(
             documents ->
-                group.await(
+                group.awaitCondition(
                     () -> group.log.getCommitPoint() >= seqNo && group.isConfirmed(stamp),
                     deadlineNanos,
                     callback.onResult(_ -> callback.onSuccess(documents))),
@@ -183,14 +183,14 @@ final class Primary {
     HandOverRequest request =
         new HandOverRequest(group.shardId, group.primaryTerm, successorAllocationId);
     Callback<ClusterState> resume =
-        Callback.of(_ -> writes.setPaused(false), _ -> writes.setPaused(false));
+        Callback.createCallback(_ -> writes.setPaused(false), _ -> writes.setPaused(false));
     writes.setPaused(true);
-    group.await(
+    group.awaitCondition(
         () -> group.isActive() && writes.isDrained(),
         nowNanos + HAND_OVER_TIMEOUT_NANOS,
         resume.onResult(
             _ ->
-                context.masterClient.submit(
+                context.masterClient.submitRequest(
                     request,
                     MasterClient.Completion.APPLIED_LOCALLY,
                     HAND_OVER_TIMEOUT_NANOS,

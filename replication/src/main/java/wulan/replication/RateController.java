@@ -32,7 +32,7 @@ final class RateController {
   }
 
   /** Takes one window of searches, during which recovery moved {@code usedBytesPerSecond}. */
-  void update(int sampleCount, double tailNanos, long usedBytesPerSecond) {
+  void updateRate(int sampleCount, double tailNanos, long usedBytesPerSecond) {
     boolean measured = sampleCount >= MIN_SAMPLE_COUNT;
     if (measured
         && (usedBytesPerSecond == 0
@@ -45,7 +45,7 @@ final class RateController {
       bytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, bytesPerSecond * 3 / 4);
       starting = true;
     } else if (!measured) {
-      raise(usedBytesPerSecond, 2);
+      raiseRate(usedBytesPerSecond, 2);
     } else {
       adjustRate(tailNanos / computeThresholdNanos(), usedBytesPerSecond);
     }
@@ -53,7 +53,7 @@ final class RateController {
 
   private void adjustRate(double slowdown, long usedBytesPerSecond) {
     if (slowdown <= 1) {
-      raise(usedBytesPerSecond, starting ? 1.25 : 1.1);
+      raiseRate(usedBytesPerSecond, starting ? 1.25 : 1.1);
       return;
     }
     double factor = Math.clamp(1 / slowdown, 0.5, 0.85);
@@ -64,7 +64,7 @@ final class RateController {
   }
 
   /** A limit far above the achieved rate would let a burst through. */
-  private void raise(long usedBytesPerSecond, double factor) {
+  private void raiseRate(long usedBytesPerSecond, double factor) {
     bytesPerSecond =
         Math.max(bytesPerSecond, (long) (Math.min(bytesPerSecond, usedBytesPerSecond) * factor));
   }

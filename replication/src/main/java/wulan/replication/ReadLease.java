@@ -20,12 +20,12 @@ final class ReadLease {
     return nanos - nanos / 9;
   }
 
-  void extend(long newExpiryNanos, long newMinSeqNo) {
+  void extendLease(long newExpiryNanos, long newMinSeqNo) {
     expiryNanos = Math.max(expiryNanos, newExpiryNanos);
     minSeqNo = Math.max(minSeqNo, newMinSeqNo);
   }
 
-  void revoke() {
+  void revokeLease() {
     expiryNanos = 0;
     minSeqNo = -1;
   }

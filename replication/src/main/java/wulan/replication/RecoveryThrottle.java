@@ -42,8 +42,8 @@ final class RecoveryThrottle {
   }
 
   void applySettings(ClusterState state) {
-    mode = ClusterSettings.RECOVERY_THROTTLE.get(state);
-    ceiling = Math.max(0, ClusterSettings.RECOVERY_MAX_BYTES_PER_SECOND.get(state));
+    mode = ClusterSettings.RECOVERY_THROTTLE.getValue(state);
+    ceiling = Math.max(0, ClusterSettings.RECOVERY_MAX_BYTES_PER_SECOND.getValue(state));
   }
 
   /** Thread-safe. A window keeps its latest samples. */
@@ -78,7 +78,7 @@ final class RecoveryThrottle {
     awaitPermit(bytes, action);
   }
 
-  void tick() {
+  void handleTick() {
     long nowNanos = scheduler.getNanos();
     // A percentile of few searches is mostly noise, so a window stretches to collect more.
     int count = sampleCount.get();
@@ -89,7 +89,7 @@ final class RecoveryThrottle {
     long[] latencies = new long[Math.min(MAX_SAMPLE_COUNT, sampleCount.getAndSet(0))];
     Arrays.setAll(latencies, samples::get);
     Arrays.sort(latencies);
-    controller.update(
+    controller.updateRate(
         latencies.length,
         latencies.length == 0 ? 0 : (double) latencies[(int) (latencies.length * TAIL_QUANTILE)],
         windowBytes * 1000 / Nanos.toMillis(nowNanos - windowStartNanos));
@@ -101,7 +101,7 @@ final class RecoveryThrottle {
     waitingPermits.add(new Permit(bytes, action));
     if (!timerSet) {
       timerSet = true;
-      scheduler.execute(this::grantPermits);
+      scheduler.executeTask(this::grantPermits);
     }
   }
 
@@ -120,7 +120,8 @@ final class RecoveryThrottle {
     }
     timerSet = !waitingPermits.isEmpty();
     if (timerSet) {
-      scheduler.schedule(Math.min(WINDOW_NANOS, nextPermitNanos - nowNanos), this::grantPermits);
+      scheduler.scheduleTask(
+          Math.min(WINDOW_NANOS, nextPermitNanos - nowNanos), this::grantPermits);
     }
   }
 }

@@ -124,7 +124,7 @@ final class Replica {
     }
     if (append.firstSeqNo() <= nextSeqNo && append.firstSeqNo() + entries.size() > nextSeqNo) {
       int knownCount = (int) (nextSeqNo - append.firstSeqNo());
-      log.append(
+      log.appendEntries(
           entries.subList(knownCount, entries.size()),
           context.pacer.getIntervalNanos(),
           this::handleDurable);
@@ -140,7 +140,7 @@ final class Replica {
 
   void handleLeaseGrant(StreamMessage.LeaseGrant grant) {
     if (acceptSession(grant.header())) {
-      lease.extend(grant.requestNanos() + grant.durationNanos(), grant.minSeqNo());
+      lease.extendLease(grant.requestNanos() + grant.durationNanos(), grant.minSeqNo());
       store.requestRefresh(grant.minSeqNo());
     }
   }
@@ -161,7 +161,7 @@ final class Replica {
   void scheduleAck() {
     if (!ackScheduled) {
       ackScheduled = true;
-      context.scheduler.execute(this::sendAck);
+      context.scheduler.executeTask(this::sendAck);
     }
   }
 
@@ -177,7 +177,7 @@ final class Replica {
       return;
     }
     if (log.advanceCommitPoint(primaryCommitPoint)) {
-      store.advance();
+      store.advanceStore();
     }
     if (context.isBacklogFull()) {
       log.evictThrough(log.getDurableSeqNo());
@@ -193,7 +193,7 @@ final class Replica {
     long nowNanos = context.scheduler.getNanos();
     reportedAppliedSeqNo = store.getAppliedSeqNo();
     reportedRefreshedSeqNo = store.getRefreshedSeqNo();
-    context.network.send(
+    context.network.sendMessage(
         primaryAddress,
         new StreamMessage.Ack(
             header,
@@ -208,6 +208,6 @@ final class Replica {
   }
 
   private void sendUnmatched(Header replyHeader, Reason reason) {
-    context.network.send(primaryAddress, new StreamMessage.Unmatched(replyHeader, reason));
+    context.network.sendMessage(primaryAddress, new StreamMessage.Unmatched(replyHeader, reason));
   }
 }

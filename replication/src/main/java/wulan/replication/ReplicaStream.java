@@ -94,7 +94,7 @@ final class ReplicaStream {
   }
 
   boolean isCopyingFiles(long session) {
-    return needsFiles() && group.inSync.isExpendable(this) && header.session() == session;
+    return needsFiles() && group.inSync.isRemovable(this) && header.session() == session;
   }
 
   boolean needsFiles() {
@@ -164,7 +164,7 @@ final class ReplicaStream {
     } else if (ack.missing() && ack.stamp() > rewindStamp) {
       rewindTo(Math.max(ack.lastSeqNo(), durableSeqNo) + 1);
     }
-    Invariants.check(
+    Invariants.checkInvariant(
         ack.lastSeqNo() <= log.getLastSeqNo(),
         "shard %s: a replica acknowledged seqNo %s, but the primary's log ends at %s",
         header.shardId(),
@@ -240,14 +240,14 @@ final class ReplicaStream {
     long remainingNanos = expiryNanos - context.scheduler.getNanos();
     if (isStreaming() && remainingNanos > 0) {
       leaseExpiryNanos = Math.max(leaseExpiryNanos, expiryNanos);
-      send(
+      sendMessage(
           new StreamMessage.LeaseGrant(
               header, leaseRequestNanos, ReadLease.discountDrift(remainingNanos), joinSeqNo));
     }
   }
 
   /** Counts timeouts, and repeats whatever has not been answered. */
-  void tick() {
+  void handleTick() {
     boolean logAwaited = !isStreaming() || durableSeqNo < log.getLastSeqNo();
     boolean storeAwaited = isCongested() || (counted && refreshedSeqNo < group.getForcedSeqNo());
     boolean awaited =
@@ -279,7 +279,7 @@ final class ReplicaStream {
   private void sendStartFileCopy() {
     if (isCopyingFiles(header.session()) && group.isEstablished()) {
       ticksSinceSend = 0;
-      send(new StreamMessage.StartFileCopy(header));
+      sendMessage(new StreamMessage.StartFileCopy(header));
     }
   }
 
@@ -309,12 +309,12 @@ final class ReplicaStream {
   private void sendFromWal() {
     readingWal = true;
     long firstSeqNo = nextSeqNo;
-    context.backgroundExecutor.submit(
+    context.backgroundExecutor.submitTask(
         log.prepareRead(firstSeqNo, log.getLastSeqNo()),
-        Callback.of(
+        Callback.createCallback(
             entries -> {
               readingWal = false;
-              if (group.contains(this) && isStreaming()) {
+              if (group.containsStream(this) && isStreaming()) {
                 if (nextSeqNo == firstSeqNo) {
                   sendAppend(entries, true);
                 }
@@ -323,7 +323,7 @@ final class ReplicaStream {
             },
             _ -> {
               readingWal = false;
-              if (group.contains(this) && isStreaming()) {
+              if (group.containsStream(this) && isStreaming()) {
                 switchToFiles(); // The record was released meanwhile, or is corrupt.
               }
             }));
@@ -332,7 +332,7 @@ final class ReplicaStream {
   private void sendProbe() {
     ticksSinceSend = 0;
     sentStamp = group.createStamp();
-    send(new StreamMessage.Probe(header, sentStamp, group.getTerms()));
+    sendMessage(new StreamMessage.Probe(header, sentStamp, group.getTerms()));
   }
 
   private void sendAppend(List<LogEntry> entries, boolean acknowledged) {
@@ -341,7 +341,7 @@ final class ReplicaStream {
       sentStamp = group.createStamp();
     }
     sentCommitPoint = log.getCommitPoint();
-    send(
+    sendMessage(
         new StreamMessage.Append(
             header,
             acknowledged ? sentStamp : 0,
@@ -358,8 +358,8 @@ final class ReplicaStream {
     }
   }
 
-  private void send(StreamMessage.ToReplica message) {
-    context.network.send(node.address(), message);
+  private void sendMessage(StreamMessage.ToReplica message) {
+    context.network.sendMessage(node.address(), message);
   }
 
   private Header createHeader() {

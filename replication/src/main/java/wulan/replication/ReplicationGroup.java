@@ -67,16 +67,16 @@ final class ReplicationGroup {
     this.lease = lease;
     this.onLeaseExtended = onLeaseExtended;
     this.inheritedSeqNo = log.getLastSeqNo();
-    Invariants.check(
+    Invariants.checkInvariant(
         log.getTerms().getTerm(inheritedSeqNo) < primaryTerm,
         "shard %s starts term %s with the log %s",
         shardId,
         primaryTerm,
         log.getTerms());
-    this.terms = log.getTerms().extend(primaryTerm, inheritedSeqNo + 1);
+    this.terms = log.getTerms().extendHistory(primaryTerm, inheritedSeqNo + 1);
     this.leaseRoundStamp = createStamp();
     this.inSync = new InSyncTracker(context, this);
-    log.awaitDurable(this::update);
+    log.awaitDurable(this::updateProgress);
   }
 
   /** Returns the local time, made unique. Copies echo it to confirm the term. */
@@ -120,7 +120,7 @@ final class ReplicationGroup {
     return closed;
   }
 
-  boolean contains(ReplicaStream stream) {
+  boolean containsStream(ReplicaStream stream) {
     return !closed && inSync.getStreams().contains(stream);
   }
 
@@ -128,7 +128,7 @@ final class ReplicationGroup {
     if (inSync.applyRouting(state, routing)) {
       startLeaseRound();
     }
-    update();
+    updateProgress();
   }
 
   void handleMessage(StreamMessage.ToPrimary message) {
@@ -148,12 +148,12 @@ final class ReplicationGroup {
         startLeaseRound();
       }
     }
-    update();
+    updateProgress();
   }
 
   /** Writes entries to the local log and sends them to the other copies, in parallel. */
-  void append(List<LogEntry> entries) {
-    log.append(entries, 0, this::update);
+  void appendEntries(List<LogEntry> entries) {
+    log.appendEntries(entries, 0, this::updateProgress);
     inSync.getStreams().forEach(ReplicaStream::sendEntries);
     context.commitNoticeTimer.runBatch(MIN_COMMIT_NOTICE_NANOS); // They share these frames.
   }
@@ -166,27 +166,27 @@ final class ReplicationGroup {
     barrierStamp = createStamp();
     if (!barrierScheduled && !inSync.getStreams().isEmpty()) {
       barrierScheduled = true;
-      context.scheduler.execute(this::sendBarrier);
+      context.scheduler.executeTask(this::sendBarrier);
     }
     return barrierStamp;
   }
 
   /** Returns whether every counted copy has confirmed the term after {@code stamp} was created. */
   boolean isConfirmed(long stamp) {
-    return inSync.allCountedMatch(stream -> stream.getConfirmedStamp() >= stamp);
+    return inSync.matchesAllCounted(stream -> stream.getConfirmedStamp() >= stamp);
   }
 
   /**
    * Calls back once {@code condition} holds. Fails with {@link ShardFailures#NOT_PRIMARY} at the
    * deadline or at the end of the term. A waiter counts as a request that is held up.
    */
-  void await(BooleanSupplier condition, long deadlineNanos, Callback<Unit> callback) {
+  void awaitCondition(BooleanSupplier condition, long deadlineNanos, Callback<Unit> callback) {
     if (closed) {
       callback.onFailure(createTermEndedFailure().toException());
       return;
     }
     boolean wasIdle = waiters.isEmpty();
-    waiters.await(condition, deadlineNanos, callback);
+    waiters.awaitCondition(condition, deadlineNanos, callback);
     if (wasIdle && !waiters.isEmpty()) {
       inSync.requestChanges(true);
     }
@@ -206,10 +206,10 @@ final class ReplicationGroup {
     if (raised && !closed) {
       inSync.getStreams().forEach(stream -> stream.sendProgress(true));
     }
-    await(
+    awaitCondition(
         () ->
             store.getRefreshedSeqNo() >= seqNo
-                && inSync.allCountedMatch(stream -> stream.getRefreshedSeqNo() >= seqNo)
+                && inSync.matchesAllCounted(stream -> stream.getRefreshedSeqNo() >= seqNo)
                 && context.scheduler.getNanos() >= inSync.getStaleLeaseExpiryNanos(),
         deadlineNanos,
         callback);
@@ -220,16 +220,16 @@ final class ReplicationGroup {
     leaseRoundStamp = startBarrier();
   }
 
-  void tick() {
-    inSync.getStreams().forEach(ReplicaStream::tick);
-    update();
+  void handleTick() {
+    inSync.getStreams().forEach(ReplicaStream::handleTick);
+    updateProgress();
     waiters.failExpired(
         context.scheduler.getNanos(),
         () -> ShardFailures.createNotPrimary(shardId, "timed out waiting for the in-sync copies"));
   }
 
   /** Draws the consequences of any progress. */
-  void update() {
+  void updateProgress() {
     if (closed) {
       return;
     }
@@ -249,7 +249,7 @@ final class ReplicationGroup {
   }
 
   private void advanceCommitPoint() {
-    if (!inSync.allCountedMatch(_ -> true)) {
+    if (!inSync.matchesAllCounted(_ -> true)) {
       return;
     }
     long seqNo = log.getDurableSeqNo();
@@ -257,7 +257,7 @@ final class ReplicationGroup {
       seqNo = stream.counted ? Math.min(seqNo, stream.getDurableSeqNo()) : seqNo;
     }
     if (log.advanceCommitPoint(seqNo)) {
-      store.advance();
+      store.advanceStore();
       scheduleCommitNotice();
     }
     if (!established && seqNo >= inheritedSeqNo) {
@@ -296,7 +296,7 @@ final class ReplicationGroup {
   private void renewLeases() {
     long expiryNanos = leaseRoundStamp + ReadLease.DURATION_NANOS;
     leaseRoundStamp = 0;
-    lease.extend(expiryNanos, inheritedSeqNo);
+    lease.extendLease(expiryNanos, inheritedSeqNo);
     for (ReplicaStream stream : inSync.getStreams()) {
       if (inSync.isInSync(stream)) {
         stream.grantLease(expiryNanos);

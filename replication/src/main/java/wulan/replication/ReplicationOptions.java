@@ -15,7 +15,7 @@ public record ReplicationOptions(
       new ReplicationOptions(WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20);
 
   /** Returns the defaults with the memory limits scaled to a heap of {@code heapBytes}. */
-  public static ReplicationOptions forHeap(long heapBytes) {
+  public static ReplicationOptions createForHeap(long heapBytes) {
     return new ReplicationOptions(
         DEFAULT.segmentBytes,
         DEFAULT.retainedSegmentCount,

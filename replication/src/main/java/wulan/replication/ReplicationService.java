@@ -44,9 +44,9 @@ public final class ReplicationService {
     new ShardRequestHandlers(context, copies)
         .registerHandlers(runtime.getLane(Lane.Kind.DATA).rpc());
     clusterView.addListener((_, state, changes) -> copies.applyState(state, changes));
-    context.scheduler.execute(
+    context.scheduler.executeTask(
         () -> {
-          context.scheduler.scheduleRepeating(ReplicationContext.TICK_NANOS, copies::tick);
+          context.scheduler.scheduleRepeating(ReplicationContext.TICK_NANOS, copies::handleTick);
           context.scheduler.scheduleRepeating(STATUS_INTERVAL_NANOS, this::updateStatus);
         });
   }
@@ -98,9 +98,9 @@ public final class ReplicationService {
     stats = collectStats();
     if (!readingDiskUsage) {
       readingDiskUsage = true;
-      context.backgroundExecutor.submit(
+      context.backgroundExecutor.submitTask(
           disk::getUsage,
-          Callback.of(
+          Callback.createCallback(
               usage -> {
                 diskUsage = usage;
                 readingDiskUsage = false;

@@ -73,12 +73,12 @@ final class RetryFilter {
               0,
               null);
     }
-    failOvertakenItems(write);
+    failSupersededItems(write);
     return null;
   }
 
   /** An item that wrote nothing cannot run again after a later item of the same ID has written. */
-  private void failOvertakenItems(PendingWrite write) {
+  private void failSupersededItems(PendingWrite write) {
     Set<String> writtenIds = new HashSet<>();
     for (int itemIndex = write.knownResults.length - 1; itemIndex >= 0; itemIndex--) {
       String id = write.request.items().get(itemIndex).id();

@@ -77,7 +77,7 @@ final class ShardRequestHandlers {
       case StreamMessage.ToReplica _ when header.bootId() != context.identity.bootId() -> {}
       case StreamMessage.ToReplica request when copy != null -> copy.handleMessage(sender, request);
       case StreamMessage.ToReplica _ ->
-          context.network.send(
+          context.network.sendMessage(
               sender.address(),
               new StreamMessage.Unmatched(header, StreamMessage.Reason.NOT_READY));
     }
@@ -93,10 +93,10 @@ final class ShardRequestHandlers {
                 shard.shardId(),
                 request.stateVersion(),
                 deadlineNanos,
-                Callback.of(
+                Callback.createCallback(
                     primary -> {
                       if (primary.group.primaryTerm == shard.primaryTerm()) {
-                        primary.writes.submit(
+                        primary.writes.submitWrite(
                             new PendingWrite(request, shard, deadlineNanos, done));
                       } else {
                         refuseWrite(
@@ -139,7 +139,7 @@ final class ShardRequestHandlers {
         request.shards(),
         (GetRequest.Shard shard, Consumer<GetResponse.Outcome> done) -> {
           Callback<List<@Nullable StoredDocument>> callback =
-              Callback.of(
+              Callback.createCallback(
                   documents -> done.accept(new GetResponse.Completed(documents)),
                   failure -> done.accept(new GetResponse.Failed(failure.getFailure())));
           awaitPrimary(
@@ -159,7 +159,7 @@ final class ShardRequestHandlers {
         request.shards(),
         (ShardId shardId, Consumer<MaintenanceResponse.Outcome> done) -> {
           Callback<Integer> callback =
-              Callback.of(
+              Callback.createCallback(
                   copyCount -> done.accept(new MaintenanceResponse.Outcome(copyCount, null)),
                   failure -> done.accept(new MaintenanceResponse.Outcome(0, failure.getFailure())));
           awaitCopy(
@@ -196,7 +196,7 @@ final class ShardRequestHandlers {
   private void queueMerge(StoreDriver store, int maxSegmentCount, Callback<Unit> callback) {
     if (merges.size() >= MAX_QUEUED_MERGES) {
       callback.onFailure(
-          WulanException.rejected(
+          WulanException.createRejection(
               "this node already has " + MAX_QUEUED_MERGES + " force merges queued"));
       return;
     }
@@ -204,7 +204,7 @@ final class ShardRequestHandlers {
         () ->
             store.forceMerge(
                 maxSegmentCount,
-                Callback.of(
+                Callback.createCallback(
                     _ -> {
                       finishMerge();
                       callback.onSuccess(Unit.INSTANCE);
@@ -221,7 +221,7 @@ final class ShardRequestHandlers {
   private void finishMerge() {
     merges.removeFirst();
     if (!merges.isEmpty()) {
-      context.scheduler.execute(merges.getFirst());
+      context.scheduler.executeTask(merges.getFirst());
     }
   }
 
@@ -242,7 +242,7 @@ final class ShardRequestHandlers {
           store.runTask(
               context.batchingExecutor,
               ShardStore::getStats,
-              Callback.of(
+              Callback.createCallback(
                   stats -> done.accept(copy.createStats(stats)),
                   _ -> done.accept(copy.createStats(NO_STATS))));
         },
@@ -303,7 +303,7 @@ final class ShardRequestHandlers {
     context.clusterView.awaitState(
         state -> state.version() >= stateVersion,
         Math.max(1, deadlineNanos - context.scheduler.getNanos()),
-        Callback.of(
+        Callback.createCallback(
             _ -> findCopy.run(),
             _ ->
                 callback.onFailure(

@@ -9,15 +9,16 @@ import wulan.state.IndexMetadata;
 /**
  * The searchable data of one shard copy. It receives only committed operations and is never rolled
  * back. Every method blocks, so it runs in a {@code BlockingExecutor}. {@link #applyOperations} and
- * {@link #refresh} are called one at a time; so are {@link #commit} and {@link #forceMerge}, which
- * can overlap the former; all other methods are thread-safe. An {@link IOException} fails the copy.
+ * {@link #refreshReader} are called one at a time; so are {@link #commitStore} and {@link #forceMerge},
+ * which can overlap the former; all other methods are thread-safe. An {@link IOException} fails the
+ * copy.
  */
 public interface ShardStore extends Closeable {
   /**
    * A durable commit.
    *
    * @param seqNo every operation up to here is included, and none after it; -1 for an empty store
-   * @param metadata the bytes given to {@link #commit}; empty before the first commit
+   * @param metadata the bytes given to {@link #commitStore}; empty before the first commit
    */
   record Commit(long seqNo, byte[] metadata) {}
 
@@ -46,7 +47,7 @@ public interface ShardStore extends Closeable {
   void applyOperations(IndexMetadata index, List<Operation> operations) throws IOException;
 
   /** Makes every applied operation visible to searches that start after this returns. */
-  void refresh() throws IOException;
+  void refreshReader() throws IOException;
 
   /**
    * Returns whether the store holds so much in memory that it should be committed. Never blocks.
@@ -54,7 +55,7 @@ public interface ShardStore extends Closeable {
   boolean isCommitDue();
 
   /** Makes durable at least every operation applied before this call, without refreshing. */
-  Commit commit(byte[] metadata) throws IOException;
+  Commit commitStore(byte[] metadata) throws IOException;
 
   Commit getLastCommit();
 

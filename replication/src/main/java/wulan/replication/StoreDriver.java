@@ -120,16 +120,16 @@ final class StoreDriver {
     index = newIndex;
     long intervalNanos = parseRefreshInterval(newIndex);
     if (intervalNanos != refreshIntervalNanos && refreshTimer != null) {
-      refreshTimer.cancel();
+      refreshTimer.cancelTask();
       refreshTimer = null;
     }
     refreshIntervalNanos = intervalNanos;
-    advance();
+    advanceStore();
   }
 
   void requestApply(long seqNo) {
     applyTarget = Math.max(applyTarget, seqNo);
-    advance();
+    advanceStore();
   }
 
   /** Refreshes as soon as {@code seqNo} is committed here. */
@@ -159,8 +159,8 @@ final class StoreDriver {
     awaitFlush(
         callback.onResult(
             _ -> {
-              queuedMerges.add(() -> commit(maxSegmentCount, callback));
-              advance();
+              queuedMerges.add(() -> commitStore(maxSegmentCount, callback));
+              advanceStore();
             }));
   }
 
@@ -172,7 +172,7 @@ final class StoreDriver {
   }
 
   /** Starts or schedules whatever work is due. Call it when the commit point has risen. */
-  void advance() {
+  void advanceStore() {
     if (closing) {
       return;
     }
@@ -191,9 +191,9 @@ final class StoreDriver {
       return;
     }
     taskCount++;
-    executor.submit(
-        () -> task.run(store),
-        Callback.of(
+    executor.submitTask(
+        () -> task.runTask(store),
+        Callback.createCallback(
             result -> finishTask(() -> callback.onSuccess(result)),
             failure ->
                 finishTask(
@@ -208,7 +208,7 @@ final class StoreDriver {
   /** Blocking work on a store. */
   @FunctionalInterface
   interface StoreTask<T> {
-    T run(ShardStore store) throws IOException;
+    T runTask(ShardStore store) throws IOException;
   }
 
   /** Closes the store after the running tasks. The result of closing is of no consequence. */
@@ -221,12 +221,12 @@ final class StoreDriver {
     }
     onIdle =
         () ->
-            context.backgroundExecutor.submit(
+            context.backgroundExecutor.submitTask(
                 () -> {
                   store.close();
                   return Unit.INSTANCE;
                 },
-                Callback.of(_ -> onClosed.run(), _ -> onClosed.run()));
+                Callback.createCallback(_ -> onClosed.run(), _ -> onClosed.run()));
     runIfIdle();
   }
 
@@ -263,7 +263,7 @@ final class StoreDriver {
         refreshTimer = () -> {};
         context.refreshTimer.scheduleWithin(refreshIntervalNanos, refresh);
       } else {
-        refreshTimer = context.scheduler.schedule(refreshIntervalNanos, refresh);
+        refreshTimer = context.scheduler.scheduleTask(refreshIntervalNanos, refresh);
       }
     }
     boolean refreshApplies =
@@ -272,7 +272,7 @@ final class StoreDriver {
         && !applyTimerSet
         && log.getCommitPoint() > Math.max(appliedSeqNo, applyTarget)) {
       applyTimerSet = true;
-      context.scheduler.schedule(
+      context.scheduler.scheduleTask(
           MAX_APPLY_DELAY_NANOS,
           () -> {
             applyTimerSet = false;
@@ -300,13 +300,13 @@ final class StoreDriver {
     runTask(
         shared ? context.batchingExecutor : context.writeExecutor,
         store -> applyEntries(store, batchIndex, firstSeqNo, readEntries(reader), refreshSeqNo),
-        Callback.of(this::finishBatch, this::reportFailure));
+        Callback.createCallback(this::finishBatch, this::reportFailure));
   }
 
   private static List<LogEntry> readEntries(BlockingExecutor.Task<List<LogEntry>> reader)
       throws IOException {
     try {
-      return reader.run();
+      return reader.runTask();
     } catch (CorruptDataException exception) {
       throw new WulanException(500, CORRUPT_LOG, exception.toString());
     }
@@ -349,7 +349,7 @@ final class StoreDriver {
     }
     long seqNo = firstSeqNo + operations.size() - 1;
     if (seqNo >= refreshSeqNo) {
-      store.refresh();
+      store.refreshReader();
     }
     return new Progress(seqNo, bytes, missingMappingVersion, seqNo >= refreshSeqNo);
   }
@@ -371,7 +371,7 @@ final class StoreDriver {
       flushTarget = Math.max(flushTarget, appliedSeqNo);
     }
     listener.onStoreProgress();
-    advance();
+    advanceStore();
   }
 
   private void startMaintenance() {
@@ -381,15 +381,15 @@ final class StoreDriver {
     if (!queuedMerges.isEmpty()) {
       queuedMerges.remove().run();
     } else if (flushTarget > log.getFlushedSeqNo() && appliedSeqNo >= flushTarget) {
-      commit(0, Callback.of(_ -> {}, _ -> {}));
+      commitStore(0, Callback.createCallback(_ -> {}, _ -> {}));
     }
   }
 
   /** Commits the store, after merging it if {@code maxSegmentCount} is not 0. */
-  private void commit(int maxSegmentCount, Callback<Unit> callback) {
+  private void commitStore(int maxSegmentCount, Callback<Unit> callback) {
     maintaining = true;
     Callback<Unit> failOnError =
-        Callback.of(
+        Callback.createCallback(
             callback::onSuccess,
             failure -> {
               reportFailure(failure);
@@ -402,7 +402,7 @@ final class StoreDriver {
             store.forceMerge(maxSegmentCount);
             return Unit.INSTANCE;
           },
-          failOnError.onResult(_ -> commit(0, callback)));
+          failOnError.onResult(_ -> commitStore(0, callback)));
       return;
     }
     TermHistory terms = log.getTerms().truncateAfter(log.getCommitPoint());
@@ -410,7 +410,7 @@ final class StoreDriver {
     unflushedBytes = 0;
     runTask(
         context.backgroundExecutor,
-        store -> store.commit(terms.toMetadata()),
+        store -> store.commitStore(terms.toMetadata()),
         failOnError.onResult(
             commit -> {
               maintaining = false;
@@ -421,7 +421,7 @@ final class StoreDriver {
               flushWaiters.removeIf(waiter -> waiter.seqNo <= commit.seqNo());
               flushed.forEach(waiter -> waiter.callback.onSuccess(Unit.INSTANCE));
               callback.onSuccess(Unit.INSTANCE);
-              advance();
+              advanceStore();
             }));
   }
 

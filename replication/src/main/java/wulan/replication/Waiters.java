@@ -20,7 +20,7 @@ final class Waiters {
   }
 
   /** Calls back once {@code condition} holds, inline if it already does. */
-  void await(BooleanSupplier condition, long deadlineNanos, Callback<Unit> callback) {
+  void awaitCondition(BooleanSupplier condition, long deadlineNanos, Callback<Unit> callback) {
     if (condition.getAsBoolean()) {
       callback.onSuccess(Unit.INSTANCE);
     } else {

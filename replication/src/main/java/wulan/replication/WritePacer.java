@@ -48,7 +48,9 @@ final class WritePacer {
   void applySettings(ClusterState state) {
     maxIntervalNanos =
         Math.clamp(
-            ClusterSettings.MAX_WRITE_BATCH_DELAY.get(state), 0, ReplicationContext.TICK_NANOS);
+            ClusterSettings.MAX_WRITE_BATCH_DELAY.getValue(state),
+            0,
+            ReplicationContext.TICK_NANOS);
   }
 
   void recordArrival() {
@@ -73,12 +75,12 @@ final class WritePacer {
   }
 
   /** Runs {@code task} with the next batch, which starts one interval after the previous one. */
-  void schedule(Runnable task) {
+  void scheduleTask(Runnable task) {
     tasks.add(task);
     if (tasks.size() == 1) {
       long delayNanos = lastStartNanos + getIntervalNanos() - scheduler.getNanos();
       if (delayNanos > 0) {
-        scheduler.schedule(delayNanos, this::startBatch);
+        scheduler.scheduleTask(delayNanos, this::startBatch);
       } else {
         startBatch();
       }

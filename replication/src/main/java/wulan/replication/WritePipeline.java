@@ -57,15 +57,15 @@ final class WritePipeline {
   }
 
   /** One shard gets at most half of the node's budget, so that a stalled one leaves room. */
-  void submit(PendingWrite write) {
+  void submitWrite(PendingWrite write) {
     long limit = context.options.maxInFlightBytes();
-    if (exceeds(context.inFlightWriteBytes, write.bytes, limit)
-        || exceeds(inFlightBytes, write.bytes, limit / 2)) {
+    if (exceedsBudget(context.inFlightWriteBytes, write.bytes, limit)
+        || exceedsBudget(inFlightBytes, write.bytes, limit / 2)) {
       context.rejectedWriteCount++;
       retryFilter.recordAnswer(write);
-      write.complete(
+      write.completeWrite(
           new WriteResponse.NotExecuted(
-              WulanException.rejected(
+              WulanException.createRejection(
                       "a write of "
                           + write.bytes
                           + " bytes was rejected: the shard has "
@@ -120,7 +120,8 @@ final class WritePipeline {
     List<PendingWrite> expired =
         queue.stream().filter(write -> write.deadlineNanos <= nowNanos).toList();
     queue.removeIf(write -> write.deadlineNanos <= nowNanos);
-    expired.forEach(write -> refuse(write, ShardFailures.createNotPrimary(group.shardId, reason)));
+    expired.forEach(
+        write -> refuseWrite(write, ShardFailures.createNotPrimary(group.shardId, reason)));
   }
 
   private boolean hasCapacity() {
@@ -135,7 +136,7 @@ final class WritePipeline {
   private void scheduleNextBatch() {
     if (!batchScheduled) {
       batchScheduled = true;
-      context.pacer.schedule(
+      context.pacer.scheduleTask(
           () -> {
             batchScheduled = false;
             resolveNextBatch();
@@ -186,7 +187,7 @@ final class WritePipeline {
           }
           return resolutions;
         },
-        Callback.of(
+        Callback.createCallback(
             resolutions -> finishBatch(batch, resolutions, index.mapping().version()),
             failure -> refuseBatch(batch, failure.getFailure())));
   }
@@ -194,10 +195,10 @@ final class WritePipeline {
   private void awaitCapacity() {
     awaitingCapacity = true;
     store.requestApply(log.getLastSeqNo());
-    group.await(
+    group.awaitCondition(
         () -> queue.isEmpty() || hasCapacity(),
         Long.MAX_VALUE,
-        Callback.of(
+        Callback.createCallback(
             _ -> {
               awaitingCapacity = false;
               resolveNextBatch();
@@ -219,9 +220,9 @@ final class WritePipeline {
       PendingWrite write = queue.removeFirst();
       WriteResponse.Outcome outcome = retryFilter.filterAttempt(write, nowNanos);
       if (outcome != null) {
-        complete(write, outcome);
+        completeWrite(write, outcome);
       } else if (write.deadlineNanos <= nowNanos) {
-        refuse(
+        refuseWrite(
             write, ShardFailures.createNotPrimary(group.shardId, "timed out in the write queue"));
       } else {
         batch.add(write);
@@ -234,7 +235,7 @@ final class WritePipeline {
   private void refuseBatch(List<PendingWrite> batch, Failure failure) {
     resolving = false;
     for (PendingWrite write : batch) {
-      refuse(
+      refuseWrite(
           write,
           group.isClosed()
               ? ShardFailures.createNotPrimary(group.shardId, failure.reason())
@@ -262,7 +263,7 @@ final class WritePipeline {
     }
     if (!entries.isEmpty()) {
       context.writtenOperationCount += entries.size();
-      group.append(entries);
+      group.appendEntries(entries);
     }
     for (int i = 0; i < batch.size(); i++) {
       switch (resolutions.get(i)) {
@@ -284,10 +285,10 @@ final class WritePipeline {
         write,
         needed,
         mappingVersion,
-        Callback.of(
+        Callback.createCallback(
             _ -> {
               if (group.isClosed()) {
-                refuse(
+                refuseWrite(
                     write,
                     ShardFailures.createNotPrimary(
                         group.shardId, "the term has ended on this node"));
@@ -296,7 +297,7 @@ final class WritePipeline {
                 resolveNextBatch();
               }
             },
-            failure -> refuse(write, failure.getFailure())));
+            failure -> refuseWrite(write, failure.getFailure())));
   }
 
   /**
@@ -310,10 +311,10 @@ final class WritePipeline {
     }
     long seqNo = log.getLastSeqNo();
     long stamp = needsBarrier ? group.startBarrier() : 0;
-    group.await(
+    group.awaitCondition(
         () -> log.getCommitPoint() >= seqNo && (stamp == 0 || group.isConfirmed(stamp)),
         write.deadlineNanos,
-        Callback.of(
+        Callback.createCallback(
             _ -> awaitRefresh(write, createCompleted(resolved.results()), seqNo),
             failure -> completeAsUnknown(write, failure)));
   }
@@ -321,7 +322,7 @@ final class WritePipeline {
   /** A {@code wait_for} that reaches its deadline, as with refreshes disabled, forces a refresh. */
   private void awaitRefresh(PendingWrite write, WriteResponse.Completed outcome, long seqNo) {
     if (write.refresh == RefreshPolicy.NONE) {
-      complete(write, outcome);
+      completeWrite(write, outcome);
       return;
     }
     Runnable forceRefresh =
@@ -330,8 +331,9 @@ final class WritePipeline {
                 seqNo,
                 true,
                 Long.MAX_VALUE,
-                Callback.of(
-                    _ -> complete(write, outcome), failure -> completeAsUnknown(write, failure)));
+                Callback.createCallback(
+                    _ -> completeWrite(write, outcome),
+                    failure -> completeAsUnknown(write, failure)));
     if (write.refresh == RefreshPolicy.IMMEDIATE) {
       forceRefresh.run();
       return;
@@ -341,7 +343,7 @@ final class WritePipeline {
         seqNo,
         false,
         nowNanos + (write.deadlineNanos - nowNanos) * 9 / 10,
-        Callback.of(_ -> complete(write, outcome), _ -> forceRefresh.run()));
+        Callback.createCallback(_ -> completeWrite(write, outcome), _ -> forceRefresh.run()));
   }
 
   private WriteResponse.Completed createCompleted(WriteResult[] results) {
@@ -365,7 +367,7 @@ final class WritePipeline {
   }
 
   private void completeAsUnknown(PendingWrite write, WulanException cause) {
-    complete(
+    completeWrite(
         write,
         new WriteResponse.Unknown(
             ShardFailures.createUnknownOutcome(group.shardId, cause.getFailure().reason())));
@@ -374,19 +376,19 @@ final class WritePipeline {
   /**
    * An attempt that the log already has, because the network repeated it, is not "not executed".
    */
-  private void refuse(PendingWrite write, Failure failure) {
+  private void refuseWrite(PendingWrite write, Failure failure) {
     retryFilter.recordAnswer(write);
     if (log.getRequests().findMatches(write.requestId).isEmpty()) {
-      complete(write, new WriteResponse.NotExecuted(failure));
+      completeWrite(write, new WriteResponse.NotExecuted(failure));
     } else {
       completeAsUnknown(write, failure.toException());
     }
   }
 
-  private void complete(PendingWrite write, WriteResponse.Outcome outcome) {
+  private void completeWrite(PendingWrite write, WriteResponse.Outcome outcome) {
     addInFlightBytes(-write.bytes);
     context.pacer.recordCompletion();
-    write.complete(outcome);
+    write.completeWrite(outcome);
   }
 
   private void addInFlightBytes(long bytes) {
@@ -394,7 +396,7 @@ final class WritePipeline {
     context.inFlightWriteBytes += bytes;
   }
 
-  private static boolean exceeds(long usedBytes, long requestedBytes, long limit) {
+  private static boolean exceedsBudget(long usedBytes, long requestedBytes, long limit) {
     return usedBytes > 0 && usedBytes + requestedBytes > limit;
   }
 }

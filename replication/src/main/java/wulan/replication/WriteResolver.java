@@ -129,7 +129,7 @@ final class WriteResolver {
     WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
       // Every later item is rejected too, so that a client's retry keeps their order.
       if (rewrittenBytes > maxRewrittenBytes) {
-        throw WulanException.rejected(
+        throw WulanException.createRejection(
             "the updates before this item rewrite more than "
                 + maxRewrittenBytes
                 + " bytes of one shard; send the item again");
@@ -138,22 +138,23 @@ final class WriteResolver {
       StoredDocument live = latest == null || latest.deleted() ? null : latest;
       return switch (item.action()) {
         case WriteItem.Index(byte[] source) ->
-            write(item, itemIndex, latest, item.routing(), source);
+            resolveWrite(item, itemIndex, latest, item.routing(), source);
         case WriteItem.Create(byte[] source) -> {
           if (live != null) {
             throw createConflict(
                 item, "document already exists (current version [" + live.version() + "])");
           }
-          yield write(item, itemIndex, latest, item.routing(), source);
+          yield resolveWrite(item, itemIndex, latest, item.routing(), source);
         }
-        case WriteItem.Delete _ -> write(item, itemIndex, latest, item.routing(), null);
-        case WriteItem.Update update when live != null -> update(item, itemIndex, update, live);
+        case WriteItem.Delete _ -> resolveWrite(item, itemIndex, latest, item.routing(), null);
+        case WriteItem.Update update when live != null ->
+            resolveUpdate(item, itemIndex, update, live);
         case WriteItem.Update update -> {
           if (update.upsert() == null) {
             throw createFailure(
                 404, "document_missing_exception", "[" + item.id() + "]: document missing");
           }
-          yield write(item, itemIndex, latest, item.routing(), update.upsert());
+          yield resolveWrite(item, itemIndex, latest, item.routing(), update.upsert());
         }
       };
     }
@@ -169,7 +170,7 @@ final class WriteResolver {
       return known;
     }
 
-    private WriteResult update(
+    private WriteResult resolveUpdate(
         WriteItem item, int itemIndex, WriteItem.Update update, StoredDocument live) {
       computeVersion(item, live);
       byte[] source = requireNonNull(live.source());
@@ -179,10 +180,10 @@ final class WriteResolver {
         return createSuccess(item, Kind.NOOP, live);
       }
       String routing = item.routing() != null ? item.routing() : live.routing();
-      return write(item, itemIndex, live, routing, merged != null ? merged : source);
+      return resolveWrite(item, itemIndex, live, routing, merged != null ? merged : source);
     }
 
-    private WriteResult write(
+    private WriteResult resolveWrite(
         WriteItem item,
         int itemIndex,
         @Nullable StoredDocument latest,

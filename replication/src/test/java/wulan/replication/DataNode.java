@@ -27,16 +27,16 @@ final class DataNode {
   DataNode(SimulatedMachine machine, ScriptedMaster master) {
     this.machine = machine;
     this.master = master;
-    start();
+    startNode();
   }
 
-  void start() {
-    start(false);
+  void startNode() {
+    startNode(false);
   }
 
   /** Starts a process and registers it; {@code oldDisk} is the verdict of the master's check. */
-  void start(boolean oldDisk) {
-    runtime = machine.start();
+  void startNode(boolean oldDisk) {
+    runtime = machine.startProcess();
     link = new ScriptedMasterLink(master, runtime);
     try {
       stores = new MemoryStoreProvider(runtime.getDisk());
@@ -55,7 +55,7 @@ final class DataNode {
             true,
             true,
             oldDisk);
-    master.commit(builder -> builder.apply(new StateChange.PutNode(node)));
+    master.commitBatch(builder -> builder.applyChange(new StateChange.PutNode(node)));
   }
 
   NodeId getId() {
@@ -67,16 +67,16 @@ final class DataNode {
   }
 
   void markOnline(boolean online) {
-    master.commit(builder -> markOnline(builder, online));
+    master.commitBatch(builder -> markOnline(builder, online));
   }
 
   void markOnline(StateBuilder builder, boolean online) {
-    builder.apply(
+    builder.applyChange(
         new StateChange.PutNode(builder.getState().getNode(getId()).withStatus(online, 0)));
   }
 
   /** Cuts the power, and lets the master notice. */
-  void crash() {
+  void crashNode() {
     machine.losePower();
     markOnline(false);
   }
@@ -90,7 +90,7 @@ final class DataNode {
   }
 
   /** Returns the source that a search of this copy would see, or null. */
-  String search(String id) {
+  String searchDocument(String id) {
     return ShardFixture.toText(getStore().getSearchableDocuments().get(id));
   }
 }

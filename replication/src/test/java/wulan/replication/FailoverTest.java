@@ -34,7 +34,7 @@ final class FailoverTest {
     first = fixture.nodes.get(0);
     second = fixture.nodes.get(1);
     third = fixture.nodes.get(2);
-    fixture.put("a", "1");
+    fixture.putDocument("a", "1");
   }
 
   /** Scenario 13. */
@@ -43,7 +43,7 @@ final class FailoverTest {
     startShard(2);
     first.link.receivesStates = false;
     first.markOnline(false);
-    fixture.put("a", "2");
+    fixture.putDocument("a", "2");
 
     Reply<WriteResponse.Outcome> stale = fixture.startWrite(first, createIndexItem("a", "stale"));
     fixture.runForMillis(20_000);
@@ -52,9 +52,9 @@ final class FailoverTest {
     assertThat(fixture.findPrimary()).isSameAs(second);
     first.link.receivesStates = true;
     first.markOnline(true);
-    assertThat(fixture.await(stale)).isInstanceOf(WriteResponse.Unknown.class);
+    assertThat(fixture.awaitReply(stale)).isInstanceOf(WriteResponse.Unknown.class);
     fixture.assertConverges(List.of(first, second));
-    assertThat(first.search("a")).isEqualTo("2");
+    assertThat(first.searchDocument("a")).isEqualTo("2");
   }
 
   /** Scenario 14, and: the primary proceeds only after applying the removal. */
@@ -62,7 +62,7 @@ final class FailoverTest {
   void holdsWriteUntilRemovalOfReplicaIsApplied() {
     startShard(2);
     first.link.setConnected(false);
-    fixture.separate(first, second);
+    fixture.partitionNodes(first, second);
     Reply<WriteResponse.Outcome> write = fixture.startWrite(first, createIndexItem("a", "2"));
     fixture.runForMillis(8000);
     assertThat(write.done).isFalse();
@@ -74,7 +74,7 @@ final class FailoverTest {
 
     first.link.receivesStates = true;
     assertThat(
-            ((WriteResult.Success) getResults(fixture.await(write)).getFirst())
+            ((WriteResult.Success) getResults(fixture.awaitReply(write)).getFirst())
                 .successfulCopyCount())
         .isEqualTo(1);
     assertThat(fixture.master.unreachablePeers).containsExactly(second.getId());
@@ -83,7 +83,7 @@ final class FailoverTest {
   @Test
   void keepsUnreachableCopyInSyncWhileNoRequestIsHeldUp() {
     startShard(2);
-    second.crash();
+    second.crashNode();
 
     fixture.runForMillis(60_000);
 
@@ -94,7 +94,7 @@ final class FailoverTest {
   @Test
   void waitsForFailedPrimaryWhenRemovalSharesItsBatch() {
     startShard(2);
-    second.crash();
+    second.crashNode();
     ShardRouting routing = fixture.getRouting();
     ChangeInSyncRequest removal =
         new ChangeInSyncRequest(
@@ -104,55 +104,55 @@ final class FailoverTest {
             List.of(),
             List.of(fixture.getCopy(second).allocationId()));
     first.machine.losePower();
-    fixture.master.commit(
+    fixture.master.commitBatch(
         builder -> {
-          fixture.master.execute(builder, first.runtime.getIdentity(), removal);
+          fixture.master.executeRequest(builder, first.runtime.getIdentity(), removal);
           first.markOnline(builder, false);
         });
 
-    second.start();
+    second.startNode();
     fixture.runForMillis(120_000);
 
     assertThat(fixture.findPrimary()).isNull();
     assertThat(ShardSupervisor.explainMissingPrimary(fixture.master.getState(), SHARD))
         .contains("data-0")
         .doesNotContain("data-1");
-    first.start();
-    assertThat(fixture.get("a")).isEqualTo("1");
+    first.startNode();
+    assertThat(fixture.getDocument("a")).isEqualTo("1");
   }
 
   /** Scenario 16. */
   @Test
   void copiesConvergeAfterSuccessorCrashesDuringResynchronization() {
     startShard(3);
-    fixture.separate(first, second);
+    fixture.partitionNodes(first, second);
     fixture.startWrite(first, createIndexItem("a", "only-on-third"));
     fixture.runForMillis(100);
-    fixture.separate(second, third);
-    first.crash();
+    fixture.partitionNodes(second, third);
+    first.crashNode();
     fixture.runForMillis(100);
     assertThat(fixture.findPrimary()).isSameAs(second);
-    second.crash();
-    fixture.simulation.getNetwork().heal();
+    second.crashNode();
+    fixture.simulation.getNetwork().healPartitions();
 
-    fixture.put("b", "1");
-    first.start();
-    second.start();
+    fixture.putDocument("b", "1");
+    first.startNode();
+    second.startNode();
 
     fixture.assertConverges(fixture.nodes);
-    assertThat(second.search("a")).isEqualTo("only-on-third");
+    assertThat(second.searchDocument("a")).isEqualTo("only-on-third");
   }
 
   @Test
   void newPrimaryCommitsItsTailOnlyAfterTheOtherCopiesHaveIt() {
     startShard(3);
-    fixture.separate(first, third);
-    fixture.separate(second, third);
+    fixture.partitionNodes(first, third);
+    fixture.partitionNodes(second, third);
     fixture.startWrite(first, createIndexItem("a", "only-on-second"));
     fixture.runForMillis(100);
     second.link.sendsRequests = false;
 
-    first.crash();
+    first.crashNode();
     fixture.runForMillis(5000);
 
     assertThat(fixture.findPrimary()).isSameAs(second);
@@ -163,12 +163,12 @@ final class FailoverTest {
   @Test
   void restartedReplicaKeepsWritesAboveItsRememberedCommitPoint() {
     startShard(2);
-    fixture.put("a", "2");
-    second.crash();
-    first.crash();
-    second.start();
+    fixture.putDocument("a", "2");
+    second.crashNode();
+    first.crashNode();
+    second.startNode();
 
-    assertThat(fixture.get("a")).isEqualTo("2");
+    assertThat(fixture.getDocument("a")).isEqualTo("2");
     assertThat(fixture.findPrimary()).isSameAs(second);
   }
 
@@ -179,14 +179,14 @@ final class FailoverTest {
     first.link.sendsRequests = false;
     fixture.addCopy(second, null);
     fixture.waitUntil(first.link::hasPendingRequests);
-    fixture.separate(first, second);
+    fixture.partitionNodes(first, second);
 
     Reply<WriteResponse.Outcome> write = fixture.startWrite(first, createIndexItem("a", "2"));
     fixture.runForMillis(25_000);
     assertThat(write.done).isFalse();
 
     first.link.sendsRequests = true;
-    getResults(fixture.await(write));
+    getResults(fixture.awaitReply(write));
     assertThat(fixture.isActive(second)).isFalse();
   }
 
@@ -196,11 +196,11 @@ final class FailoverTest {
     fixture.addCopy(second, null);
     fixture.waitUntil(() -> fixture.isActive(second));
     MasterRequest addition = fixture.master.executedRequests.getLast();
-    fixture.separate(first, second);
-    fixture.put("a", "2");
+    fixture.partitionNodes(first, second);
+    fixture.putDocument("a", "2");
 
-    fixture.master.commit(
-        builder -> fixture.master.execute(builder, first.runtime.getIdentity(), addition));
+    fixture.master.commitBatch(
+        builder -> fixture.master.executeRequest(builder, first.runtime.getIdentity(), addition));
 
     assertThat(fixture.isActive(second)).isFalse();
   }
@@ -212,8 +212,8 @@ final class FailoverTest {
     first.link.sendsRequests = false;
     fixture.addCopy(second, null);
     fixture.waitUntil(first.link::hasPendingRequests);
-    second.crash();
-    second.start();
+    second.crashNode();
+    second.startNode();
 
     first.link.deliverRequests();
 
@@ -246,14 +246,14 @@ final class FailoverTest {
     first.link.receivesStates = false;
 
     fixture.waitUntil(() -> fixture.findPrimary() == second);
-    fixture.put("a", "2");
+    fixture.putDocument("a", "2");
 
     Reply<WriteResponse.Outcome> stale = fixture.startWrite(first, createIndexItem("a", "stale"));
     fixture.runForMillis(10_000);
     first.link.receivesStates = true;
 
-    assertThat(fixture.await(stale)).isNotInstanceOf(WriteResponse.Completed.class);
-    assertThat(fixture.get("a")).isEqualTo("2");
+    assertThat(fixture.awaitReply(stale)).isNotInstanceOf(WriteResponse.Completed.class);
+    assertThat(fixture.getDocument("a")).isEqualTo("2");
     assertThat(fixture.getCopy(first)).isNull();
   }
 
@@ -261,14 +261,14 @@ final class FailoverTest {
   void nodeThatShutsDownHandsOverItsPrimary() {
     startShard(2);
 
-    fixture.master.commit(
+    fixture.master.commitBatch(
         builder ->
-            builder.apply(
+            builder.applyChange(
                 new StateChange.PutNode(
                     builder.getState().getNode(first.getId()).withShuttingDown())));
     fixture.waitUntil(() -> fixture.findPrimary() == second);
 
-    assertThat(fixture.put("a", "2").successfulCopyCount()).isEqualTo(2);
+    assertThat(fixture.putDocument("a", "2").successfulCopyCount()).isEqualTo(2);
   }
 
   /** Scenario 23. */
@@ -279,17 +279,17 @@ final class FailoverTest {
     WriteItem item = createIndexItem("b", "1");
     List<WriteResult> original =
         getResults(
-            fixture.await(
+            fixture.awaitReply(
                 fixture.startWrite(
                     first,
                     requestId,
                     RefreshPolicy.NONE,
                     fixture.createAttempt(first, 1, -1, item))));
-    fixture.write(createItem("b", new WriteItem.Delete()));
-    first.crash();
+    fixture.writeItems(createItem("b", new WriteItem.Delete()));
+    first.crashNode();
 
     WriteResponse.Outcome retry =
-        fixture.await(
+        fixture.awaitReply(
             fixture.startWrite(
                 second, requestId, RefreshPolicy.NONE, fixture.createAttempt(second, 2, -1, item)));
 
@@ -297,7 +297,7 @@ final class FailoverTest {
         .usingRecursiveComparison()
         .ignoringFields("successfulCopyCount")
         .isEqualTo(original.getFirst());
-    assertThat(fixture.get("b")).isNull();
+    assertThat(fixture.getDocument("b")).isNull();
   }
 
   /** Scenario 23. */
@@ -307,17 +307,17 @@ final class FailoverTest {
     long requestId = fixture.createRequestId();
     long startNanos = fixture.simulation.getNanos();
     WriteItem item = createIndexItem("b", "1");
-    fixture.await(
+    fixture.awaitReply(
         fixture.startWrite(
             first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, -1, item)));
     fixture.runForMillis(70_000);
-    fixture.write(
+    fixture.writeItems(
         IntStream.range(0, 300)
             .mapToObj(i -> createIndexItem("id-" + i, "1"))
             .toArray(WriteItem[]::new));
 
     WriteResponse.Outcome retry =
-        fixture.await(
+        fixture.awaitReply(
             fixture.startWrite(
                 first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, -1, item)));
 
@@ -334,7 +334,7 @@ final class FailoverTest {
     WriteItem item = createItem("a", new WriteItem.Create(toSource("late")));
     assertThat(
             getResults(
-                    fixture.await(
+                    fixture.awaitReply(
                         fixture.startWrite(
                             first,
                             requestId,
@@ -342,13 +342,13 @@ final class FailoverTest {
                             fixture.createAttempt(first, 2, -1, item))))
                 .getFirst())
         .isInstanceOf(WriteResult.Failed.class);
-    fixture.write(createItem("a", new WriteItem.Delete()));
+    fixture.writeItems(createItem("a", new WriteItem.Delete()));
 
-    fixture.await(
+    fixture.awaitReply(
         fixture.startWrite(
             first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, -1, item)));
 
-    assertThat(fixture.get("a")).isNull();
+    assertThat(fixture.getDocument("a")).isNull();
   }
 
   /** Scenario 24, and: an answer that writes nothing waits for the operation it depends on. */
@@ -366,7 +366,7 @@ final class FailoverTest {
 
     assertThat(noop.done).isFalse();
     second.machine.setDiskStalled(false);
-    assertThat(((WriteResult.Success) getResults(fixture.await(noop)).getFirst()).kind())
+    assertThat(((WriteResult.Success) getResults(fixture.awaitReply(noop)).getFirst()).kind())
         .isEqualTo(WriteResult.Kind.NOOP);
   }
 
@@ -375,21 +375,21 @@ final class FailoverTest {
     startShard(2);
     first.link.setConnected(false);
     first.markOnline(false);
-    fixture.write(createItem("a", new WriteItem.Delete()));
+    fixture.writeItems(createItem("a", new WriteItem.Delete()));
 
     Reply<WriteResponse.Outcome> create =
         fixture.startWrite(first, createItem("a", new WriteItem.Create(toSource("2"))));
 
-    assertThat(fixture.await(create)).isInstanceOf(WriteResponse.Unknown.class);
+    assertThat(fixture.awaitReply(create)).isInstanceOf(WriteResponse.Unknown.class);
   }
 
   @Test
   void writeOnBrokenPairWaitsLessThanThreeSeconds() {
     startShard(2);
-    fixture.separate(first, second);
+    fixture.partitionNodes(first, second);
     long startNanos = fixture.simulation.getNanos();
 
-    fixture.put("a", "2");
+    fixture.putDocument("a", "2");
 
     assertThat(fixture.simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(3));
   }

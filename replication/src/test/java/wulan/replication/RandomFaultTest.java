@@ -56,7 +56,7 @@ final class RandomFaultTest {
       }
     }
     fixture.nodes.forEach(this::repairNode);
-    fixture.simulation.getNetwork().heal();
+    fixture.simulation.getNetwork().healPartitions();
     fixture
         .simulation
         .getNetwork()
@@ -68,7 +68,7 @@ final class RandomFaultTest {
     fixture.assertConverges(
         fixture.nodes.stream().filter(node -> fixture.getCopy(node) != null).toList());
     for (int writer = 0; writer < WRITER_COUNT; writer++) {
-      assertThat(parseCount(fixture.get("writer-" + writer)))
+      assertThat(parseCount(fixture.getDocument("writer-" + writer)))
           .isBetween(acknowledgedCounts[writer], acknowledgedCounts[writer] + 1);
     }
   }
@@ -79,8 +79,8 @@ final class RandomFaultTest {
       return;
     }
     switch (random.nextInt(11)) {
-      case 0 -> node.crash();
-      case 1 -> node.machine.kill();
+      case 0 -> node.crashNode();
+      case 1 -> node.machine.killProcess();
       case 2 -> node.machine.setPaused(true);
       case 3 -> node.markOnline(false);
       case 4 -> node.link.setConnected(false);
@@ -103,7 +103,7 @@ final class RandomFaultTest {
         }
       }
       case 9 -> node.machine.getDisk().setFull(true);
-      default -> fixture.simulation.getNetwork().heal();
+      default -> fixture.simulation.getNetwork().healPartitions();
     }
   }
 
@@ -115,7 +115,7 @@ final class RandomFaultTest {
       node.link.setConnected(true);
       node.markOnline(true);
     } else {
-      node.start();
+      node.startNode();
     }
   }
 
@@ -124,13 +124,13 @@ final class RandomFaultTest {
       int writer, long requestId, int attempt, long knownCommitPoint, long startNanos) {
     DataNode node = chooseNode();
     if (node == null) {
-      schedule(() -> startWrite(writer, requestId, attempt, knownCommitPoint, startNanos));
+      scheduleAction(() -> startWrite(writer, requestId, attempt, knownCommitPoint, startNanos));
       return;
     }
     long count = acknowledgedCounts[writer] + 1;
     WriteItem item =
         ShardFixture.createIndexItem("writer-" + writer, count + " " + "x".repeat(2000));
-    whenDone(
+    addCompletionHandler(
         fixture.startWrite(
             node,
             requestId,
@@ -162,7 +162,7 @@ final class RandomFaultTest {
   private void resolveUnknownOutcome(int writer, long count) {
     DataNode node = chooseNode();
     if (node == null) {
-      schedule(() -> resolveUnknownOutcome(writer, count));
+      scheduleAction(() -> resolveUnknownOutcome(writer, count));
       return;
     }
     WriteItem item =
@@ -171,7 +171,7 @@ final class RandomFaultTest {
             null,
             new WriteItem.Index(ShardFixture.toSource(count + " ")),
             new WriteItem.ExternalVersion(count, true));
-    whenDone(
+    addCompletionHandler(
         fixture.startWrite(node, item),
         outcome -> {
           if (outcome instanceof WriteResponse.Completed(List<WriteResult> results)) {
@@ -187,11 +187,11 @@ final class RandomFaultTest {
   private void startGet() {
     DataNode node = chooseNode();
     if (node == null) {
-      schedule(this::startGet);
+      scheduleAction(this::startGet);
       return;
     }
     long minCount = acknowledgedCounts[0];
-    whenDone(
+    addCompletionHandler(
         fixture.startGet(node, "writer-0"),
         outcome -> {
           if (outcome instanceof GetResponse.Completed(List<StoredDocument> documents)) {
@@ -205,11 +205,11 @@ final class RandomFaultTest {
   private void startRefresh() {
     DataNode node = chooseNode();
     if (node == null) {
-      schedule(this::startRefresh);
+      scheduleAction(this::startRefresh);
       return;
     }
     long[] counts = acknowledgedCounts.clone();
-    whenDone(
+    addCompletionHandler(
         fixture.startMaintenance(node, new MaintenanceRequest.Refresh()),
         outcome -> {
           if (outcome != null && outcome.failure() == null) {
@@ -224,7 +224,7 @@ final class RandomFaultTest {
     for (DataNode node : fixture.nodes) {
       if (node.machine.isRunning() && node.isReadable()) {
         for (int writer = 0; writer < WRITER_COUNT; writer++) {
-          assertThat(parseCount(node.search("writer-" + writer)))
+          assertThat(parseCount(node.searchDocument("writer-" + writer)))
               .isGreaterThanOrEqualTo(refreshedCounts[writer]);
         }
       }
@@ -239,12 +239,12 @@ final class RandomFaultTest {
   }
 
   /** Passes on the outcome, or null if there is none within two seconds. */
-  private <T> void whenDone(ShardFixture.Reply<T> reply, Consumer<T> action) {
+  private <T> void addCompletionHandler(ShardFixture.Reply<T> reply, Consumer<T> action) {
     pollReply(reply, fixture.simulation.getNanos() + Nanos.ofSeconds(2), action);
   }
 
   private <T> void pollReply(ShardFixture.Reply<T> reply, long deadlineNanos, Consumer<T> action) {
-    schedule(
+    scheduleAction(
         () -> {
           if (reply.done || fixture.simulation.getNanos() > deadlineNanos) {
             action.accept(reply.value);
@@ -254,9 +254,9 @@ final class RandomFaultTest {
         });
   }
 
-  private void schedule(Runnable action) {
+  private void scheduleAction(Runnable action) {
     if (!stopping) {
-      fixture.simulation.schedule(random.nextLong(Nanos.ofMillis(60)), action);
+      fixture.simulation.scheduleEvent(random.nextLong(Nanos.ofMillis(60)), action);
     }
   }
 

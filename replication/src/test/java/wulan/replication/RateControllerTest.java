@@ -17,7 +17,7 @@ final class RateControllerTest {
   @BeforeEach
   void learnBaseline() {
     for (int window = 0; window < 50; window++) {
-      controller.update(500, BASELINE_NANOS, 0);
+      controller.updateRate(500, BASELINE_NANOS, 0);
     }
   }
 
@@ -26,7 +26,7 @@ final class RateControllerTest {
     List<Long> rates = new ArrayList<>();
     for (int window = 0; window < 300; window++) {
       long rate = controller.getBytesPerSecond();
-      controller.update(500, rate > 200 * MEGABYTE ? 3 * BASELINE_NANOS : BASELINE_NANOS, rate);
+      controller.updateRate(500, rate > 200 * MEGABYTE ? 3 * BASELINE_NANOS : BASELINE_NANOS, rate);
       rates.add(rate / MEGABYTE);
     }
 
@@ -36,11 +36,11 @@ final class RateControllerTest {
   @Test
   void earlierOverloadDoesNotRaiseTheBaseline() {
     for (int window = 0; window < 5; window++) {
-      controller.update(500, 500 * BASELINE_NANOS, 0);
+      controller.updateRate(500, 500 * BASELINE_NANOS, 0);
     }
     long rate = controller.getBytesPerSecond();
 
-    controller.update(500, 2 * BASELINE_NANOS, rate);
+    controller.updateRate(500, 2 * BASELINE_NANOS, rate);
 
     assertThat(controller.getBytesPerSecond()).isLessThan(rate);
   }
@@ -49,7 +49,7 @@ final class RateControllerTest {
   void neverFallsBelowTheFloorAndAdaptsToAHigherLoad() {
     long lowestRate = Long.MAX_VALUE;
     for (int window = 0; window < 100; window++) {
-      controller.update(500, 2 * BASELINE_NANOS, controller.getBytesPerSecond());
+      controller.updateRate(500, 2 * BASELINE_NANOS, controller.getBytesPerSecond());
       lowestRate = Math.min(lowestRate, controller.getBytesPerSecond());
     }
 
@@ -60,7 +60,7 @@ final class RateControllerTest {
   @Test
   void withoutSearchesFollowsWhatTheDisksAchieve() {
     for (int window = 0; window < 20; window++) {
-      controller.update(0, 0, Math.min(500 * MEGABYTE, controller.getBytesPerSecond()));
+      controller.updateRate(0, 0, Math.min(500 * MEGABYTE, controller.getBytesPerSecond()));
     }
 
     assertThat(controller.getBytesPerSecond()).isEqualTo(1000 * MEGABYTE);

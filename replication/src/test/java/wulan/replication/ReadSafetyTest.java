@@ -23,17 +23,18 @@ final class ReadSafetyTest {
 
   @BeforeEach
   void writeDocument() {
-    fixture.put("a", "1");
-    fixture.refresh();
+    fixture.putDocument("a", "1");
+    fixture.refreshShard();
   }
 
   /** Scenario 25. */
   @Test
   void isolatedPrimaryNeverAnswersGetWithOlderValue() {
     isolateFirstNode();
-    fixture.put("a", "2");
+    fixture.putDocument("a", "2");
 
-    assertThat(fixture.await(fixture.startGet(first, "a"))).isInstanceOf(GetResponse.Failed.class);
+    assertThat(fixture.awaitReply(fixture.startGet(first, "a")))
+        .isInstanceOf(GetResponse.Failed.class);
   }
 
   /** Scenario 25. */
@@ -53,64 +54,64 @@ final class ReadSafetyTest {
                 });
     fixture.startGet(first, "a");
     fixture.runForMillis(100);
-    pauseAtAck.cancel();
+    pauseAtAck.cancelTask();
     first.markOnline(false);
-    fixture.put("a", "2");
+    fixture.putDocument("a", "2");
 
     Reply<GetResponse.Outcome> get = fixture.startGet(first, "a");
     fixture.runForMillis(100);
     first.machine.setPaused(false);
 
-    assertThat(fixture.await(get)).isInstanceOf(GetResponse.Failed.class);
+    assertThat(fixture.awaitReply(get)).isInstanceOf(GetResponse.Failed.class);
   }
 
   /** Scenario 26. */
   @Test
   void neitherGetNorSearchSeesWriteThatFailoverDiscards() {
     first.link.setConnected(false);
-    fixture.separate(first, second);
+    fixture.partitionNodes(first, second);
     fixture.startWrite(first, createIndexItem("a", "discarded"));
     fixture.runForMillis(100);
     Reply<GetResponse.Outcome> get = fixture.startGet(first, "a");
     fixture.runForMillis(2000);
-    assertThat(first.search("a")).isEqualTo("1");
+    assertThat(first.searchDocument("a")).isEqualTo("1");
 
     first.markOnline(false);
     first.link.receivesStates = true;
 
-    assertThat(fixture.await(get)).isInstanceOf(GetResponse.Failed.class);
-    assertThat(fixture.get("a")).isEqualTo("1");
+    assertThat(fixture.awaitReply(get)).isInstanceOf(GetResponse.Failed.class);
+    assertThat(fixture.getDocument("a")).isEqualTo("1");
   }
 
   /** Scenario 27, and: after a removal, a refresh waits for the removed copy's lease. */
   @Test
   void removedReplicaIsUnreadableWhenRefreshCompletes() {
     second.link.setConnected(false);
-    fixture.separate(first, second);
+    fixture.partitionNodes(first, second);
     second.markOnline(false);
-    fixture.write(createItem("a", new WriteItem.Delete()));
+    fixture.writeItems(createItem("a", new WriteItem.Delete()));
     assertThat(second.isReadable()).as("writes do not wait for the lease").isTrue();
 
-    fixture.refresh();
+    fixture.refreshShard();
 
     assertThat(second.isReadable()).isFalse();
-    assertThat(first.search("a")).isNull();
+    assertThat(first.searchDocument("a")).isNull();
   }
 
   @Test
   void deposedPrimaryWithSlowClockIsUnreadableWhenRefreshCompletes() {
-    first.crash();
+    first.crashNode();
     first.machine.setClockRate(0.91);
-    first.start();
+    first.startNode();
     fixture.waitUntil(() -> fixture.isActive(first));
-    second.crash();
-    second.start();
+    second.crashNode();
+    second.startNode();
     fixture.assertConverges(List.of(first, second));
     isolateFirstNode();
-    fixture.put("a", "2");
+    fixture.putDocument("a", "2");
     assertThat(first.isReadable()).isTrue();
 
-    fixture.refresh();
+    fixture.refreshShard();
 
     assertThat(first.isReadable()).isFalse();
   }
@@ -130,8 +131,8 @@ final class ReadSafetyTest {
             });
     fixture.runForMillis(2100);
     second.markOnline(false);
-    fixture.put("a", "2");
-    fixture.refresh();
+    fixture.putDocument("a", "2");
+    fixture.refreshShard();
 
     second.machine.setPaused(false);
     fixture.runForMillis(10);
@@ -142,11 +143,11 @@ final class ReadSafetyTest {
   @Test
   void stalePrimaryCompletesNoRefresh() {
     isolateFirstNode();
-    fixture.put("a", "2");
+    fixture.putDocument("a", "2");
 
     assertThat(
             fixture
-                .await(fixture.startMaintenance(first, new MaintenanceRequest.Refresh()))
+                .awaitReply(fixture.startMaintenance(first, new MaintenanceRequest.Refresh()))
                 .failure())
         .isNotNull();
   }
@@ -155,22 +156,22 @@ final class ReadSafetyTest {
   @Test
   void recoveredCopyIsReadableOnlyPastEarlierRefreshes() {
     DataNode third = fixture.nodes.get(2);
-    fixture.put("a", "2");
+    fixture.putDocument("a", "2");
     fixture.addCopy(third, null);
     Reply<MaintenanceResponse.Outcome> overlapping =
         fixture.startMaintenance(first, new MaintenanceRequest.Refresh());
-    fixture.refresh();
+    fixture.refreshShard();
 
     fixture.waitUntil(third::isReadable);
 
-    assertThat(fixture.await(overlapping).failure()).isNull();
-    assertThat(fixture.nodes).allMatch(node -> node.search("a").equals("2"));
+    assertThat(fixture.awaitReply(overlapping).failure()).isNull();
+    assertThat(fixture.nodes).allMatch(node -> node.searchDocument("a").equals("2"));
   }
 
   @Test
   void searchedShardStaysReadableThroughFailover() {
     first.machine.setPaused(true);
-    fixture.simulation.schedule(Nanos.ofMillis(1800), () -> first.markOnline(false));
+    fixture.simulation.scheduleEvent(Nanos.ofMillis(1800), () -> first.markOnline(false));
 
     for (int step = 0; step < 200; step++) {
       fixture.runForMillis(50);
@@ -180,7 +181,7 @@ final class ReadSafetyTest {
 
   private void isolateFirstNode() {
     first.link.setConnected(false);
-    fixture.separate(first, second);
+    fixture.partitionNodes(first, second);
     first.markOnline(false);
   }
 }

@@ -43,15 +43,15 @@ final class RecoveryTest {
 
   @BeforeEach
   void writeDocument() {
-    fixture.put("a", "1");
+    fixture.putDocument("a", "1");
   }
 
   @Test
   void returningCopyCatchesUpFromTheWal() {
-    second.crash();
-    fixture.put("a", "2");
+    second.crashNode();
+    fixture.putDocument("a", "2");
     fixture.runForMillis(2000);
-    second.start();
+    second.startNode();
 
     fixture.assertConverges(List.of(first, second));
     assertThat(fixture.getStats(second).recovery()).isNull();
@@ -59,9 +59,9 @@ final class RecoveryTest {
 
   @Test
   void copyBehindTheWalCopiesFiles() {
-    second.crash();
+    second.crashNode();
     fixture.rollOverWal();
-    second.start();
+    second.startNode();
 
     fixture.assertConverges(List.of(first, second));
     assertThat(fixture.getStats(second).recovery().copiedBytes()).isGreaterThan(1_000_000);
@@ -87,13 +87,13 @@ final class RecoveryTest {
       }
       second.machine.losePower();
       first.machine.getDisk().losePower(fixture.simulation.getRandom());
-      fixture.master.commit(
+      fixture.master.commitBatch(
           builder -> List.of(first, second).forEach(node -> node.markOnline(builder, false)));
-      first.start();
-      second.start();
+      first.startNode();
+      second.startNode();
 
       for (String id : acknowledged) {
-        assertThat(fixture.get(id)).startsWith(operationCount + "x");
+        assertThat(fixture.getDocument(id)).startsWith(operationCount + "x");
       }
       fixture.assertConverges(List.of(first, second));
     }
@@ -111,40 +111,40 @@ final class RecoveryTest {
     assertThat(second.machine.getHaltReason()).contains("fsync");
     assertThat(write.done).isFalse();
     first.link.setConnected(true);
-    second.start();
+    second.startNode();
     fixture.assertConverges(List.of(first, second));
   }
 
   /** Scenario 32. */
   @Test
   void lastCopyWithFullDiskKeepsItsWrites() {
-    second.crash();
-    fixture.put("a", "2");
+    second.crashNode();
+    fixture.putDocument("a", "2");
     first.machine.getDisk().setFull(true);
     assertThat(
             fixture
-                .await(fixture.startMaintenance(first, new MaintenanceRequest.Flush()))
+                .awaitReply(fixture.startMaintenance(first, new MaintenanceRequest.Flush()))
                 .failure())
         .isNotNull();
     fixture.runForMillis(20_000);
 
     first.machine.getDisk().setFull(false);
 
-    assertThat(fixture.get("a")).isEqualTo("2");
-    fixture.flush(first);
+    assertThat(fixture.getDocument("a")).isEqualTo("2");
+    fixture.flushCopy(first);
   }
 
   /** Scenario 32. */
   @Test
   void primaryWithFailedStoreIsReplaced() {
     first.getStore().startFailing();
-    fixture.put("a", "2");
+    fixture.putDocument("a", "2");
 
     fixture.waitUntil(() -> fixture.getCopy(first) == null);
     fixture.addCopy(first, null);
 
     fixture.assertConverges(List.of(first, second));
-    assertThat(first.search("a")).isEqualTo("2");
+    assertThat(first.searchDocument("a")).isEqualTo("2");
   }
 
   /** Scenario 33. */
@@ -167,8 +167,8 @@ final class RecoveryTest {
     fixture.waitUntil(() -> chunkCount.get() > 18);
     assertThat(fixture.isActive(third)).isFalse();
 
-    first.crash();
-    fixture.put("a", "2");
+    first.crashNode();
+    fixture.putDocument("a", "2");
 
     fixture.assertConverges(List.of(second, third));
   }
@@ -179,8 +179,8 @@ final class RecoveryTest {
     Settings settings =
         new Settings(
             new TreeMap<>(Map.of("indices.recovery.max_bytes_per_sec", TextNode.valueOf("256kb"))));
-    fixture.master.commit(
-        builder -> builder.apply(new StateChange.PutSettings(settings, Settings.EMPTY)));
+    fixture.master.commitBatch(
+        builder -> builder.applyChange(new StateChange.PutSettings(settings, Settings.EMPTY)));
     fixture.rollOverWal();
 
     fixture.addCopy(third, null);
@@ -199,10 +199,10 @@ final class RecoveryTest {
     fixture.createIndex(otherShard, List.of(second));
     fixture.runForMillis(100);
     second.machine.setDiskStalled(true);
-    fixture.master.commit(
-        builder -> builder.apply(new StateChange.RemoveIndex(otherShard.index())));
+    fixture.master.commitBatch(
+        builder -> builder.applyChange(new StateChange.RemoveIndex(otherShard.index())));
 
-    first.crash();
+    first.crashNode();
     fixture.runForMillis(100);
 
     assertThat(second.stores.findStore(otherShard)).as("still closing").isNotNull();
@@ -217,7 +217,7 @@ final class RecoveryTest {
     fixture.createIndex(otherShard, List.of(first));
     fixture.runForMillis(100);
     first.link.setConnected(false);
-    fixture.separate(first, second);
+    fixture.partitionNodes(first, second);
     fixture.startWrite(first, createIndexItem("a", "uncommitted"));
 
     for (int i = 0; i < 60; i++) {
@@ -225,7 +225,7 @@ final class RecoveryTest {
           new WriteRequest.Shard(
               otherShard, 1, 1, false, -1, List.of(createIndexItem("b", "x".repeat(40_000))));
       getResults(
-          fixture.await(
+          fixture.awaitReply(
               fixture.startWrite(first, fixture.createRequestId(), RefreshPolicy.NONE, attempt)));
       fixture.runForMillis(300);
     }
@@ -233,30 +233,30 @@ final class RecoveryTest {
     assertThat(first.service.getStats().walSegmentCount())
         .isLessThanOrEqualTo(DataNode.OPTIONS.retainedSegmentCount() + 1);
     restartAll();
-    assertThat(fixture.get("a")).isEqualTo("uncommitted");
+    assertThat(fixture.getDocument("a")).isEqualTo("uncommitted");
   }
 
   @Test
   void restartWaitsForAllCopiesAndPromotesTheLongestLog() {
-    fixture.separate(first, second);
+    fixture.partitionNodes(first, second);
     fixture.startWrite(first, createIndexItem("a", "2"));
     fixture.runForMillis(100);
     crashAll();
-    fixture.simulation.getNetwork().heal();
-    second.start();
+    fixture.simulation.getNetwork().healPartitions();
+    second.startNode();
     fixture.runForMillis(25_000);
     assertThat(fixture.findPrimary()).isNull();
 
-    first.start();
+    first.startNode();
 
-    assertThat(fixture.get("a")).isEqualTo("2");
+    assertThat(fixture.getDocument("a")).isEqualTo("2");
   }
 
   @Test
   void restartedCopyNeitherServesNorConfirms() {
     first.link.setConnected(false);
-    second.machine.kill();
-    second.start();
+    second.machine.killProcess();
+    second.startNode();
 
     Reply<GetResponse.Outcome> get = fixture.startGet(first, "a");
     fixture.runForMillis(10_000);
@@ -267,66 +267,66 @@ final class RecoveryTest {
 
   @Test
   void oldDiskIsNeverPromoted() {
-    SimulatedDisk backup = second.machine.getDisk().copy();
-    fixture.put("a", "2");
+    SimulatedDisk backup = second.machine.getDisk().copyDisk();
+    fixture.putDocument("a", "2");
     crashAll();
     second.machine.replaceDisk(backup);
-    second.start(true);
+    second.startNode(true);
     fixture.runForMillis(120_000);
     assertThat(fixture.findPrimary()).isNull();
 
-    first.start();
+    first.startNode();
 
     fixture.assertConverges(List.of(first, second));
-    assertThat(second.search("a")).isEqualTo("2");
+    assertThat(second.searchDocument("a")).isEqualTo("2");
   }
 
   @Test
   void lateCopyThatHoldsMoreIsKeptAndReported() {
-    SimulatedDisk backup = second.machine.getDisk().copy();
-    fixture.put("a", "2");
-    fixture.flush(first);
+    SimulatedDisk backup = second.machine.getDisk().copyDisk();
+    fixture.putDocument("a", "2");
+    fixture.flushCopy(first);
     crashAll();
     second.machine.replaceDisk(backup);
-    second.start(false);
-    fixture.put("b", "1");
+    second.startNode(false);
+    fixture.putDocument("b", "1");
 
-    first.start();
+    first.startNode();
     fixture.runForMillis(30_000);
 
     assertThat(fixture.isActive(first)).isFalse();
     assertThat(fixture.getStats(first).phase()).isEqualTo(CopyStats.Phase.FAILED);
-    assertThat(first.search("a")).isEqualTo("2");
+    assertThat(first.searchDocument("a")).isEqualTo("2");
   }
 
   /** Scenario 20. */
   @Test
   void lastCopyOnEmptyDiskLeavesShardUnavailableUntilOverride() {
-    second.crash();
-    fixture.put("a", "2");
-    first.crash();
+    second.crashNode();
+    fixture.putDocument("a", "2");
+    first.crashNode();
     first.machine.replaceDisk(new SimulatedDisk());
-    first.start();
-    second.start();
+    first.startNode();
+    second.startNode();
     fixture.runForMillis(120_000);
     assertThat(fixture.findPrimary()).isNull();
 
     acceptDataLoss(second);
 
-    assertThat(fixture.get("a")).isEqualTo("1");
+    assertThat(fixture.getDocument("a")).isEqualTo("1");
   }
 
   /** Scenario 20. */
   @Test
   void lastCopyWithoutItsStoreIsNeverPromoted() throws IOException {
-    second.crash();
+    second.crashNode();
     fixture.rollOverWal();
-    fixture.flush(first);
+    fixture.flushCopy(first);
     fixture.rollOverWal();
-    first.crash();
+    first.crashNode();
     first.machine.getDisk().getRoot().openDirectory("stores").deleteFile(SHARD.toString());
 
-    first.start();
+    first.startNode();
     fixture.runForMillis(120_000);
 
     assertThat(fixture.findPrimary()).isNull();
@@ -336,15 +336,15 @@ final class RecoveryTest {
 
   @Test
   void corruptLastCopyIsUnavailableUntilOverrideDiscardsIt() throws IOException {
-    second.crash();
-    fixture.put("a", "2");
-    fixture.flush(first);
+    second.crashNode();
+    fixture.putDocument("a", "2");
+    fixture.flushCopy(first);
     try (DiskFile file =
         first.machine.getDisk().getRoot().openDirectory("stores").openFile(SHARD.toString())) {
-      file.truncate(12);
+      file.truncateFile(12);
     }
     first.getStore().startFailing();
-    fixture.put("a", "3");
+    fixture.putDocument("a", "3");
     fixture.runForMillis(60_000);
     assertThat(fixture.findPrimary()).isNull();
     assertThat(ShardSupervisor.explainMissingPrimary(fixture.master.getState(), SHARD))
@@ -352,59 +352,59 @@ final class RecoveryTest {
 
     acceptDataLoss(first);
 
-    assertThat(fixture.put("b", "1").seqNo()).isZero();
+    assertThat(fixture.putDocument("b", "1").seqNo()).isZero();
   }
 
   @Test
   void overrideRebuildsCopiesOfTheAbandonedHistory() {
-    second.crash();
-    fixture.put("a", "2");
-    fixture.flush(first);
-    first.crash();
-    second.start();
+    second.crashNode();
+    fixture.putDocument("a", "2");
+    fixture.flushCopy(first);
+    first.crashNode();
+    second.startNode();
     acceptDataLoss(second);
-    fixture.put("b", "1");
+    fixture.putDocument("b", "1");
 
-    first.start();
+    first.startNode();
     fixture.addCopy(first, null);
 
     fixture.assertConverges(List.of(first, second));
-    assertThat(first.search("a")).isEqualTo("1");
+    assertThat(first.searchDocument("a")).isEqualTo("1");
   }
 
   @Test
   void copyWithCorruptWalIsNeverPromoted() throws IOException {
-    fixture.put("b", "2");
-    fixture.put("c", "3");
+    fixture.putDocument("b", "2");
+    fixture.putDocument("c", "3");
     crashAll();
     Disk wal = first.machine.getDisk().getRoot().openDirectory("wal");
     try (DiskFile segment = wal.openFile(wal.listFiles().getFirst())) {
-      segment.write(4096 + 50, ByteBuffer.wrap(new byte[] {1, 2, 3, 4}));
-      segment.sync();
+      segment.writeBytes(4096 + 50, ByteBuffer.wrap(new byte[] {1, 2, 3, 4}));
+      segment.syncFile();
     }
-    first.start();
+    first.startNode();
     fixture.runForMillis(120_000);
     assertThat(fixture.findPrimary()).isNull();
 
-    second.start();
+    second.startNode();
 
     fixture.assertConverges(List.of(first, second));
-    assertThat(first.search("b")).isEqualTo("2");
-    second.crash();
-    first.crash();
-    first.start();
-    assertThat(fixture.get("b")).isEqualTo("2");
+    assertThat(first.searchDocument("b")).isEqualTo("2");
+    second.crashNode();
+    first.crashNode();
+    first.startNode();
+    assertThat(fixture.getDocument("b")).isEqualTo("2");
   }
 
   @Test
   void filesAreDeletedOnlyOnceTheReplacementIsInSync() throws IOException {
-    fixture.flush(first);
+    fixture.flushCopy(first);
     fixture.runForMillis(200);
-    fixture.flush(second);
+    fixture.flushCopy(second);
     long allocationId = fixture.getCopy(second).allocationId();
-    fixture.master.commit(
+    fixture.master.commitBatch(
         builder ->
-            builder.apply(
+            builder.applyChange(
                 new StateChange.PutShard(
                     SHARD,
                     ShardSupervisor.retireCopy(
@@ -422,21 +422,21 @@ final class RecoveryTest {
   private void crashAll() {
     first.machine.losePower();
     second.machine.losePower();
-    fixture.master.commit(
+    fixture.master.commitBatch(
         builder -> List.of(first, second).forEach(node -> node.markOnline(builder, false)));
   }
 
   private void restartAll() {
     crashAll();
-    fixture.simulation.getNetwork().heal();
-    first.start();
-    second.start();
+    fixture.simulation.getNetwork().healPartitions();
+    first.startNode();
+    second.startNode();
   }
 
   private void acceptDataLoss(DataNode node) {
-    fixture.master.commit(
+    fixture.master.commitBatch(
         builder ->
-            fixture.master.execute(
+            fixture.master.executeRequest(
                 builder,
                 node.runtime.getIdentity(),
                 new AcceptDataLossRequest(SHARD, node.getId())));

@@ -37,8 +37,8 @@ final class ScriptedMaster implements MasterContext {
   final List<NodeId> unreachablePeers = new ArrayList<>();
 
   ScriptedMaster(Simulation simulation) {
-    scheduler = simulation.addMachine("master").start().getLane(Lane.Kind.STATE).scheduler();
-    scheduler.scheduleRepeating(Nanos.ofMillis(100), () -> commit(_ -> {}));
+    scheduler = simulation.addMachine("master").startProcess().getLane(Lane.Kind.STATE).scheduler();
+    scheduler.scheduleRepeating(Nanos.ofMillis(100), () -> commitBatch(_ -> {}));
   }
 
   ClusterState getState() {
@@ -54,22 +54,23 @@ final class ScriptedMaster implements MasterContext {
   }
 
   /** Commits one batch. */
-  void commit(Consumer<StateBuilder> batch) {
+  void commitBatch(Consumer<StateBuilder> batch) {
     ClusterState state = getState();
     StateBuilder builder = new StateBuilder(state);
     batch.accept(builder);
-    supervisor.reconcile(builder);
+    supervisor.reconcileState(builder);
     if (!builder.getChanges().isEmpty()) {
       deltas.add(builder.getChanges());
       states.add(
-          state.apply(new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges())));
+          state.applyDelta(
+              new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges())));
     }
   }
 
-  void execute(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+  void executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
     executedRequests.add(request);
     if (request instanceof PutMappingRequest(List<IndexUuid> indices, JsonNode patch)) {
-      builder.apply(new StateChange.MergeMapping(indices.getFirst(), patch));
+      builder.applyChange(new StateChange.MergeMapping(indices.getFirst(), patch));
     } else {
       supervisor.executeRequest(builder, sender, request);
     }

@@ -41,7 +41,7 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
     this.master = master;
     this.identity = runtime.getIdentity();
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
-    scheduler.scheduleRepeating(POLL_NANOS, this::poll);
+    scheduler.scheduleRepeating(POLL_NANOS, this::pollMaster);
   }
 
   void setConnected(boolean connected) {
@@ -72,7 +72,7 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   @Override
   public void awaitState(
       Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback) {
-    waiters.await(
+    waiters.awaitCondition(
         () -> condition.test(state),
         scheduler.getNanos() + timeoutNanos,
         callback.onResult(_ -> callback.onSuccess(state)));
@@ -84,7 +84,7 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   }
 
   @Override
-  public void submit(
+  public void submitRequest(
       MasterRequest request,
       Completion completion,
       long timeoutNanos,
@@ -94,7 +94,7 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
     pendingRequests.add(
         () -> {
           try {
-            master.commit(builder -> master.execute(builder, identity, request));
+            master.commitBatch(builder -> master.executeRequest(builder, identity, request));
           } catch (WulanException failure) {
             refusal.set(failure);
           }
@@ -120,12 +120,12 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   }
 
   @Override
-  public <R extends Message> void query(
+  public <R extends Message> void queryMaster(
       Request<R> request, long timeoutNanos, Callback<R> callback) {
     throw new AssertionError("unexpected query " + request);
   }
 
-  private void poll() {
+  private void pollMaster() {
     if (sendsRequests) {
       deliverRequests();
     }

@@ -63,7 +63,7 @@ final class ShardFixture {
   ShardFixture(long seed, int copyCount) {
     simulation = new Simulation(seed);
     master = new ScriptedMaster(simulation);
-    client = simulation.addMachine("client").start().getLane(Lane.Kind.DATA).rpc();
+    client = simulation.addMachine("client").startProcess().getLane(Lane.Kind.DATA).rpc();
     for (int i = 0; i < 3; i++) {
       nodes.add(new DataNode(simulation.addMachine("data-" + i), master));
     }
@@ -74,7 +74,8 @@ final class ShardFixture {
 
   void createIndex(ShardId shardId, List<DataNode> holders) {
     Mapping mapping =
-        Mapping.EMPTY.merge(Json.parse(toBytes("{'properties':{'value':{'type':'keyword'}}}")));
+        Mapping.EMPTY.mergePatch(
+            Json.parseJson(toBytes("{'properties':{'value':{'type':'keyword'}}}")));
     IndexMetadata index =
         new IndexMetadata(
             shardId.index(),
@@ -86,10 +87,10 @@ final class ShardFixture {
             new TreeMap<>());
     List<ShardCopy> copies =
         holders.stream().map(node -> new ShardCopy(nextId++, node.getId(), 0, 0)).toList();
-    master.commit(
+    master.commitBatch(
         builder -> {
-          builder.apply(new StateChange.PutIndex(index));
-          builder.apply(
+          builder.applyChange(new StateChange.PutIndex(index));
+          builder.applyChange(
               new StateChange.PutShard(shardId, ShardRouting.UNASSIGNED.withCopies(copies)));
         });
   }
@@ -100,8 +101,9 @@ final class ShardFixture {
     copies.add(
         new ShardCopy(
             nextId++, node.getId(), 0, replaced == null ? 0 : getCopy(replaced).allocationId()));
-    master.commit(
-        builder -> builder.apply(new StateChange.PutShard(SHARD, getRouting().withCopies(copies))));
+    master.commitBatch(
+        builder ->
+            builder.applyChange(new StateChange.PutShard(SHARD, getRouting().withCopies(copies))));
   }
 
   ShardRouting getRouting() {
@@ -136,13 +138,15 @@ final class ShardFixture {
     simulation.runFor(Nanos.ofMillis(millis));
   }
 
-  <T> T await(Reply<T> reply) {
+  <T> T awaitReply(Reply<T> reply) {
     waitUntil(() -> reply.done);
     return reply.value;
   }
 
-  void separate(DataNode first, DataNode second) {
-    simulation.getNetwork().partition(List.of(first.getAddress()), List.of(second.getAddress()));
+  void partitionNodes(DataNode first, DataNode second) {
+    simulation
+        .getNetwork()
+        .partitionNetwork(List.of(first.getAddress()), List.of(second.getAddress()));
   }
 
   /** Loses the messages of {@code type} that are sent to {@code destination}, until cancelled. */
@@ -177,33 +181,33 @@ final class ShardFixture {
 
   Reply<WriteResponse.Outcome> startWrite(
       DataNode node, long requestId, RefreshPolicy refresh, WriteRequest.Shard shard) {
-    return call(
+    return callNode(
         node,
         new WriteRequest(
             requestId, getKnownState(node).version(), TIMEOUT_NANOS, refresh, List.of(shard)),
         response -> response.shards().getFirst());
   }
 
-  List<WriteResult> write(WriteItem... items) {
+  List<WriteResult> writeItems(WriteItem... items) {
     waitUntil(() -> findPrimary() != null);
-    return getResults(await(startWrite(findPrimary(), items)));
+    return getResults(awaitReply(startWrite(findPrimary(), items)));
   }
 
   /** Indexes a document, and expects the acknowledgement. */
-  WriteResult.Success put(String id, String value) {
-    return (WriteResult.Success) write(createIndexItem(id, value)).getFirst();
+  WriteResult.Success putDocument(String id, String value) {
+    return (WriteResult.Success) writeItems(createIndexItem(id, value)).getFirst();
   }
 
   /** Writes enough to make the WAL release its oldest segments. */
   void rollOverWal() {
     for (int i = 0; i < 40; i++) {
-      put("filler-" + i, "x".repeat(40_000));
+      putDocument("filler-" + i, "x".repeat(40_000));
       runForMillis(100);
     }
   }
 
   Reply<GetResponse.Outcome> startGet(DataNode node, String id) {
-    return call(
+    return callNode(
         node,
         new GetRequest(
             getKnownState(node).version(),
@@ -213,33 +217,35 @@ final class ShardFixture {
   }
 
   /** Returns the {@code value} field of the document on the primary, or null. */
-  String get(String id) {
+  String getDocument(String id) {
     waitUntil(() -> findPrimary() != null);
     return toText(
-        ((GetResponse.Completed) await(startGet(findPrimary(), id))).documents().getFirst());
+        ((GetResponse.Completed) awaitReply(startGet(findPrimary(), id))).documents().getFirst());
   }
 
   Reply<MaintenanceResponse.Outcome> startMaintenance(
       DataNode node, MaintenanceRequest.Action action) {
-    return call(
+    return callNode(
         node,
         new MaintenanceRequest(
             getKnownState(node).version(), TIMEOUT_NANOS, action, List.of(SHARD)),
         response -> response.shards().getFirst());
   }
 
-  void refresh() {
-    assertThat(await(startMaintenance(findPrimary(), new MaintenanceRequest.Refresh())).failure())
+  void refreshShard() {
+    assertThat(
+            awaitReply(startMaintenance(findPrimary(), new MaintenanceRequest.Refresh())).failure())
         .isNull();
   }
 
-  void flush(DataNode node) {
-    assertThat(await(startMaintenance(node, new MaintenanceRequest.Flush())).failure()).isNull();
+  void flushCopy(DataNode node) {
+    assertThat(awaitReply(startMaintenance(node, new MaintenanceRequest.Flush())).failure())
+        .isNull();
   }
 
   CopyStats getStats(DataNode node) {
-    return await(
-        call(
+    return awaitReply(
+        callNode(
             node,
             new CopyStatsRequest(List.of(SHARD.index())),
             response -> response.copies().getFirst()));
@@ -248,7 +254,7 @@ final class ShardFixture {
   /** Expects the copies on {@code holders} to become active, with equal documents. */
   void assertConverges(List<DataNode> holders) {
     waitUntil(() -> holders.stream().allMatch(this::isActive));
-    refresh();
+    refreshShard();
     for (DataNode node : holders) {
       waitUntil(node::isReadable);
       assertThat(describeDocuments(node)).isEqualTo(describeDocuments(findPrimary()));
@@ -279,7 +285,7 @@ final class ShardFixture {
   static String toText(StoredDocument document) {
     return document == null || document.deleted()
         ? null
-        : Json.parse(document.source()).path("value").asText();
+        : Json.parseJson(document.source()).path("value").asText();
   }
 
   private static List<String> describeDocuments(DataNode node) {
@@ -300,22 +306,22 @@ final class ShardFixture {
     return node.link.receivesStates ? master.getState() : node.link.getState();
   }
 
-  private <R extends Message, T> Reply<T> call(
+  private <R extends Message, T> Reply<T> callNode(
       DataNode node, Request<R> request, Function<R, T> extractor) {
     Reply<T> reply = new Reply<>();
-    send(node, request, extractor, reply);
+    sendRequest(node, request, extractor, reply);
     return reply;
   }
 
   /** Sends again if only a connection to an earlier process of the node was reset. */
-  private <R extends Message, T> void send(
+  private <R extends Message, T> void sendRequest(
       DataNode node, Request<R> request, Function<R, T> extractor, Reply<T> reply) {
     NodeRuntime process = node.runtime;
-    client.call(
+    client.callNode(
         node.getAddress(),
         request,
         TIMEOUT_NANOS + Nanos.ofSeconds(10),
-        Callback.of(
+        Callback.createCallback(
             response -> {
               reply.value = extractor.apply(response);
               reply.done = true;
@@ -324,7 +330,7 @@ final class ShardFixture {
               if (failure.hasType(Rpc.DISCONNECTED)
                   && node.machine.isRunning()
                   && node.runtime == process) {
-                send(node, request, extractor, reply);
+                sendRequest(node, request, extractor, reply);
               } else {
                 reply.done = true;
               }

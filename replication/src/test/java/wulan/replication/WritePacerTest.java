@@ -38,8 +38,8 @@ final class WritePacerTest {
     int adaptiveCount = countSequentialWrites(4);
     Settings settings =
         new Settings(new TreeMap<>(Map.of("cluster.write.max_batch_delay", TextNode.valueOf("0"))));
-    fixture.master.commit(
-        builder -> builder.apply(new StateChange.PutSettings(settings, Settings.EMPTY)));
+    fixture.master.commitBatch(
+        builder -> builder.applyChange(new StateChange.PutSettings(settings, Settings.EMPTY)));
 
     assertThat(adaptiveCount).isGreaterThan(countSequentialWrites(4) * 85 / 100);
   }

@@ -32,7 +32,7 @@ final class WriteSemanticsTest {
   @Test
   void executesItemsOfOneRequestInOrder() {
     List<WriteResult> results =
-        fixture.write(
+        fixture.writeItems(
             createItem("a", new WriteItem.Update(toSource("0"), null, true, false)),
             createItem("a", new WriteItem.Create(toSource("1"))),
             createItem("a", new WriteItem.Create(toSource("2"))),
@@ -42,7 +42,7 @@ final class WriteSemanticsTest {
             createItem("a", new WriteItem.Delete()),
             createItem("a", new WriteItem.Update(toSource("3"), toSource("upsert"), true, false)));
 
-    assertThat(results.stream().map(WriteSemanticsTest::describe))
+    assertThat(results.stream().map(WriteSemanticsTest::describeResult))
         .containsExactly(
             "404",
             "CREATED 1",
@@ -52,32 +52,32 @@ final class WriteSemanticsTest {
             "DELETED 3",
             "NOT_FOUND 4",
             "CREATED 5");
-    assertThat(fixture.get("a")).isEqualTo("upsert");
+    assertThat(fixture.getDocument("a")).isEqualTo("upsert");
   }
 
   @Test
   void checksSequenceNumberAndTerm() {
-    WriteResult.Success first = fixture.put("a", "1");
+    WriteResult.Success first = fixture.putDocument("a", "1");
     WriteItem.Condition condition = new WriteItem.IfSeqNo(first.seqNo(), first.primaryTerm());
     WriteItem item = new WriteItem("a", null, new WriteItem.Index(toSource("2")), condition);
 
     assertThat(first.successfulCopyCount()).isEqualTo(2);
-    assertThat(fixture.write(item, item).stream().map(WriteSemanticsTest::describe))
+    assertThat(fixture.writeItems(item, item).stream().map(WriteSemanticsTest::describeResult))
         .containsExactly("UPDATED 2", "409");
   }
 
   /** Scenario 22. */
   @Test
   void tombstoneRefusesOlderExternalVersionAfterFailoverAndRestart() {
-    fixture.write(
+    fixture.writeItems(
         new WriteItem("a", null, new WriteItem.Delete(), new WriteItem.ExternalVersion(3, false)));
     fixture.rollOverWal();
-    primary.crash();
-    replica.crash();
-    replica.start();
+    primary.crashNode();
+    replica.crashNode();
+    replica.startNode();
 
     List<WriteResult> results =
-        fixture.write(
+        fixture.writeItems(
             new WriteItem(
                 "a",
                 null,
@@ -89,8 +89,9 @@ final class WriteSemanticsTest {
                 new WriteItem.Index(toSource("equal")),
                 new WriteItem.ExternalVersion(3, false)));
 
-    assertThat(results.stream().map(WriteSemanticsTest::describe)).containsExactly("409", "409");
-    assertThat(fixture.get("a")).isNull();
+    assertThat(results.stream().map(WriteSemanticsTest::describeResult))
+        .containsExactly("409", "409");
+    assertThat(fixture.getDocument("a")).isNull();
   }
 
   @Test
@@ -101,7 +102,7 @@ final class WriteSemanticsTest {
                 i -> createItem("id-" + i, new WriteItem.Index(toBytes("{'field" + i + "':1}"))))
             .toArray(WriteItem[]::new);
 
-    assertThat(fixture.write(items)).allMatch(WriteResult.Success.class::isInstance);
+    assertThat(fixture.writeItems(items)).allMatch(WriteResult.Success.class::isInstance);
     assertThat(fixture.master.executedRequests).hasSize(1);
   }
 
@@ -116,7 +117,7 @@ final class WriteSemanticsTest {
 
     assertThat(
             Stream.of(number, text)
-                .map(reply -> describe(getResults(fixture.await(reply)).getFirst())))
+                .map(reply -> describeResult(getResults(fixture.awaitReply(reply)).getFirst())))
         .containsExactlyInAnyOrder("CREATED 1", "400");
     fixture.runForMillis(2000);
     assertThat(replica.getStore().getAppliedDocuments()).isEmpty();
@@ -130,30 +131,31 @@ final class WriteSemanticsTest {
       WriteRequest.Shard attempt =
           fixture.createAttempt(primary, 1, -1, createIndexItem("a", policy.name()));
       getResults(
-          fixture.await(fixture.startWrite(primary, fixture.createRequestId(), policy, attempt)));
+          fixture.awaitReply(
+              fixture.startWrite(primary, fixture.createRequestId(), policy, attempt)));
 
-      assertThat(primary.search("a")).isEqualTo(policy.name());
-      assertThat(replica.search("a")).isEqualTo(policy.name());
+      assertThat(primary.searchDocument("a")).isEqualTo(policy.name());
+      assertThat(replica.searchDocument("a")).isEqualTo(policy.name());
     }
   }
 
   @Test
   void queuedForceMergesAllComplete() {
-    fixture.put("a", "1");
+    fixture.putDocument("a", "1");
     List<Reply<MaintenanceResponse.Outcome>> merges =
         Stream.generate(
                 () -> fixture.startMaintenance(primary, new MaintenanceRequest.ForceMerge(1)))
             .limit(3)
             .toList();
 
-    assertThat(merges.stream().map(fixture::await))
+    assertThat(merges.stream().map(fixture::awaitReply))
         .containsOnly(new MaintenanceResponse.Outcome(1, null));
     assertThat(primary.getStore().getLastCommit().seqNo()).isZero();
   }
 
   @Test
   void idleShardSendsOnlyLeaseRounds() {
-    fixture.put("a", "1");
+    fixture.putDocument("a", "1");
     fixture.runForMillis(3000);
     List<Message> messages = new ArrayList<>();
     fixture.simulation.getNetwork().addFilter((_, _, message) -> messages.add(message));
@@ -162,7 +164,7 @@ final class WriteSemanticsTest {
 
     assertThat(messages).hasSizeLessThanOrEqualTo(33);
     assertThat(replica.isReadable()).isTrue();
-    assertThat(replica.search("a")).isEqualTo("1");
+    assertThat(replica.searchDocument("a")).isEqualTo("1");
   }
 
   /** Scenarios 39 and 40. */
@@ -175,7 +177,7 @@ final class WriteSemanticsTest {
                 i -> fixture.startWrite(primary, createIndexItem("id-" + i, "x".repeat(2000))))
             .toList();
 
-    List<WriteResponse.Outcome> outcomes = replies.stream().map(fixture::await).toList();
+    List<WriteResponse.Outcome> outcomes = replies.stream().map(fixture::awaitReply).toList();
 
     assertThat(outcomes).anyMatch(WriteResponse.Completed.class::isInstance);
     assertThat(outcomes)
@@ -190,7 +192,7 @@ final class WriteSemanticsTest {
     fixture.assertConverges(List.of(primary, replica));
   }
 
-  private static String describe(WriteResult result) {
+  private static String describeResult(WriteResult result) {
     return switch (result) {
       case WriteResult.Success success -> success.kind() + " " + success.version();
       case WriteResult.Failed(Failure failure) -> Integer.toString(failure.status());

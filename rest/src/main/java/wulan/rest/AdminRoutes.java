@@ -33,7 +33,7 @@ public final class AdminRoutes {
   private AdminRoutes() {}
 
   /** Registers the routes, and the handler by which other nodes read this node's statistics. */
-  public static void register(
+  public static void registerRoutes(
       RestRouter router,
       AdminContext context,
       SearchCoordinator searches,
@@ -41,8 +41,8 @@ public final class AdminRoutes {
       String luceneVersion,
       long maxBodyBytes) {
     NodeStats.registerHandler(context);
-    router.register("GET,HEAD", null, new InfoHandler(context, nodeName, luceneVersion), "/");
-    router.register(
+    router.registerRoute("GET,HEAD", null, new InfoHandler(context, nodeName, luceneVersion), "/");
+    router.registerRoute(
         "GET",
         null,
         new NodesInfoHandler(context, maxBodyBytes),
@@ -52,18 +52,18 @@ public final class AdminRoutes {
     registerIndexRoutes(router, context);
     registerAliasRoutes(router, context);
     registerClusterRoutes(router, context);
-    CatRoutes.register(router, context, searches);
+    CatRoutes.registerRoutes(router, context, searches);
   }
 
   private static void registerIndexRoutes(RestRouter router, AdminContext context) {
-    router.register("PUT", Access.ADMIN, new CreateIndexHandler(context), "/{index}");
-    router.register("DELETE", Access.ADMIN, new DeleteIndexHandler(context), "/{index}");
-    router.register(
+    router.registerRoute("PUT", Access.ADMIN, new CreateIndexHandler(context), "/{index}");
+    router.registerRoute("DELETE", Access.ADMIN, new DeleteIndexHandler(context), "/{index}");
+    router.registerRoute(
         "GET,HEAD",
         Access.READ,
         new GetIndexHandler(context, List.of(Section.values())),
         "/{index}");
-    router.register(
+    router.registerRoute(
         "GET",
         Access.READ,
         new GetIndexHandler(context, List.of(Section.MAPPINGS)),
@@ -71,19 +71,19 @@ public final class AdminRoutes {
         "/_mappings",
         "/{index}/_mapping",
         "/{index}/_mappings");
-    router.register(
+    router.registerRoute(
         "GET",
         Access.READ,
         new GetFieldMappingHandler(context),
         "/_mapping/field/{fields}",
         "/{index}/_mapping/field/{fields}");
-    router.register(
+    router.registerRoute(
         "PUT,POST",
         Access.ADMIN,
         new PutMappingHandler(context),
         "/{index}/_mapping",
         "/{index}/_mappings");
-    router.register(
+    router.registerRoute(
         "GET",
         Access.READ,
         new GetIndexHandler(context, List.of(Section.SETTINGS)),
@@ -91,25 +91,25 @@ public final class AdminRoutes {
         "/_settings/{name}",
         "/{index}/_settings",
         "/{index}/_settings/{name}");
-    router.register(
+    router.registerRoute(
         "PUT",
         Access.ADMIN,
         new PutIndexSettingsHandler(context),
         "/_settings",
         "/{index}/_settings");
-    router.register(
+    router.registerRoute(
         "GET,POST",
         Access.WRITE,
         new MaintenanceHandler(context, _ -> MaintenanceHandler.REFRESH),
         "/_refresh",
         "/{index}/_refresh");
-    router.register(
+    router.registerRoute(
         "GET,POST",
         Access.ADMIN,
         new MaintenanceHandler(context, MaintenanceHandler::planFlush),
         "/_flush",
         "/{index}/_flush");
-    router.register(
+    router.registerRoute(
         "POST",
         Access.ADMIN,
         new MaintenanceHandler(context, MaintenanceHandler::planForceMerge),
@@ -119,7 +119,7 @@ public final class AdminRoutes {
 
   private static void registerAliasRoutes(RestRouter router, AdminContext context) {
     RestHandler putHandler = new UpdateAliasesHandler(context, UpdateAliasesHandler::parsePut);
-    router.register(
+    router.registerRoute(
         "GET,HEAD",
         Access.READ,
         new GetAliasesHandler(context),
@@ -128,12 +128,12 @@ public final class AdminRoutes {
         "/_alias/{name}",
         "/{index}/_alias",
         "/{index}/_alias/{name}");
-    router.register(
+    router.registerRoute(
         "POST",
         null,
         new UpdateAliasesHandler(context, UpdateAliasesHandler::parseActionList),
         "/_aliases");
-    router.register(
+    router.registerRoute(
         "PUT,POST",
         null,
         putHandler,
@@ -141,8 +141,9 @@ public final class AdminRoutes {
         "/_aliases/{name}",
         "/{index}/_alias/{name}",
         "/{index}/_aliases/{name}");
-    router.register("PUT", null, putHandler, "/_alias", "/{index}/_alias", "/{index}/_aliases");
-    router.register(
+    router.registerRoute(
+        "PUT", null, putHandler, "/_alias", "/{index}/_alias", "/{index}/_aliases");
+    router.registerRoute(
         "DELETE",
         Access.ADMIN,
         new UpdateAliasesHandler(context, UpdateAliasesHandler::parseDelete),
@@ -151,30 +152,30 @@ public final class AdminRoutes {
   }
 
   private static void registerClusterRoutes(RestRouter router, AdminContext context) {
-    router.register(
+    router.registerRoute(
         "GET",
         Access.READ,
         new HealthHandler(context),
         "/_cluster/health",
         "/_cluster/health/{index}");
-    router.register(
+    router.registerRoute(
         "GET",
         Access.READ,
         new ClusterStateHandler(context),
         "/_cluster/state",
         "/_cluster/state/{metric}",
         "/_cluster/state/{metric}/{index}");
-    router.register(
+    router.registerRoute(
         "GET", Access.READ, new GetClusterSettingsHandler(context), "/_cluster/settings");
-    router.register(
+    router.registerRoute(
         "PUT", Access.ADMIN, new PutClusterSettingsHandler(context), "/_cluster/settings");
-    router.register(
+    router.registerRoute(
         "GET,POST",
         Access.READ,
         new AllocationExplainHandler(context),
         "/_cluster/allocation/explain");
-    router.register("POST", Access.ADMIN, new RerouteHandler(context), "/_cluster/reroute");
+    router.registerRoute("POST", Access.ADMIN, new RerouteHandler(context), "/_cluster/reroute");
 
-    router.register("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
+    router.registerRoute("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
   }
 }

@@ -11,12 +11,12 @@ public interface BlockingExecutor {
   /** Work that must not touch state owned by an event loop. */
   @FunctionalInterface
   interface Task<T> {
-    T run() throws IOException;
+    T runTask() throws IOException;
   }
 
   /**
    * Runs {@code task}, then calls {@code callback} on the event loop that this executor is bound
-   * to. A thrown exception is converted by {@link WulanException#from}.
+   * to. A thrown exception is converted by {@link WulanException#convertException}.
    */
-  <T> void submit(Task<T> task, Callback<T> callback);
+  <T> void submitTask(Task<T> task, Callback<T> callback);
 }

@@ -11,12 +11,12 @@ public record BootRecord(NodeId nodeId, long bootCount) {
   /** Reads or creates the record, increments its boot count, and makes that durable. */
   public static BootRecord recordBoot(Disk disk, RandomGenerator random) throws IOException {
     RecordFile<BootRecord> file = new RecordFile<>(disk, "node", FORMAT_VERSION, BootRecord.class);
-    BootRecord previous = file.read();
+    BootRecord previous = file.readRecord();
     BootRecord current =
         previous == null
             ? new BootRecord(new NodeId(Ids.generateId(random)), 1)
             : new BootRecord(previous.nodeId, previous.bootCount + 1);
-    file.write(current);
+    file.writeRecord(current);
     return current;
   }
 }

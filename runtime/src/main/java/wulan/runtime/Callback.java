@@ -8,7 +8,7 @@ public interface Callback<T> {
 
   void onFailure(WulanException failure);
 
-  static <T> Callback<T> of(Consumer<T> onSuccess, Consumer<WulanException> onFailure) {
+  static <T> Callback<T> createCallback(Consumer<T> onSuccess, Consumer<WulanException> onFailure) {
     return new Callback<>() {
       @Override
       public void onSuccess(T result) {
@@ -24,6 +24,6 @@ public interface Callback<T> {
 
   /** Returns a callback that passes a result to {@code nextStep} and a failure to this callback. */
   default <S> Callback<S> onResult(Consumer<S> nextStep) {
-    return of(nextStep, this::onFailure);
+    return createCallback(nextStep, this::onFailure);
   }
 }

@@ -9,7 +9,8 @@ public final class Invariants {
 
   /** Throws if {@code condition} is false; {@code format} uses {@code %s} placeholders. */
   @SuppressWarnings("AnnotateFormatMethod")
-  public static void check(boolean condition, String format, @Nullable Object... arguments) {
+  public static void checkInvariant(
+      boolean condition, String format, @Nullable Object... arguments) {
     if (!condition) {
       throw new IllegalStateException(String.format(Locale.ROOT, format, arguments));
     }

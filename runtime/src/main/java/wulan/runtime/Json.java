@@ -35,7 +35,7 @@ public final class Json {
   }
 
   /** Parses one JSON value; blank input gives a missing node, and malformed input a 400. */
-  public static JsonNode parse(byte[] bytes, int offset, int length) {
+  public static JsonNode parseJson(byte[] bytes, int offset, int length) {
     try {
       return MAPPER.readTree(bytes, offset, length);
     } catch (IOException exception) {
@@ -43,12 +43,12 @@ public final class Json {
     }
   }
 
-  public static JsonNode parse(byte[] bytes) {
-    return parse(bytes, 0, bytes.length);
+  public static JsonNode parseJson(byte[] bytes) {
+    return parseJson(bytes, 0, bytes.length);
   }
 
-  public static JsonNode parse(String text) {
-    return parse(text.getBytes(UTF_8));
+  public static JsonNode parseJson(String text) {
+    return parseJson(text.getBytes(UTF_8));
   }
 
   public static byte[] toBytes(Object value) {

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  */
 public interface Network {
   /** Sends {@code message}, connecting on demand. A message to the local node is not encoded. */
-  void send(NodeAddress destination, Message message);
+  void sendMessage(NodeAddress destination, Message message);
 
   /** Registers the one handler of {@code type} and, if it is sealed, of all its subtypes. */
   <M extends Message> void registerHandler(Class<M> type, BiConsumer<NodeIdentity, M> handler);

@@ -3,7 +3,7 @@ package wulan.runtime;
 /** A host and a TCP port. */
 public record NodeAddress(String host, int port) implements Comparable<NodeAddress> {
   /** Parses {@code HOST:PORT}. */
-  public static NodeAddress parse(String text) {
+  public static NodeAddress parseAddress(String text) {
     int colonIndex = text.lastIndexOf(':');
     String portText = text.substring(colonIndex + 1).strip();
     if (colonIndex < 1 || !portText.matches("\\d{1,5}") || Integer.parseInt(portText) > 65535) {

@@ -3,7 +3,7 @@ package wulan.runtime;
 /**
  * Everything that a node's deterministic modules use of the outside world. Components are
  * constructed on one thread before any message is delivered; a constructor may register handlers
- * and read the disk, and starts its timers through {@link Scheduler#execute}.
+ * and read the disk, and starts its timers through {@link Scheduler#executeTask}.
  */
 public interface NodeRuntime {
   /** The thread pools of a node. */
@@ -34,5 +34,5 @@ public interface NodeRuntime {
   /**
    * Stops the node as a crash would, for example after a failed fsync. Callable from any thread.
    */
-  void halt(String reason);
+  void haltNode(String reason);
 }

@@ -23,17 +23,17 @@ public final class RecordFile<T> {
     this.disk = disk;
     this.name = name;
     this.formatVersion = formatVersion;
-    this.codec = RecordCodec.of(type);
+    this.codec = RecordCodec.getCodec(type);
   }
 
   /** Returns the stored value, or null if the file does not exist. */
-  public @Nullable T read() throws IOException {
+  public @Nullable T readRecord() throws IOException {
     if (!disk.listFiles().contains(name)) {
       return null;
     }
     ByteBuffer content;
     try (DiskFile file = disk.openFile(name)) {
-      content = ByteBuffer.wrap(file.read(0, Math.toIntExact(file.getSize())));
+      content = ByteBuffer.wrap(file.readBytes(0, Math.toIntExact(file.getSize())));
     }
     if (content.remaining() < HEADER_BYTES) {
       throw new CorruptDataException(
@@ -55,19 +55,19 @@ public final class RecordFile<T> {
     if (storedChecksum != computeChecksum(value)) {
       throw new CorruptDataException("file " + name + " fails its checksum");
     }
-    return codec.decode(value);
+    return codec.decodeValue(value);
   }
 
   /** Replaces the value. It is durable on return. One caller at a time. */
-  public void write(T value) throws IOException {
-    byte[] encoded = codec.encode(value);
+  public void writeRecord(T value) throws IOException {
+    byte[] encoded = codec.encodeValue(value);
     ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + encoded.length);
     content.putInt(formatVersion).putInt(computeChecksum(encoded)).put(encoded).flip();
     String temporaryName = name + ".tmp";
     try (DiskFile file = disk.openFile(temporaryName)) {
-      file.truncate(0);
-      file.write(0, content);
-      file.sync();
+      file.truncateFile(0);
+      file.writeBytes(0, content);
+      file.syncFile();
     }
     disk.renameFile(temporaryName, name);
     disk.syncDirectory();

@@ -49,7 +49,7 @@ final class RelayRouter {
         Forward.class,
         (sender, forward) -> {
           if (network.isWritable(forward.destination())) {
-            network.send(forward.destination(), new Forwarded(sender, forward.message()));
+            network.sendMessage(forward.destination(), new Forwarded(sender, forward.message()));
           }
         });
     network.registerHandler(
@@ -57,7 +57,7 @@ final class RelayRouter {
         (relay, forwarded) -> {
           Message message;
           try {
-            message = MessageTypes.CODEC.decode(forwarded.message());
+            message = MessageTypes.CODEC.decodeValue(forwarded.message());
           } catch (RuntimeException _) {
             return; // As the transport drops an undecodable message. A probe then reports the call
             // as lost.
@@ -86,9 +86,9 @@ final class RelayRouter {
 
   void sendMessage(NodeAddress destination, @Nullable NodeAddress relay, Message message) {
     if (relay == null) {
-      network.send(destination, message);
+      network.sendMessage(destination, message);
     } else {
-      network.send(relay, new Forward(destination, MessageTypes.CODEC.encode(message)));
+      network.sendMessage(relay, new Forward(destination, MessageTypes.CODEC.encodeValue(message)));
     }
   }
 

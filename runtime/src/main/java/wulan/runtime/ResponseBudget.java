@@ -16,7 +16,7 @@ public final class ResponseBudget {
   public void reserveBytes(long byteCount) {
     long previousBytes = reservedBytes.getAndAdd(byteCount);
     if (previousBytes > 0 && previousBytes + byteCount > MAX_BYTES) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the documents of the response take more than the "
               + MAX_BYTES
               + " bytes of [wulan.response.max_bytes]; request fewer documents at a time");

@@ -102,21 +102,21 @@ public final class Rpc {
   @SuppressWarnings("unchecked")
   public <R extends Message, Q extends Request<R>> void registerHandler(
       Class<Q> type, Handler<Q, R> handler) {
-    for (Class<?> concreteType : MessageTypes.register(type)) {
+    for (Class<?> concreteType : MessageTypes.registerTypes(type)) {
       Object previous =
           handlers.put(concreteType, (Handler<Message, Message>) (Handler<?, ?>) handler);
-      Invariants.check(previous == null, "%s already has a handler", concreteType);
+      Invariants.checkInvariant(previous == null, "%s already has a handler", concreteType);
     }
   }
 
   /** Sends {@code request}. The callback never runs inline, and never runs after cancellation. */
   @SuppressWarnings("unchecked")
-  public <R extends Message> Cancellable call(
+  public <R extends Message> Cancellable callNode(
       NodeAddress destination, Request<R> request, long timeoutNanos, Callback<R> callback) {
-    MessageTypes.register(request.getClass());
+    MessageTypes.registerTypes(request.getClass());
     long callId = nextCallId++;
     Cancellable timer =
-        scheduler.schedule(
+        scheduler.scheduleTask(
             timeoutNanos,
             () ->
                 failCall(
@@ -166,7 +166,7 @@ public final class Rpc {
       handledCallIds.removeFirst();
     }
     Callback<Message> reply =
-        Callback.of(
+        Callback.createCallback(
             result -> sendReply(sender, relay, new Reply(callId, result, null)),
             failure -> sendReply(sender, relay, new Reply(callId, null, failure.getFailure())));
     Handler<Message, Message> handler = handlers.get(call.request().getClass());
@@ -211,7 +211,7 @@ public final class Rpc {
   private void scheduleTick() {
     if (!tickScheduled) {
       tickScheduled = true;
-      scheduler.schedule(TICK_NANOS, this::handleTick);
+      scheduler.scheduleTask(TICK_NANOS, this::handleTick);
     }
   }
 
@@ -263,7 +263,7 @@ public final class Rpc {
     if (call == null) {
       return null;
     }
-    call.timer().cancel();
+    call.timer().cancelTask();
     return call.callback();
   }
 }

@@ -8,10 +8,10 @@ import java.util.random.RandomGenerator;
  */
 public interface Scheduler {
   /** Queues {@code task} behind earlier tasks; never runs it inline. Callable from any thread. */
-  void execute(Runnable task);
+  void executeTask(Runnable task);
 
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. Loop thread only. */
-  Cancellable schedule(long delayNanos, Runnable task);
+  Cancellable scheduleTask(long delayNanos, Runnable task);
 
   /** Returns monotonic nanoseconds, always positive, with an origin that changes on restart. */
   long getNanos();
@@ -24,7 +24,7 @@ public interface Scheduler {
 
   /** Runs {@code task} repeatedly, {@code intervalNanos} after each run. Loop thread only. */
   default void scheduleRepeating(long intervalNanos, Runnable task) {
-    schedule(
+    scheduleTask(
         intervalNanos,
         () -> {
           task.run();

@@ -55,7 +55,7 @@ public final class Units {
     Matcher matcher = QUANTITY.matcher(normalized);
     Long factor = matcher.matches() ? factors.get(matcher.group(2)) : null;
     if (factor == null) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "failed to parse setting ["
               + name
               + "] with value ["

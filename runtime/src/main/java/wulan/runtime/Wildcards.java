@@ -10,7 +10,7 @@ public final class Wildcards {
     return text.indexOf('*') >= 0;
   }
 
-  public static boolean matches(String pattern, String name) {
+  public static boolean matchesPattern(String pattern, String name) {
     if (!isPattern(pattern)) {
       return pattern.equals(name);
     }
@@ -31,6 +31,6 @@ public final class Wildcards {
   }
 
   public static boolean matchesAny(Collection<String> patterns, String name) {
-    return patterns.stream().anyMatch(pattern -> matches(pattern, name));
+    return patterns.stream().anyMatch(pattern -> matchesPattern(pattern, name));
   }
 }

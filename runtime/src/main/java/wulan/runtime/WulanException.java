@@ -22,32 +22,32 @@ public final class WulanException extends RuntimeException {
   }
 
   /** Returns a 400 for an invalid value. */
-  public static WulanException illegalArgument(String reason) {
+  public static WulanException createIllegalArgument(String reason) {
     return new WulanException(400, "illegal_argument_exception", reason);
   }
 
   /** Returns a 400 for a malformed request body. */
-  public static WulanException parsing(String reason) {
+  public static WulanException createParsingError(String reason) {
     return new WulanException(400, "parsing_exception", reason);
   }
 
   /** Returns a 400 for a request with missing or contradictory parts. */
-  public static WulanException validation(String reason) {
+  public static WulanException createValidationError(String reason) {
     return new WulanException(
         400, "action_request_validation_exception", "Validation Failed: 1: " + reason + ";");
   }
 
   /** Returns a 429 for work that was refused, and not executed, because a queue is full. */
-  public static WulanException rejected(String reason) {
+  public static WulanException createRejection(String reason) {
     return new WulanException(429, "rejected_execution_exception", reason);
   }
 
   /** Returns {@code exception} itself if it is expected, and a 500 that describes it otherwise. */
-  public static WulanException from(Throwable exception) {
+  public static WulanException convertException(Throwable exception) {
     return switch (exception) {
       case WulanException expected -> expected;
       case IOException ioException -> new WulanException(500, IO_FAILURE, ioException.toString());
-      case UncheckedIOException unchecked -> from(requireNonNull(unchecked.getCause()));
+      case UncheckedIOException unchecked -> convertException(requireNonNull(unchecked.getCause()));
       default -> new WulanException(500, "internal_error", exception.toString());
     };
   }

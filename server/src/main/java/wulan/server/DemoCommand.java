@@ -59,7 +59,7 @@ final class DemoCommand implements Callable<Integer> {
             .map(node -> URI.create(node.http()))
             .toList();
     boolean passed =
-        new DemoScenario(urls, createControl(manifest.nodes().getLast()), output).run();
+        new DemoScenario(urls, createControl(manifest.nodes().getLast()), output).runDemo();
     Console console = System.console();
     if (!exitAtEnd && console != null && console.isTerminal()) {
       output.println("Press Enter to stop the cluster and delete its data.");
@@ -77,13 +77,13 @@ final class DemoCommand implements Callable<Integer> {
 
       @Override
       public void killNode() {
-        node.kill();
+        node.killProcess();
       }
 
       @Override
       public void restartNode() {
         try {
-          node.start();
+          node.startProcess();
         } catch (IOException exception) {
           throw new UncheckedIOException(exception);
         }

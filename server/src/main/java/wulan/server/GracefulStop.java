@@ -37,17 +37,17 @@ record GracefulStop(
   private static final Logger LOG = LoggerFactory.getLogger(GracefulStop.class);
   private static final long STEP_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
-  void run() {
+  void stopNode() {
     CompletableFuture<Unit> handedOver = new CompletableFuture<>();
     runtime
         .getLane(Lane.Kind.DATA)
         .scheduler()
-        .execute(
+        .executeTask(
             () -> {
               Callback<ClusterState> done =
-                  Callback.of(
+                  Callback.createCallback(
                       _ -> handedOver.complete(Unit.INSTANCE), handedOver::completeExceptionally);
-              masterClient.submit(
+              masterClient.submitRequest(
                   new MarkShuttingDownRequest(),
                   MasterClient.Completion.APPLIED_LOCALLY,
                   STEP_TIMEOUT_NANOS / 2,
@@ -59,11 +59,11 @@ record GracefulStop(
     awaitStep("handing over primaries", handedOver);
     if (masterService != null) {
       CompletableFuture<Unit> steppedDown = new CompletableFuture<>();
-      masterService.handOverLeadership(() -> steppedDown.complete(Unit.INSTANCE));
+      masterService.transferMastership(() -> steppedDown.complete(Unit.INSTANCE));
       awaitStep("handing over mastership", steppedDown);
     }
     httpListener.close();
-    awaitStep("finishing client requests", requests.drain());
+    awaitStep("finishing client requests", requests.drainRequests());
     LOG.info("stopping on request");
   }
 

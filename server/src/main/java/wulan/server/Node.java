@@ -39,13 +39,13 @@ public final class Node implements Closeable {
 
   /** Starts a node. {@code haltAction} ends it abruptly after a failed fsync or a defect. */
   public Node(NodeOptions options, Runnable haltAction) throws IOException {
-    options.validate();
+    options.validateOptions();
 
     SecurityDirectory security =
         options.securityDirectory == null ? null : new SecurityDirectory(options.securityDirectory);
     runtime =
         new ProcessRuntime(
-            DataDirectory.open(options.dataDirectory),
+            DataDirectory.openDirectory(options.dataDirectory),
             options.transportAddress,
             options.isMasterEligible(),
             security == null ? ChannelSecurity.PLAINTEXT : security.createChannelSecurity(),
@@ -80,9 +80,11 @@ public final class Node implements Closeable {
             activeRequests,
             security == null ? null : security.createHttpContext(),
             options.getMaxBodyBytes());
-    ChannelFuture transportBinding = runtime.getTransport().bind(options.getTransportBindAddress());
+    ChannelFuture transportBinding =
+        runtime.getTransport().bindAddress(options.getTransportBindAddress());
     ChannelFuture httpBinding =
-        httpServer.bind(options.getHttpBindAddress(), httpLoops, EventLoops.getServerChannelType());
+        httpServer.bindAddress(
+            options.getHttpBindAddress(), httpLoops, EventLoops.getServerChannelType());
     gracefulStop =
         new GracefulStop(
             runtime,
@@ -104,7 +106,7 @@ public final class Node implements Closeable {
 
   /** Moves this node's primaries and mastership to other nodes, waiting a bounded time. */
   public void stopGracefully() {
-    gracefulStop.run();
+    gracefulStop.stopNode();
   }
 
   /** Stops at once, as a kill would, and releases the threads, ports and files. */

@@ -59,7 +59,7 @@ final class NodeAssembly implements Closeable {
     stores =
         options.isDataNode()
             ? new LuceneStoreProvider(
-                FileDisk.create(runtime.getDisk().directory().resolve("shards")).directory(),
+                FileDisk.createDisk(runtime.getDisk().directory().resolve("shards")).directory(),
                 schemas)
             : null;
     NodeServices.Storage storage =
@@ -69,7 +69,7 @@ final class NodeAssembly implements Closeable {
                 stores,
                 new SourceProcessor(schemas),
                 new LuceneNodeSearcher(stores, schemas),
-                ReplicationOptions.forHeap(heapBytes));
+                ReplicationOptions.createForHeap(heapBytes));
     services =
         new NodeServices(
             runtime,
@@ -132,20 +132,21 @@ final class NodeAssembly implements Closeable {
         new AdminContext(
             runtime, view, masterClient, () -> clusterService.getStats().masterAddress() != null);
     SearchCoordinator searches = services.getSearchCoordinator();
-    DocumentRoutes.register(router, runtime, view, services.getDocumentCoordinator(), searches);
-    AdminRoutes.register(
+    DocumentRoutes.registerRoutes(
+        router, runtime, view, services.getDocumentCoordinator(), searches);
+    AdminRoutes.registerRoutes(
         router,
         adminContext,
         searches,
         options.name,
         Version.LATEST.toString(),
         options.getMaxBodyBytes());
-    StatusPageRoutes.register(router, adminContext);
-    SearchRoutes.register(router, searches, services.getDocumentCoordinator());
-    AnalyzeHandler.register(router, runtime, view, new SchemaTextAnalyzer(schemas));
+    StatusPageRoutes.registerRoutes(router, adminContext);
+    SearchRoutes.registerRoutes(router, searches, services.getDocumentCoordinator());
+    AnalyzeHandler.registerRoutes(router, runtime, view, new SchemaTextAnalyzer(schemas));
     if (options.securityDirectory != null) {
       new CredentialRoutes(view, masterClient, runtime.getScheduler(Lane.Kind.DATA))
-          .register(router);
+          .registerRoutes(router);
     }
   }
 }

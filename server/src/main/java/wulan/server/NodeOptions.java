@@ -126,7 +126,7 @@ public final class NodeOptions {
   }
 
   /** Throws if the options contradict each other or would expose an unprotected node. */
-  void validate() throws UnknownHostException {
+  void validateOptions() throws UnknownHostException {
     if (name.isBlank()) {
       throw new IllegalArgumentException("--name must not be blank");
     }

@@ -75,7 +75,7 @@ public final class Wulan {
 
   private static NodeAddress parseAddress(String text) {
     try {
-      return NodeAddress.parse(text);
+      return NodeAddress.parseAddress(text);
     } catch (IllegalArgumentException exception) {
       throw new CommandLine.TypeConversionException(exception.getMessage());
     }

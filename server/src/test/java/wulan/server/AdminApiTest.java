@@ -54,10 +54,10 @@ class AdminApiTest {
         .isEqualTo(6);
     for (String action : List.of("_refresh", "_flush", "_forcemerge?max_num_segments=1")) {
       assertThat(cluster.sendOk("POST", "/cars/" + action, null).path("_shards"))
-          .isEqualTo(Json.parse("{\"total\":6,\"successful\":6,\"failed\":0}"));
+          .isEqualTo(Json.parseJson("{\"total\":6,\"successful\":6,\"failed\":0}"));
     }
     cluster.sendOk("DELETE", "/ca*", null);
-    assertThat(cluster.send(1, "HEAD", "/cars", null).status()).isEqualTo(404);
+    assertThat(cluster.sendRequest(1, "HEAD", "/cars", null).status()).isEqualTo(404);
   }
 
   @Test
@@ -66,8 +66,9 @@ class AdminApiTest {
         "PUT", "/cat-a", "{\"mappings\":{\"properties\":{\"parts\":{\"type\":\"nested\"}}}}");
     cluster.sendOk("PUT", "/cat-a/_doc/1?refresh", "{\"parts\":[{\"n\":1},{\"n\":2}]}");
     cluster.sendOk("PUT", "/cat-bb", "{\"settings\":{\"number_of_shards\":10}}");
-    assertThat(cluster.send("GET", "/_cat/count/cat-*?h=count", null).body()).isEqualTo("1\n");
-    assertThat(cluster.send("GET", "/_cat/indices/cat-*?v&h=i,pri&s=pri:desc", null).body())
+    assertThat(cluster.sendRequest("GET", "/_cat/count/cat-*?h=count", null).body())
+        .isEqualTo("1\n");
+    assertThat(cluster.sendRequest("GET", "/_cat/indices/cat-*?v&h=i,pri&s=pri:desc", null).body())
         .isEqualTo("i      pri\ncat-bb  10\ncat-a    1\n");
     assertThat(
             cluster.sendOk("GET", "/_cat/shards/cat-a?format=json", null).findValuesAsText("node"))
@@ -78,7 +79,7 @@ class AdminApiTest {
                 .findValuesAsText("heap.max"))
         .hasSize(2)
         .containsOnly(Long.toString(Runtime.getRuntime().maxMemory()));
-    assertThat(cluster.send("GET", "/_cat/cluster_manager?h=node&local", null).body())
+    assertThat(cluster.sendRequest("GET", "/_cat/cluster_manager?h=node&local", null).body())
         .isEqualTo("node-0\n");
     assertThat(cluster.sendOk("GET", "/_nodes/_all/http", null).findValuesAsText("publish_address"))
         .containsExactly(cluster.getUri(0).getAuthority(), cluster.getUri(1).getAuthority());
@@ -87,13 +88,16 @@ class AdminApiTest {
   @Test
   void blocksRefuseWritesAndMetadataChanges() {
     cluster.sendOk("PUT", "/blocked", "{\"settings\":{\"blocks.write\":true}}");
-    assertThat(cluster.send(1, "PUT", "/blocked/_doc/1", "{}").status()).isEqualTo(403);
+    assertThat(cluster.sendRequest(1, "PUT", "/blocked/_doc/1", "{}").status()).isEqualTo(403);
     cluster.sendOk(
         "PUT", "/blocked/_settings", "{\"blocks.write\":null,\"blocks.read_only\":true}");
-    assertThat(cluster.send(1, "DELETE", "/blocked/_doc/1", null).status()).isEqualTo(403);
-    assertThat(cluster.send("DELETE", "/blocked", null).status()).isEqualTo(403);
-    assertThat(cluster.send("PUT", "/blocked/_alias/other", null).status()).isEqualTo(403);
-    assertThat(cluster.send("PUT", "/blocked/_settings", "{\"refresh_interval\":\"5s\"}").status())
+    assertThat(cluster.sendRequest(1, "DELETE", "/blocked/_doc/1", null).status()).isEqualTo(403);
+    assertThat(cluster.sendRequest("DELETE", "/blocked", null).status()).isEqualTo(403);
+    assertThat(cluster.sendRequest("PUT", "/blocked/_alias/other", null).status()).isEqualTo(403);
+    assertThat(
+            cluster
+                .sendRequest("PUT", "/blocked/_settings", "{\"refresh_interval\":\"5s\"}")
+                .status())
         .isEqualTo(403);
     assertThat(
             cluster
@@ -195,9 +199,9 @@ class AdminApiTest {
     for (String query :
         List.of("/missing?", "?wait_for_nodes=gt(2)&", "/existing?wait_for_active_shards=3&")) {
       TestCluster.Response response =
-          cluster.send("GET", "/_cluster/health" + query + "timeout=30ms", null);
+          cluster.sendRequest("GET", "/_cluster/health" + query + "timeout=30ms", null);
       assertThat(response.status()).isEqualTo(408);
-      assertThat(response.json().path("timed_out").asBoolean()).isTrue();
+      assertThat(response.parseJson().path("timed_out").asBoolean()).isTrue();
     }
   }
 
@@ -233,7 +237,7 @@ class AdminApiTest {
       """)
   void badRequestIsA400ThatNamesTheCause(
       String method, String path, String body, String expectedText) {
-    TestCluster.Response response = cluster.send(method, path, body);
+    TestCluster.Response response = cluster.sendRequest(method, path, body);
     assertThat(response.status()).as(response.body()).isEqualTo(400);
     assertThat(response.body()).contains(expectedText);
   }

@@ -76,7 +76,7 @@ class AdminCommandTest {
                   .path("status")
                   .asText())
           .isEqualTo("red");
-      assertThat(cluster.send("PUT", "/listings/_doc/x?timeout=200ms", "{}").status())
+      assertThat(cluster.sendRequest("PUT", "/listings/_doc/x?timeout=200ms", "{}").status())
           .isEqualTo(503);
       assertThat(
               cluster

@@ -68,7 +68,7 @@ class ArraySearchEquivalenceTest {
   void returnsWhatLuceneReturns(int seed, @TempDir Path directory) throws Exception {
     SplittableRandom random = new SplittableRandom(seed);
     SortedMap<String, JsonNode> settings = new TreeMap<>();
-    ObjectNode properties = (ObjectNode) Json.parse(RandomSearches.PROPERTIES);
+    ObjectNode properties = (ObjectNode) Json.parseJson(RandomSearches.PROPERTIES);
     boolean sorted = seed % 3 == 2;
     if (sorted) {
       settings.put("index.sort.field", new TextNode("price"));
@@ -81,7 +81,7 @@ class ArraySearchEquivalenceTest {
             SHARD_COUNT,
             0,
             new Settings(settings),
-            Mapping.EMPTY.merge(Json.createObject().set("properties", properties)),
+            Mapping.EMPTY.mergePatch(Json.createObject().set("properties", properties)),
             new TreeMap<>());
     // The smallest budget leaves room for only some of the columns.
     long budgetBytes = seed % 6 == 4 ? 150_000 : 64 << 20;
@@ -151,16 +151,16 @@ class ArraySearchEquivalenceTest {
     ShardStore store = stores.get(shard);
     store.applyOperations(index, operations);
     if (commits) {
-      store.commit(new byte[0]);
+      store.commitStore(new byte[0]);
     }
-    store.refresh();
+    store.refreshReader();
     return Unit.INSTANCE;
   }
 
   private void compareResults(
       LuceneNodeSearcher arrays, LuceneNodeSearcher lucene, String json, SplittableRandom random)
       throws IOException {
-    SearchBody body = SearchBodyParser.parseBody(Json.parse(json), null, false).body();
+    SearchBody body = SearchBodyParser.parseBody(Json.parseJson(json), null, false).body();
     List<Shard> shards =
         IntStream.range(0, SHARD_COUNT)
             .mapToObj(number -> new ShardId(index.uuid(), number))
@@ -193,7 +193,7 @@ class ArraySearchEquivalenceTest {
         }
       }
     } finally {
-      shards.forEach(shard -> shard.reader().release());
+      shards.forEach(shard -> shard.reader().releaseReference());
     }
   }
 
@@ -204,8 +204,8 @@ class ArraySearchEquivalenceTest {
       List<Shard> shards,
       String description)
       throws IOException {
-    PartialResult expected = lucene.search(job, shards, () -> {});
-    PartialResult actual = arrays.search(job, shards, () -> {});
+    PartialResult expected = lucene.searchShards(job, shards, () -> {});
+    PartialResult actual = arrays.searchShards(job, shards, () -> {});
     SearchBody body = job.body();
     assertThat(actual.hits().hits())
         .as(description)
@@ -231,7 +231,7 @@ class ArraySearchEquivalenceTest {
       AggregationWriter.writeAggregations(
           generator,
           body.aggregations(),
-          AggregationReducer.finish(body.aggregations(), result.aggregations()),
+          AggregationReducer.finishResults(body.aggregations(), result.aggregations()),
           false,
           false);
     }

@@ -46,13 +46,14 @@ class ClusterOperationsTest {
         "PUT", "/ads/_settings", "{\"analysis.filter.slang.synonyms\": [\"motor, honda\"]}");
     assertThat(
             cluster
-                .send(
+                .sendRequest(
                     "PUT", "/ads/_settings", "{\"analysis.analyzer.indexing.filter\": [\"slang\"]}")
                 .body())
         .contains("a mapped field is indexed with it");
     assertThat(
             cluster
-                .send("PUT", "/ads/_settings", "{\"analysis.filter.slang.type\": \"nonsense\"}")
+                .sendRequest(
+                    "PUT", "/ads/_settings", "{\"analysis.filter.slang.type\": \"nonsense\"}")
                 .status())
         .isEqualTo(400);
     for (int node = 0; node < 3; node++) {
@@ -75,7 +76,7 @@ class ClusterOperationsTest {
         "/_cluster/settings",
         "{\"persistent\": {\"cluster.routing.allocation.exclude._name\": \"node-2\"}}");
     TestCluster.waitUntil(
-        () -> !cluster.send("GET", "/_cat/shards", null).body().contains("node-2"));
+        () -> !cluster.sendRequest("GET", "/_cat/shards", null).body().contains("node-2"));
     cluster.stopNode(2);
     cluster.waitForGreen();
     assertThat(cluster.sendOk("GET", "/_cluster/state/nodes", null).path("offline_nodes"))
@@ -86,7 +87,7 @@ class ClusterOperationsTest {
     cluster.addNode();
     TestCluster.waitUntil(
         () ->
-            cluster.send("GET", "/_cat/allocation?h=shards", null).body().equals("4\n4\n4\n")
+            cluster.sendRequest("GET", "/_cat/allocation?h=shards", null).body().equals("4\n4\n4\n")
                 && cluster.sendOk("GET", "/_cluster/health", null).path("relocating_shards").asInt()
                     == 0);
     assertThat(cluster.sendOk("GET", "/ads/_count", null).path("count").asInt())
@@ -131,10 +132,10 @@ class ClusterOperationsTest {
         "/_cluster/reroute",
         command.formatted(
             "allocate_empty_primary", "\"node\": \"node-1\", \"accept_data_loss\": true"));
-    TestCluster.Response refresh = cluster.send("POST", "/ads/_refresh", null);
+    TestCluster.Response refresh = cluster.sendRequest("POST", "/ads/_refresh", null);
     assertThat(refresh.status()).isEqualTo(503);
-    assertThat(refresh.json().at("/_shards/successful").asInt()).isEqualTo(2);
-    assertThat(refresh.json().at("/_shards/failed").asInt()).isEqualTo(1);
+    assertThat(refresh.parseJson().at("/_shards/successful").asInt()).isEqualTo(2);
+    assertThat(refresh.parseJson().at("/_shards/failed").asInt()).isEqualTo(1);
   }
 
   @Test
@@ -154,7 +155,7 @@ class ClusterOperationsTest {
   void allocationOutlastsManyFailuresOfACopy() throws Exception {
     cluster.sendOk("PUT", "/ads", "{\"settings\": {\"number_of_replicas\": 0}}");
     indexDocuments("ads");
-    String primaryNode = cluster.send("GET", "/_cat/shards?h=node", null).body().strip();
+    String primaryNode = cluster.sendRequest("GET", "/_cat/shards?h=node", null).body().strip();
     List<Path> shardDirectories = new ArrayList<>();
     for (int node = 0; node < 3; node++) {
       if (!primaryNode.equals("node-" + node)) {
@@ -167,8 +168,8 @@ class ClusterOperationsTest {
     TestCluster.waitUntil(
         () ->
             cluster
-                    .send("GET", "/_cluster/allocation/explain", null)
-                    .json()
+                    .sendRequest("GET", "/_cluster/allocation/explain", null)
+                    .parseJson()
                     .at("/unassigned_info/failed_allocation_attempts")
                     .asInt()
                 > 5);

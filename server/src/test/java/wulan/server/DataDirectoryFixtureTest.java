@@ -49,19 +49,20 @@ class DataDirectoryFixtureTest {
     try (TestCluster cluster = new TestCluster(directory, 1)) {
       cluster.waitForGreen();
       JsonNode index = cluster.sendOk("GET", "/listings", null).path("listings");
-      assertThat(index.path("mappings")).isEqualTo(Json.parse(MAPPING));
+      assertThat(index.path("mappings")).isEqualTo(Json.parseJson(MAPPING));
       assertThat(index.at("/settings/index/number_of_shards").asInt()).isEqualTo(2);
       assertThat(cluster.sendOk("GET", "/_cluster/settings?flat_settings", null).path("persistent"))
-          .isEqualTo(Json.parse("{\"action.auto_create_index\":\"false\"}"));
+          .isEqualTo(Json.parseJson("{\"action.auto_create_index\":\"false\"}"));
       EXPECTED_SOURCES.forEach(
           (id, source) -> {
             JsonNode document = cluster.sendOk("GET", "/listings/_doc/" + id, null);
-            assertThat(document.path("_source")).isEqualTo(Json.parse(source));
+            assertThat(document.path("_source")).isEqualTo(Json.parseJson(source));
             assertThat(document.path("_version").asInt()).isEqualTo(id.equals("2") ? 2 : 1);
           });
       for (String id : List.of("3", "4")) {
-        assertThat(cluster.send("GET", "/listings/_doc/" + id, null).status()).isEqualTo(404);
-        assertThat(cluster.send("PUT", formatExternalPath(id, 8), "{}").status())
+        assertThat(cluster.sendRequest("GET", "/listings/_doc/" + id, null).status())
+            .isEqualTo(404);
+        assertThat(cluster.sendRequest("PUT", formatExternalPath(id, 8), "{}").status())
             .as("a write that is older than the tombstone of %s", id)
             .isEqualTo(409);
       }

@@ -27,11 +27,11 @@ class DocumentApiTest {
     cluster.close();
   }
 
-  private static JsonNode send(int expectedStatus, String method, String path, String body) {
+  private static JsonNode sendRequest(int expectedStatus, String method, String path, String body) {
     TestCluster.Response response =
-        cluster.send(method, path, body == null ? null : body.replace('\'', '"'));
+        cluster.sendRequest(method, path, body == null ? null : body.replace('\'', '"'));
     assertThat(response.status()).as(response.body()).isEqualTo(expectedStatus);
-    return response.json();
+    return response.parseJson();
   }
 
   private static List<Integer> listStatuses(JsonNode bulkResponse) {
@@ -39,18 +39,18 @@ class DocumentApiTest {
   }
 
   private static long getStateVersion() {
-    return send(200, "GET", "/_cluster/state/version", null).path("version").asLong();
+    return sendRequest(200, "GET", "/_cluster/state/version", null).path("version").asLong();
   }
 
   @Test
   void executesTheItemsOfOneIdInOrderAndIsolatesInvalidOnes() {
-    send(
+    sendRequest(
         200,
         "PUT",
         "/ordered",
         "{'settings':{'number_of_shards':3},'mappings':{'properties':{'price':{'type':'long'}}}}");
     JsonNode response =
-        send(
+        sendRequest(
             200,
             "POST",
             "/ordered/_bulk",
@@ -71,17 +71,17 @@ class DocumentApiTest {
         """);
     assertThat(listStatuses(response)).containsExactly(201, 400, 200, 400, 409, 400, 404);
     assertThat(response.findValuesAsText("line")).containsExactly("4", "8", "12");
-    assertThat(cluster.send(1, "GET", "/ordered/_source/1", null).body())
+    assertThat(cluster.sendRequest(1, "GET", "/ordered/_source/1", null).body())
         .isEqualTo("{\"price\":3,\"rating\":4.50}");
   }
 
   @Test
   void commitsTheNewFieldsOfABulkRequestInOneStateVersion() {
-    send(200, "PUT", "/fields", null);
+    sendRequest(200, "PUT", "/fields", null);
     cluster.waitForGreen();
     long versionBefore = getStateVersion();
     JsonNode response =
-        send(
+        sendRequest(
             200,
             "POST",
             "/fields/_bulk",
@@ -90,15 +90,15 @@ class DocumentApiTest {
                 .collect(Collectors.joining()));
     assertThat(listStatuses(response)).hasSize(500).containsOnly(201);
     assertThat(getStateVersion()).isEqualTo(versionBefore + 1);
-    assertThat(send(200, "GET", "/fields/_mapping", null).at("/fields/mappings/properties"))
+    assertThat(sendRequest(200, "GET", "/fields/_mapping", null).at("/fields/mappings/properties"))
         .hasSize(500);
   }
 
   @Test
   void acceptsEveryConcurrentWriteThatFitsTheTypeThatWon() {
-    send(200, "PUT", "/race", "{'settings':{'number_of_shards':4}}");
+    sendRequest(200, "PUT", "/race", "{'settings':{'number_of_shards':4}}");
     JsonNode response =
-        send(
+        sendRequest(
             200,
             "POST",
             "/race/_bulk",
@@ -114,7 +114,9 @@ class DocumentApiTest {
                             + "':1}\n")
                 .collect(Collectors.joining()));
     int winningParity =
-        send(200, "GET", "/race/_mapping", null).at("/race/mappings/properties/size").has("type")
+        sendRequest(200, "GET", "/race/_mapping", null)
+                .at("/race/mappings/properties/size")
+                .has("type")
             ? 0
             : 1;
     assertThat(listStatuses(response))
@@ -130,7 +132,7 @@ class DocumentApiTest {
           () ->
               assertThat(
                       ownCluster
-                          .send("PUT", "/sold/_doc/1?version=2&version_type=external", "{}")
+                          .sendRequest("PUT", "/sold/_doc/1?version=2&version_type=external", "{}")
                           .status())
                   .isEqualTo(409);
       ownCluster.sendOk(
@@ -167,15 +169,17 @@ class DocumentApiTest {
           .containsExactly("node-2");
       assertLateWriteRefused.run();
       assertThat(
-              ownCluster.send("PUT", "/sold/_doc/1?version=4&version_type=external", "{}").status())
+              ownCluster
+                  .sendRequest("PUT", "/sold/_doc/1?version=4&version_type=external", "{}")
+                  .status())
           .isEqualTo(201);
     }
   }
 
   @Test
   void copiesAndDeletesByQueryInSeveralPages() {
-    send(200, "PUT", "/source", "{'settings':{'number_of_shards':3}}");
-    send(
+    sendRequest(200, "PUT", "/source", "{'settings':{'number_of_shards':3}}");
+    sendRequest(
         200,
         "POST",
         "/source/_bulk?refresh",
@@ -193,34 +197,39 @@ class DocumentApiTest {
     String reindexBody =
         "{'source':{'index':'source','size':10,'_source':['price']},'dest':{'index':'copy','op_type':'create'}}";
 
-    JsonNode copied = send(200, "POST", "/_reindex?refresh=true", reindexBody);
+    JsonNode copied = sendRequest(200, "POST", "/_reindex?refresh=true", reindexBody);
     assertThat(List.of(copied.path("created").asInt(), copied.path("batches").asInt()))
         .containsExactly(25, 3);
-    JsonNode document = send(200, "GET", "/copy/_doc/5?routing=seller1", null);
+    JsonNode document = sendRequest(200, "GET", "/copy/_doc/5?routing=seller1", null);
     assertThat(document.path("_routing").asText() + document.path("_source"))
         .isEqualTo("seller1{\"price\":5}");
-    assertThat(send(409, "POST", "/_reindex", reindexBody).path("failures")).hasSize(10);
+    assertThat(sendRequest(409, "POST", "/_reindex", reindexBody).path("failures")).hasSize(10);
 
     JsonNode deleted =
-        send(
+        sendRequest(
             200,
             "POST",
             "/source/_delete_by_query?refresh=true&scroll_size=7&max_docs=15",
             "{'query':{'range':{'price':{'gte':5}}}}");
     assertThat(deleted.path("deleted").asInt()).isEqualTo(15);
-    assertThat(send(200, "GET", "/source/_count", null).path("count").asInt()).isEqualTo(10);
+    assertThat(sendRequest(200, "GET", "/source/_count", null).path("count").asInt()).isEqualTo(10);
   }
 
   @Test
   void keepsADocumentThatChangedAfterTheDeleteQueryMatchedIt() {
-    send(200, "PUT", "/renewed", "{'settings':{'refresh_interval':-1}}");
-    send(201, "PUT", "/renewed/_doc/1?refresh", "{'expired':true}");
-    send(200, "PUT", "/renewed/_doc/1", "{'expired':false}");
+    sendRequest(200, "PUT", "/renewed", "{'settings':{'refresh_interval':-1}}");
+    sendRequest(201, "PUT", "/renewed/_doc/1?refresh", "{'expired':true}");
+    sendRequest(200, "PUT", "/renewed/_doc/1", "{'expired':false}");
     JsonNode response =
-        send(409, "POST", "/renewed/_delete_by_query", "{'query':{'term':{'expired':true}}}");
+        sendRequest(
+            409, "POST", "/renewed/_delete_by_query", "{'query':{'term':{'expired':true}}}");
     assertThat(response.path("version_conflicts").asInt()).isEqualTo(1);
-    assertThat(send(200, "GET", "/renewed/_doc/1?realtime=false", null).path("_version").asInt())
+    assertThat(
+            sendRequest(200, "GET", "/renewed/_doc/1?realtime=false", null)
+                .path("_version")
+                .asInt())
         .isEqualTo(1);
-    assertThat(send(200, "GET", "/renewed/_doc/1", null).path("_version").asInt()).isEqualTo(2);
+    assertThat(sendRequest(200, "GET", "/renewed/_doc/1", null).path("_version").asInt())
+        .isEqualTo(2);
   }
 }

@@ -93,9 +93,10 @@ class HttpGuardTest {
     assertThat(sendRaw("GARBAGE\r\n", new byte[0])).startsWith("HTTP/1.1 400");
     assertThat(sendRaw("GET /a%zz/_search HTTP/1.1\r\n", new byte[0])).startsWith("HTTP/1.1 400");
     assertThat(sendRaw("PATCH /_search HTTP/1.1\r\n", new byte[0])).startsWith("HTTP/1.1 405");
-    assertThat(cluster.send("GET", "/_search?sise=1", null).body())
+    assertThat(cluster.sendRequest("GET", "/_search?sise=1", null).body())
         .contains("unrecognized parameter: [sise]");
-    assertThat(cluster.send("POST", "/_search", "[".repeat(101)).body()).contains("nesting depth");
+    assertThat(cluster.sendRequest("POST", "/_search", "[".repeat(101)).body())
+        .contains("nesting depth");
   }
 
   @Test

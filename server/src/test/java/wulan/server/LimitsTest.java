@@ -59,12 +59,12 @@ class LimitsTest {
     options.firstHttpPort = TestCluster.findFreePortRange(1);
     manifest = ClusterLauncher.startCluster(options);
     assertSuccess(
-        send(
+        sendRequest(
             "PUT",
             "/cars",
             "{\"mappings\": {\"properties\": {\"seller\": {\"type\": \"keyword\"}}}}"));
     assertSuccess(
-        send(
+        sendRequest(
             "POST",
             "/cars/_bulk?refresh",
             joinItems(
@@ -86,7 +86,7 @@ class LimitsTest {
     if (!running) {
       // Keeps one failure from failing all later tests.
       node.awaitExit();
-      node.start();
+      node.startProcess();
       TestCluster.waitUntil(
           () ->
               sendAsync("GET", "/cars/_count", new byte[0], "identity")
@@ -98,10 +98,10 @@ class LimitsTest {
             "whether the node runs; its log ends with: %s",
             log.substring(Math.max(0, log.length() - 300)))
         .isTrue();
-    assertThat(Json.parse(send("GET", "/cars/_count", "").body()).path("count").asInt())
+    assertThat(Json.parseJson(sendRequest("GET", "/cars/_count", "").body()).path("count").asInt())
         .isEqualTo(LISTING_COUNT);
     TestCluster.waitUntil(
-        () -> send("PUT", "/notes/_doc/1", "{\"text\": \"served\"}").statusCode() < 300);
+        () -> sendRequest("PUT", "/notes/_doc/1", "{\"text\": \"served\"}").statusCode() < 300);
   }
 
   static Stream<Arguments> listExcessiveRequests() {
@@ -177,7 +177,7 @@ class LimitsTest {
   @MethodSource("listExcessiveRequests")
   void refusesRequestAndNamesLimit(
       String limitName, String path, String body, String expectedText) {
-    HttpResponse<String> response = send("POST", path, body);
+    HttpResponse<String> response = sendRequest("POST", path, body);
     assertThat(response.statusCode()).as(limitName).isBetween(400, 499);
     assertThat(response.body()).contains(expectedText);
   }
@@ -214,14 +214,14 @@ class LimitsTest {
   @Test
   void refusesScrollsOverLimitUntilTheyAreCleared() {
     for (int i = 0; i < 1_000; i++) {
-      assertSuccess(send("POST", "/cars/_search?scroll=10m&size=1", ""));
+      assertSuccess(sendRequest("POST", "/cars/_search?scroll=10m&size=1", ""));
     }
-    HttpResponse<String> response = send("POST", "/cars/_search?scroll=10m&size=1", "");
+    HttpResponse<String> response = sendRequest("POST", "/cars/_search?scroll=10m&size=1", "");
     assertThat(response.statusCode()).isEqualTo(429);
     assertThat(response.body()).contains("wulan.search.max_open_contexts");
-    assertSuccess(send("DELETE", "/_search/scroll/_all", ""));
-    assertSuccess(send("POST", "/cars/_search?scroll=1s&size=1", ""));
-    assertSuccess(send("DELETE", "/_search/scroll/_all", ""));
+    assertSuccess(sendRequest("DELETE", "/_search/scroll/_all", ""));
+    assertSuccess(sendRequest("POST", "/cars/_search?scroll=1s&size=1", ""));
+    assertSuccess(sendRequest("DELETE", "/_search/scroll/_all", ""));
   }
 
   /** The request line, and the prefix, repeated element and suffix of the body. */
@@ -271,19 +271,19 @@ class LimitsTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("listRequestsWithExcessiveResponses")
   void refusesResponseThatDoesNotFitInHeap(String path, String body) {
-    if (send("GET", "/scans", "").statusCode() == 404) {
+    if (sendRequest("GET", "/scans", "").statusCode() == 404) {
       assertSuccess(
-          send(
+          sendRequest(
               "PUT",
               "/scans",
               "{\"mappings\":{\"dynamic\":false,\"properties\":{\"id\":{\"type\":\"long\"}}}}"));
       for (int i = 0; i < 300; i++) {
         String scan = "{\"id\":" + i + ",\"data\":\"" + "x".repeat(2 * MEGABYTE) + "\"}";
-        assertThat(send("PUT", "/scans/_doc/" + i, scan).statusCode()).isEqualTo(201);
+        assertThat(sendRequest("PUT", "/scans/_doc/" + i, scan).statusCode()).isEqualTo(201);
       }
-      assertSuccess(send("POST", "/scans/_refresh", ""));
+      assertSuccess(sendRequest("POST", "/scans/_refresh", ""));
     }
-    HttpResponse<String> response = send("POST", path, body);
+    HttpResponse<String> response = sendRequest("POST", path, body);
     assertThat(response.statusCode()).isLessThan(500);
     assertThat(response.body().contains("wulan.response.max_bytes")).isTrue();
   }
@@ -302,58 +302,61 @@ class LimitsTest {
 
   @Test
   void rejectsLaterUpdatesOfBulkThatRewritesTooManyBytes() {
-    assertSuccess(send("PUT", "/manuals", "{\"mappings\":{\"dynamic\":false}}"));
-    send("PUT", "/manuals/_doc/1", "{\"data\":\"" + "x".repeat(MEGABYTE) + "\"}");
+    assertSuccess(sendRequest("PUT", "/manuals", "{\"mappings\":{\"dynamic\":false}}"));
+    sendRequest("PUT", "/manuals/_doc/1", "{\"data\":\"" + "x".repeat(MEGABYTE) + "\"}");
     String updates =
         joinItems(
             1_000, "", i -> "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{\"price\":" + i + "}}\n");
     List<Integer> statuses =
-        Json.parse(send("POST", "/manuals/_bulk", updates).body())
+        Json.parseJson(sendRequest("POST", "/manuals/_bulk", updates).body())
             .path("items")
             .valueStream()
             .map(item -> item.at("/update/status").asInt())
             .toList();
     assertThat(statuses).hasSize(1_000).containsOnly(200, 429).isSorted();
-    assertThat(Json.parse(send("GET", "/manuals/_source/1", "").body()).path("price").asInt())
+    assertThat(
+            Json.parseJson(sendRequest("GET", "/manuals/_source/1", "").body())
+                .path("price")
+                .asInt())
         .isEqualTo(statuses.lastIndexOf(200));
   }
 
   @Test
   void sortsTableByRepeatedColumn() {
-    assertSuccess(send("PUT", "/repeated", "{\"settings\":{\"number_of_shards\":2}}"));
-    assertSuccess(send("GET", "/_cat/shards?s=" + "i,".repeat(8_100) + "i", ""));
+    assertSuccess(sendRequest("PUT", "/repeated", "{\"settings\":{\"number_of_shards\":2}}"));
+    assertSuccess(sendRequest("GET", "/_cat/shards?s=" + "i,".repeat(8_100) + "i", ""));
   }
 
   @Test
   void servesBulkOf40Megabytes() {
     String item = "{\"index\":{}}\n{\"text\":\"" + "sepeda ".repeat(140) + "\"}\n";
     assertSuccess(
-        send(
+        sendRequest(
             "POST", "/large/_bulk?filter_path=errors", item.repeat(40 * MEGABYTE / item.length())));
   }
 
   @Test
   void refusesResponsesWithTooManySourceBytes() {
     String item = "{\"index\":{\"_id\":\"%d\"}}\n{\"text\":\"" + "a".repeat(MEGABYTE) + "\"}\n";
-    assertSuccess(send("PUT", "/photos", "{\"mappings\": {\"enabled\": false}}"));
+    assertSuccess(sendRequest("PUT", "/photos", "{\"mappings\": {\"enabled\": false}}"));
     for (int firstId : new int[] {0, 40}) {
       assertSuccess(
-          send(
+          sendRequest(
               "POST",
               "/photos/_bulk?refresh",
               joinItems(40, "", i -> item.formatted(firstId + i))));
     }
-    assertSuccess(send("POST", "/photos/_flush", ""));
-    assertSuccess(send("POST", "/photos/_search?size=80&_source=false", ""));
+    assertSuccess(sendRequest("POST", "/photos/_flush", ""));
+    assertSuccess(sendRequest("POST", "/photos/_search?size=80&_source=false", ""));
 
     assertThat(
             List.of(
-                send("POST", "/photos/_search?size=80", ""),
-                send(
+                sendRequest("POST", "/photos/_search?size=80", ""),
+                sendRequest(
                     "POST",
                     "/photos/_mget",
                     "{\"ids\":[" + joinItems(2_000, ",", _ -> "\"0\"") + "]}"),
-                send("POST", "/photos/_msearch", "{}\n{}\n".repeat(100))))
+                sendRequest("POST", "/photos/_msearch", "{}\n{}\n".repeat(100))))
         .extracting(
             response ->
                 response.statusCode() < 500 && response.body().contains("wulan.response.max_bytes"))
@@ -379,7 +382,7 @@ class LimitsTest {
     assertThat(response.statusCode()).as(response::body).isEqualTo(200);
   }
 
-  private static HttpResponse<String> send(String method, String path, String body) {
+  private static HttpResponse<String> sendRequest(String method, String path, String body) {
     return sendAsync(method, path, body.getBytes(UTF_8), "identity").join();
   }
 

@@ -42,7 +42,7 @@ class ObservabilityTest {
     for (int i = 0; i < 3; i++) {
       cluster.sendOk("GET", "/cars/_doc/1", null);
     }
-    cluster.send("PATCH", "/client/chosen/path", null);
+    cluster.sendRequest("PATCH", "/client/chosen/path", null);
 
     String labels = "{method=\"GET\",route=\"/{index}/_doc/{id}\",status=\"200\"";
     assertThat(readMetrics())
@@ -60,7 +60,7 @@ class ObservabilityTest {
         Files.readString(Path.of(System.getProperty("wulan.home"), "docs", "observability.md"));
     assertThat(
             cluster
-                .send("GET", "/_metrics", null)
+                .sendRequest("GET", "/_metrics", null)
                 .body()
                 .lines()
                 .filter(line -> line.startsWith("# TYPE ")))
@@ -119,7 +119,7 @@ class ObservabilityTest {
 
   private static Map<String, Double> readMetrics() {
     Map<String, Double> samples = new TreeMap<>();
-    for (String line : cluster.send("GET", "/_metrics", null).body().lines().toList()) {
+    for (String line : cluster.sendRequest("GET", "/_metrics", null).body().lines().toList()) {
       int separatorIndex = line.lastIndexOf(' ');
       if (!line.startsWith("#")) {
         samples.put(

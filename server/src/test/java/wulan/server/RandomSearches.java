@@ -57,7 +57,7 @@ final class RandomSearches {
     List<String> fields = new ArrayList<>();
     addField(fields, 95, "query", generateQuery(3));
     addField(fields, 15, "post_filter", generateQuery(1));
-    addField(fields, 70, "size", pick(0, 1, 3, 20, 20, 150));
+    addField(fields, 70, "size", pickChoice(0, 1, 3, 20, 20, 150));
     addField(fields, 20, "from", random.nextInt(40));
     addField(
         fields,
@@ -67,7 +67,7 @@ final class RandomSearches {
             + generateSortKey()
             + (random.nextInt(3) == 0
                 ? ","
-                    + pick(
+                    + pickChoice(
                         generateSortKey(),
                         "\"_id\"",
                         "{\"kind\":{\"missing\":\"k3\"}}",
@@ -75,8 +75,9 @@ final class RandomSearches {
                         "{\"tags\":\"desc\"}")
                 : "")
             + "]");
-    addField(fields, 50, "track_total_hits", pick("true", "false", "50"));
-    addField(fields, 8, "collapse", "{\"field\":\"" + pick("seller", "kind", "stock") + "\"}");
+    addField(fields, 50, "track_total_hits", pickChoice("true", "false", "50"));
+    addField(
+        fields, 8, "collapse", "{\"field\":\"" + pickChoice("seller", "kind", "stock") + "\"}");
     addField(
         fields,
         20,
@@ -94,14 +95,14 @@ final class RandomSearches {
       case 0, 1, 2, 3, 4, 5 -> generateBool(depth);
       case 6 ->
           "{\"dis_max\":{\"tie_breaker\":%s,\"queries\":%s}}"
-              .formatted(pick(0, 0.3, 1), generateQueries(depth - 1, 1));
+              .formatted(pickChoice(0, 0.3, 1), generateQueries(depth - 1, 1));
       case 7 ->
           "{\"constant_score\":{\"boost\":%s,\"filter\":%s}}"
               .formatted(generateBoost(), generateQuery(depth - 1));
       case 8, 9, 10 ->
           "{\"match\":{\"%s\":{\"query\":%s,\"boost\":%s,%s}}}"
               .formatted(
-                  pick("title", "body", "plain"),
+                  pickChoice("title", "body", "plain"),
                   generateText(4),
                   generateBoost(),
                   generateOperator());
@@ -109,32 +110,37 @@ final class RandomSearches {
           "{\"multi_match\":{\"query\":%s,\"fields\":[\"title^3\",\"body\"],\"type\":\"%s\",\"tie_breaker\":%s,%s}}"
               .formatted(
                   generateText(3),
-                  pick("best_fields", "best_fields", "most_fields", "cross_fields"),
-                  pick(0, 0, 0.4),
+                  pickChoice("best_fields", "best_fields", "most_fields", "cross_fields"),
+                  pickChoice(0, 0, 0.4),
                   generateOperator());
       case 14, 15 ->
           "{\"term\":{\"%s\":%s}}"
-              .formatted(pick("kind", "kind", "tags", "seller"), generateKeyword(6));
+              .formatted(pickChoice("kind", "kind", "tags", "seller"), generateKeyword(6));
       case 16 ->
           "{\"terms\":{\"%s\":[%s,%s]}}"
-              .formatted(pick("kind", "tags"), generateKeyword(7), generateKeyword(40));
+              .formatted(pickChoice("kind", "tags"), generateKeyword(7), generateKeyword(40));
       case 17, 18 ->
           "{\"range\":{\"price\":{\"%s\":%d,\"%s\":%d}}}"
               .formatted(
-                  pick("gt", "gte"), generatePrice() / 8, pick("lt", "lte"), generatePrice());
+                  pickChoice("gt", "gte"),
+                  generatePrice() / 8,
+                  pickChoice("lt", "lte"),
+                  generatePrice());
       case 19 ->
           "{\"range\":{\"%s\":{\"%s\":%d}}}"
               .formatted(
-                  pick("rating", "stock", "sizes"), pick("gt", "lte"), random.nextInt(-2, 5));
+                  pickChoice("rating", "stock", "sizes"),
+                  pickChoice("gt", "lte"),
+                  random.nextInt(-2, 5));
       case 20, 21 ->
           "{\"geo_distance\":{\"distance\":\"%skm\",\"place\":%s}}"
-              .formatted(pick(1, 12.5, 30, 3_000, 19_000), generatePoint());
+              .formatted(pickChoice(1, 12.5, 30, 3_000, 19_000), generatePoint());
       case 22 -> "{\"match_phrase\":{\"body\":%s}}".formatted(generateText(2));
-      case 24 -> generateBox(pick(CENTERS));
+      case 24 -> generateBox(pickChoice(CENTERS));
       case 23 ->
           "{\"match\":{\"title\":{\"query\":%s,\"fuzziness\":1}}}".formatted(generateText(2));
       default ->
-          pick(
+          pickChoice(
               "{\"match_all\":{}}",
               "{\"match_none\":{}}",
               "{\"term\":{\"sold\":false}}",
@@ -176,27 +182,28 @@ final class RandomSearches {
   }
 
   private String generateSortKey() {
-    String order = "\"order\":\"" + pick("asc", "desc") + "\"";
+    String order = "\"order\":\"" + pickChoice("asc", "desc") + "\"";
     return switch (random.nextInt(10)) {
       case 0 -> "{\"_score\":{" + order + "}}";
       case 1 -> "{\"_doc\":{" + order + "}}";
       case 2, 3 ->
           "{\"_geo_distance\":{\"place\":%s,\"unit\":\"%s\",%s}}"
-              .formatted(generatePoint(), pick("m", "km"), order);
+              .formatted(generatePoint(), pickChoice("m", "km"), order);
       case 4 ->
           "{\"%s\":{%s,\"missing\":%s}}"
-              .formatted(pick("rating", "stock"), order, pick("\"_first\"", "1"));
+              .formatted(pickChoice("rating", "stock"), order, pickChoice("\"_first\"", "1"));
       case 5 ->
           "{\"%s\":{%s,\"mode\":\"%s\"}}"
-              .formatted(pick("sizes", "price"), order, pick("max", "avg"));
+              .formatted(pickChoice("sizes", "price"), order, pickChoice("max", "avg"));
       default ->
           "{\"%s\":{%s}}"
-              .formatted(pick("price", "price", "time", "time", "rating", "stock", "sold"), order);
+              .formatted(
+                  pickChoice("price", "price", "time", "time", "rating", "stock", "sold"), order);
     };
   }
 
   private String generateOperator() {
-    return pick(
+    return pickChoice(
         "\"operator\":\"or\"",
         "\"operator\":\"or\"",
         "\"operator\":\"and\"",
@@ -204,7 +211,7 @@ final class RandomSearches {
   }
 
   private double generateBoost() {
-    return pick(1.0, 1.0, 2.0, 0.3, 1.7, 0.0);
+    return pickChoice(1.0, 1.0, 2.0, 0.3, 1.7, 0.0);
   }
 
   private long generatePrice() {
@@ -213,7 +220,7 @@ final class RandomSearches {
   }
 
   private String generatePoint() {
-    double[] center = pick(CENTERS);
+    double[] center = pickChoice(CENTERS);
     double longitude = center[1] + random.nextDouble(-0.2, 0.2);
     return "{\"lat\":%s,\"lon\":%s}"
         .formatted(
@@ -238,7 +245,7 @@ final class RandomSearches {
   }
 
   @SafeVarargs
-  private <T> T pick(T... choices) {
+  private <T> T pickChoice(T... choices) {
     return choices[random.nextInt(choices.length)];
   }
 }

@@ -80,7 +80,7 @@ class SearchApiTest {
         .isFalse();
   }
 
-  private static JsonNode search(String body) {
+  private static JsonNode sendSearch(String body) {
     return cluster.sendOk("POST", "/listings/_search", body);
   }
 
@@ -148,7 +148,7 @@ class SearchApiTest {
               "/single/_search?scroll=1m",
               "/single/_search/point_in_time?keep_alive=1m",
               "/_search/scroll?scroll=1m&scroll_id=" + scrollId)) {
-        assertThat(damaged.send("POST", path, null).status()).as(path).isEqualTo(503);
+        assertThat(damaged.sendRequest("POST", path, null).status()).as(path).isEqualTo(503);
       }
       assertThat(
               damaged
@@ -185,8 +185,8 @@ class SearchApiTest {
         .isEqualTo(DOCUMENT_COUNT);
     cluster.sendOk(2, "DELETE", "/_search/point_in_time", "{\"pit_id\": \"" + pointInTime + "\"}");
     cluster.sendOk(2, "DELETE", "/_search/scroll/" + page.get("_scroll_id").asText(), null);
-    assertThat(cluster.send("POST", "/_search", body).status()).isEqualTo(404);
-    assertThat(cluster.send("POST", "/_search/scroll", nextPage).status()).isEqualTo(404);
+    assertThat(cluster.sendRequest("POST", "/_search", body).status()).isEqualTo(404);
+    assertThat(cluster.sendRequest("POST", "/_search/scroll", nextPage).status()).isEqualTo(404);
   }
 
   @Test
@@ -197,21 +197,21 @@ class SearchApiTest {
             "{\"_id\": \"desc\"}",
             "{\"time\": \"desc\"}, \"address\"",
             "\"seller\", {\"address\": \"desc\"}")) {
-      JsonNode all = search("{\"sort\": [%s], \"size\": 60}".formatted(sort));
+      JsonNode all = sendSearch("{\"sort\": [%s], \"size\": 60}".formatted(sort));
       JsonNode rest =
-          search(
+          sendSearch(
               "{\"sort\": [%s], \"size\": 30, \"search_after\": %s}"
                   .formatted(sort, all.at("/hits/hits/29/sort")));
       assertThat(listIds(rest)).as(sort).isEqualTo(listIds(all).subList(30, 60));
     }
-    assertThat(search("{\"sort\": \"address\"}").at("/hits/hits/2/sort/0").asText())
+    assertThat(sendSearch("{\"sort\": \"address\"}").at("/hits/hits/2/sort/0").asText())
         .isEqualTo("10.0.0.2");
   }
 
   @Test
   void scoresEqualDocumentsEquallyOnlyWithGlobalStatistics() {
     String body = "{\"query\": {\"match\": {\"title\": \"lipat\"}}, \"size\": 50}";
-    assertThat(Set.copyOf(search(body).findValues("_score"))).hasSizeGreaterThan(1);
+    assertThat(Set.copyOf(sendSearch(body).findValues("_score"))).hasSizeGreaterThan(1);
     assertThat(
             Set.copyOf(
                 cluster
@@ -223,7 +223,7 @@ class SearchApiTest {
   @Test
   void appliesMinScoreToFacetsButNotThePostFilter() {
     JsonNode response =
-        search(
+        sendSearch(
             """
         {"query": {"bool": {"must": {"match_all": {}}, "should": {"term": {"seller": "s0"}}}}, "min_score": 1.5,
          "post_filter": {"term": {"price": 0}}, "aggs": {"count": {"value_count": {"field": "price"}}}}""");
@@ -234,25 +234,26 @@ class SearchApiTest {
   @Test
   void collapsesAcrossShardsWithInnerHits() {
     JsonNode response =
-        search(
+        sendSearch(
             """
         {"sort": "address", "from": 2, "size": 3, "docvalue_fields": ["time"],
          "collapse": {"field": "seller", "inner_hits": {"name": "last", "size": 1, "sort": {"address": "desc"}}}}""");
     assertThat(listIds(response)).containsExactly("2", "3", "4");
     JsonNode first = response.at("/hits/hits/0");
     assertThat(first.get("fields"))
-        .isEqualTo(Json.parse("{\"time\": [\"2025-01-03T00:00:00.000Z\"], \"seller\": [\"s2\"]}"));
+        .isEqualTo(
+            Json.parseJson("{\"time\": [\"2025-01-03T00:00:00.000Z\"], \"seller\": [\"s2\"]}"));
     assertThat(first.at("/inner_hits/last/hits/total/value").asInt()).isEqualTo(34);
     assertThat(listIds(first.at("/inner_hits/last"))).containsExactly("233");
   }
 
   @Test
   void countsExactlyUpToTheTrackingLimit() {
-    assertThat(search("{\"track_total_hits\": 239}").at("/hits/total"))
-        .isEqualTo(Json.parse("{\"value\": 239, \"relation\": \"gte\"}"));
-    assertThat(search("{\"track_total_hits\": 240}").at("/hits/total"))
-        .isEqualTo(Json.parse("{\"value\": 240, \"relation\": \"eq\"}"));
-    assertThat(search("{\"track_total_hits\": false}").get("hits").has("total")).isFalse();
+    assertThat(sendSearch("{\"track_total_hits\": 239}").at("/hits/total"))
+        .isEqualTo(Json.parseJson("{\"value\": 239, \"relation\": \"gte\"}"));
+    assertThat(sendSearch("{\"track_total_hits\": 240}").at("/hits/total"))
+        .isEqualTo(Json.parseJson("{\"value\": 240, \"relation\": \"eq\"}"));
+    assertThat(sendSearch("{\"track_total_hits\": false}").get("hits").has("total")).isFalse();
   }
 
   @ParameterizedTest
@@ -275,7 +276,8 @@ class SearchApiTest {
       ?size=1                  | {"pit": {"id": "garbage"}}                         | garbage
       """)
   void refusesBadInputAndNamesTheCause(String parameters, String body, String expectedText) {
-    TestCluster.Response response = cluster.send("POST", "/listings/_search" + parameters, body);
+    TestCluster.Response response =
+        cluster.sendRequest("POST", "/listings/_search" + parameters, body);
     assertThat(response.status()).as(response.body()).isEqualTo(400);
     assertThat(response.body()).contains(expectedText);
   }

@@ -64,13 +64,13 @@ class SecurityTest {
     return ClusterLauncher.startCluster(options);
   }
 
-  private NodeClient.Response send(String credential, String method, String path, String body)
-      throws Exception {
+  private NodeClient.Response sendRequest(
+      String credential, String method, String path, String body) throws Exception {
     return new NodeClient(authority.getNodeDirectory().getCaCertificate(), credential)
-        .send(
+        .sendRequest(
             method,
             manifest.nodes().getLast().http() + path,
-            body == null ? null : Json.parse(body),
+            body == null ? null : Json.parseJson(body),
             TIMEOUT);
   }
 
@@ -90,7 +90,7 @@ class SecurityTest {
   void enforcesRolesByIndexPatternOverTls() throws Exception {
     startCluster(2);
     String secret =
-        send(
+        sendRequest(
                 adminCredential,
                 "PUT",
                 "/_security/credentials/site",
@@ -99,14 +99,14 @@ class SecurityTest {
             .path("secret")
             .asText();
     String site = "site:" + secret;
-    assertThat(send(adminCredential, "PUT", "/listings-a/_doc/1", "{\"price\":1}").status())
+    assertThat(sendRequest(adminCredential, "PUT", "/listings-a/_doc/1", "{\"price\":1}").status())
         .isEqualTo(201);
-    assertThat(send(adminCredential, "PUT", "/payments/_doc/1", "{\"card\":1}").status())
+    assertThat(sendRequest(adminCredential, "PUT", "/payments/_doc/1", "{\"card\":1}").status())
         .isEqualTo(201);
 
-    assertThat(send(site, "GET", "/listings-a/_doc/1", null).status()).isEqualTo(200);
-    assertThat(send(site, "GET", "/listings-a*/_search", null).status()).isEqualTo(200);
-    assertThat(send(site, "PUT", "/drafts/_doc/1", "{}").status()).isEqualTo(201);
+    assertThat(sendRequest(site, "GET", "/listings-a/_doc/1", null).status()).isEqualTo(200);
+    assertThat(sendRequest(site, "GET", "/listings-a*/_search", null).status()).isEqualTo(200);
+    assertThat(sendRequest(site, "PUT", "/drafts/_doc/1", "{}").status()).isEqualTo(201);
     for (String refused :
         List.of(
             "PUT /listings-a/_doc/1 {}",
@@ -128,15 +128,15 @@ class SecurityTest {
             "POST /_reindex {\"source\":{\"index\":\"payments\"},\"dest\":{\"index\":\"drafts\"}}",
             "POST /_aliases {\"actions\":[{\"add\":{\"index\":\"payments\",\"alias\":\"listings-p\"}}]}")) {
       String[] words = refused.split(" ");
-      assertThat(send(site, words[0], words[1], words.length > 2 ? words[2] : null).status())
+      assertThat(sendRequest(site, words[0], words[1], words.length > 2 ? words[2] : null).status())
           .as(refused)
           .isEqualTo(403);
     }
-    assertThat(send(null, "GET", "/", null).status()).isEqualTo(401);
-    assertThat(send("site:wrong", "GET", "/", null).status()).isEqualTo(401);
-    assertThat(send(adminCredential, "DELETE", "/_security/credentials/site", null).status())
+    assertThat(sendRequest(null, "GET", "/", null).status()).isEqualTo(401);
+    assertThat(sendRequest("site:wrong", "GET", "/", null).status()).isEqualTo(401);
+    assertThat(sendRequest(adminCredential, "DELETE", "/_security/credentials/site", null).status())
         .isEqualTo(200);
-    assertThat(send(site, "GET", "/listings-a/_doc/1", null).status()).isEqualTo(401);
+    assertThat(sendRequest(site, "GET", "/listings-a/_doc/1", null).status()).isEqualTo(401);
 
     manifest.killAll();
     try (Stream<Path> files = Files.walk(directory)) {
@@ -161,12 +161,13 @@ class SecurityTest {
         StandardCopyOption.REPLACE_EXISTING);
     NodeProcess member = manifest.nodes().getFirst();
     Manifest foreign =
-        startNodes("foreign", 1, foreignAuthority, List.of(NodeAddress.parse(member.transport())));
+        startNodes(
+            "foreign", 1, foreignAuthority, List.of(NodeAddress.parseAddress(member.transport())));
     try {
       TestCluster.waitUntil(
           () -> Files.readString(Path.of(member.logFile())).contains("SSLHandshakeException"));
       assertThat(
-              send(adminCredential, "GET", "/_cluster/health", null)
+              sendRequest(adminCredential, "GET", "/_cluster/health", null)
                   .body()
                   .path("number_of_nodes")
                   .asInt())
@@ -181,6 +182,6 @@ class SecurityTest {
     NodeOptions options = new NodeOptions();
     options.roles = Set.of(NodeOptions.Role.MASTER);
     options.httpBindAddress = new NodeAddress("0.0.0.0", 9200);
-    assertThatThrownBy(options::validate).hasMessageContaining("--insecure");
+    assertThatThrownBy(options::validateOptions).hasMessageContaining("--insecure");
   }
 }

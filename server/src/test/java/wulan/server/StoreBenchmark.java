@@ -74,7 +74,7 @@ final class StoreBenchmark {
       throws IOException {
     this.provider = provider;
     this.listingCount = listingCount;
-    Mapping mapping = Mapping.EMPTY.merge(new ObjectMapper().readTree(Listing.MAPPINGS));
+    Mapping mapping = Mapping.EMPTY.mergePatch(new ObjectMapper().readTree(Listing.MAPPINGS));
     index =
         new IndexMetadata(
             new IndexUuid(1), "listings", shardCount, 0, Settings.EMPTY, mapping, new TreeMap<>());
@@ -118,8 +118,8 @@ final class StoreBenchmark {
     }
     long sizeBytes = 0;
     for (ShardStore store : stores) {
-      store.commit(new byte[0]);
-      store.refresh();
+      store.commitStore(new byte[0]);
+      store.refreshReader();
       sizeBytes += store.getStats().sizeBytes();
     }
     finishStep("commit");
@@ -146,7 +146,7 @@ final class StoreBenchmark {
       finishStep("get");
       store.applyOperations(index, List.of(operation));
       finishStep("apply");
-      store.refresh();
+      store.refreshReader();
       finishStep("refresh");
       if (update % UPDATES_PER_SEARCH == 0) {
         try (ShardSnapshot snapshot = provider.acquireSnapshot(new ShardId(index.uuid(), shard))) {

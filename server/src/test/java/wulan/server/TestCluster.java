@@ -30,8 +30,8 @@ import wulan.runtime.NodeAddress;
 public final class TestCluster implements AutoCloseable {
   /** An HTTP response. */
   public record Response(int status, String body) {
-    public JsonNode json() {
-      return Json.parse(body);
+    public JsonNode parseJson() {
+      return Json.parseJson(body);
     }
   }
 
@@ -82,7 +82,7 @@ public final class TestCluster implements AutoCloseable {
     NodeOptions nodeOptions = new NodeOptions();
     new CommandLine(nodeOptions)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(NodeAddress.class, NodeAddress::parse)
+        .registerConverter(NodeAddress.class, NodeAddress::parseAddress)
         .parseArgs(arguments.toArray(String[]::new));
     options.add(nodeOptions);
     startNode(index);
@@ -112,7 +112,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Sends a request to one node. {@code body} is JSON or NDJSON, or null. */
-  public Response send(int index, String method, String path, String body) {
+  public Response sendRequest(int index, String method, String path, String body) {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(getUri(index) + path))
             .timeout(Duration.ofMinutes(2))
@@ -128,17 +128,17 @@ public final class TestCluster implements AutoCloseable {
     return new Response(response.statusCode(), response.body());
   }
 
-  public Response send(String method, String path, String body) {
-    return send(0, method, path, body);
+  public Response sendRequest(String method, String path, String body) {
+    return sendRequest(0, method, path, body);
   }
 
   /** Sends a request, asserts a 2xx status and returns the JSON response. */
   public JsonNode sendOk(int index, String method, String path, String body) {
-    Response response = send(index, method, path, body);
+    Response response = sendRequest(index, method, path, body);
     assertThat(response.status())
         .as("%s %s answered %s", method, path, response.body())
         .isBetween(200, 299);
-    return response.json();
+    return response.parseJson();
   }
 
   public JsonNode sendOk(String method, String path, String body) {

@@ -55,7 +55,7 @@ public final class SimulatedDisk {
   }
 
   /** Returns a disk with the current content, all of it durable: a backup to restore later. */
-  public SimulatedDisk copy() {
+  public SimulatedDisk copyDisk() {
     SimulatedDisk copy = new SimulatedDisk();
     root.copyTo(copy.root);
     return copy;

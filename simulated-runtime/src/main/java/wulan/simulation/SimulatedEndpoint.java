@@ -45,22 +45,22 @@ final class SimulatedEndpoint implements Network {
   }
 
   @Override
-  public void send(NodeAddress destination, Message message) {
+  public void sendMessage(NodeAddress destination, Message message) {
     if (destination.equals(process.getIdentity().address())) {
-      loop.execute(() -> dispatch(process.getIdentity(), message));
+      loop.executeTask(() -> dispatchMessage(process.getIdentity(), message));
     } else if (process.isAlive()) {
-      network.transmit(this, destination, message);
+      network.transmitMessage(this, destination, message);
     }
   }
 
   @Override
   public <M extends Message> void registerHandler(
       Class<M> type, BiConsumer<NodeIdentity, M> handler) {
-    for (Class<?> concreteType : MessageTypes.register(type)) {
+    for (Class<?> concreteType : MessageTypes.registerTypes(type)) {
       Object previous =
           handlers.put(
               concreteType, (sender, message) -> handler.accept(sender, type.cast(message)));
-      Invariants.check(previous == null, "%s already has a handler", concreteType);
+      Invariants.checkInvariant(previous == null, "%s already has a handler", concreteType);
     }
   }
 
@@ -78,7 +78,7 @@ final class SimulatedEndpoint implements Network {
     return links.computeIfAbsent(address, _ -> new Link());
   }
 
-  void dispatch(NodeIdentity sender, Message message) {
+  void dispatchMessage(NodeIdentity sender, Message message) {
     BiConsumer<NodeIdentity, Message> handler = handlers.get(message.getClass());
     if (handler != null) {
       handler.accept(sender, message);

@@ -38,7 +38,7 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
-  public byte[] read(long position, int length) throws IOException {
+  public byte[] readBytes(long position, int length) throws IOException {
     if (position + length > size) {
       throw new EOFException("cannot read " + length + " bytes at " + position + " of " + size);
     }
@@ -46,7 +46,7 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
-  public void write(long position, ByteBuffer source) throws IOException {
+  public void writeBytes(long position, ByteBuffer source) throws IOException {
     disk.countOperation();
     int end = Math.toIntExact(position + source.remaining());
     if (end > size && disk.isFull()) {
@@ -58,7 +58,7 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
-  public void truncate(long newSize) {
+  public void truncateFile(long newSize) {
     disk.countOperation();
     if (newSize < size) {
       markDirty((int) newSize, size);
@@ -68,7 +68,7 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
-  public void sync() throws IOException {
+  public void syncFile() throws IOException {
     disk.countOperation();
     if (disk.takeSyncFailure()) {
       abandonedBlocks.addAll(durableBlocks.keySet());

@@ -24,7 +24,7 @@ final class SimulatedLoop implements Scheduler {
     }
 
     @Override
-    public void cancel() {
+    public void cancelTask() {
       task = null;
     }
 
@@ -47,15 +47,15 @@ final class SimulatedLoop implements Scheduler {
   }
 
   @Override
-  public void execute(Runnable task) {
+  public void executeTask(Runnable task) {
     lastTaskNanos = Math.max(lastTaskNanos, simulation.getNanos() + simulation.drawLoopDelay());
-    simulation.schedule(lastTaskNanos - simulation.getNanos(), () -> runTask(task));
+    simulation.scheduleEvent(lastTaskNanos - simulation.getNanos(), () -> runTask(task));
   }
 
   @Override
-  public Cancellable schedule(long delayNanos, Runnable task) {
+  public Cancellable scheduleTask(long delayNanos, Runnable task) {
     Timer timer = new Timer(task);
-    simulation.schedule(process.toTrueNanos(delayNanos), timer);
+    simulation.scheduleEvent(process.toTrueNanos(delayNanos), timer);
     return timer;
   }
 
@@ -91,7 +91,7 @@ final class SimulatedLoop implements Scheduler {
   /** Runs the held tasks, one in each event, for as long as nothing stalls this loop. */
   void resumeTasks() {
     if (isRunnable() && !heldTasks.isEmpty()) {
-      simulation.schedule(
+      simulation.scheduleEvent(
           simulation.drawLoopDelay() / heldTasks.size(),
           () -> {
             if (isRunnable() && !heldTasks.isEmpty()) {

@@ -45,7 +45,7 @@ public final class SimulatedMachine {
 
   /** Swaps the disk of a stopped machine, for a new one or for an earlier {@code copy()}. */
   public void replaceDisk(SimulatedDisk newDisk) {
-    Invariants.check(process == null, "%s is running", address);
+    Invariants.checkInvariant(process == null, "%s is running", address);
     disk = newDisk;
   }
 
@@ -69,7 +69,7 @@ public final class SimulatedMachine {
     if (stalled) {
       stalledTasks.putIfAbsent(pool, new ArrayList<>());
     } else if (stalledTasks.containsKey(pool)) {
-      stalledTasks.remove(pool).forEach(task -> simulation.schedule(0, task));
+      stalledTasks.remove(pool).forEach(task -> simulation.scheduleEvent(0, task));
     }
   }
 
@@ -88,8 +88,8 @@ public final class SimulatedMachine {
   }
 
   /** Starts a process, on whose runtime the caller then constructs the components under test. */
-  public NodeRuntime start() {
-    Invariants.check(process == null, "%s is already running", address);
+  public NodeRuntime startProcess() {
+    Invariants.checkInvariant(process == null, "%s is already running", address);
     poweredOff = false;
     try {
       BootRecord boot = BootRecord.recordBoot(disk.getRoot(), simulation.getRandom());
@@ -111,7 +111,7 @@ public final class SimulatedMachine {
   }
 
   /** Kills the process: peers see their connections reset, and unsynced writes survive. */
-  public void kill() {
+  public void killProcess() {
     stopProcess(true);
   }
 
@@ -131,9 +131,9 @@ public final class SimulatedMachine {
     }
   }
 
-  void halt(String reason) {
+  void haltProcess(String reason) {
     haltReason = reason;
-    kill();
+    killProcess();
   }
 
   @Nullable SimulatedProcess getProcess() {

@@ -19,7 +19,7 @@ public final class SimulatedNetwork {
   @FunctionalInterface
   public interface Filter {
     /** Returns false to lose the message. */
-    boolean accept(NodeAddress source, NodeAddress destination, Message message);
+    boolean acceptsMessage(NodeAddress source, NodeAddress destination, Message message);
   }
 
   /**
@@ -82,7 +82,8 @@ public final class SimulatedNetwork {
   }
 
   /** Silently loses everything between the two sides. */
-  public void partition(Collection<NodeAddress> firstSide, Collection<NodeAddress> secondSide) {
+  public void partitionNetwork(
+      Collection<NodeAddress> firstSide, Collection<NodeAddress> secondSide) {
     for (NodeAddress first : firstSide) {
       for (NodeAddress second : secondSide) {
         blockOneWay(first, second);
@@ -97,14 +98,14 @@ public final class SimulatedNetwork {
   }
 
   /** Ends all partitions. Filters and conditions stay. */
-  public void heal() {
+  public void healPartitions() {
     blockedDirections.clear();
   }
 
-  void transmit(SimulatedEndpoint source, NodeAddress destination, Message message) {
+  void transmitMessage(SimulatedEndpoint source, NodeAddress destination, Message message) {
     NodeAddress sourceAddress = source.process.getIdentity().address();
     for (int i = 0; i < filters.size(); i++) {
-      if (!filters.get(i).accept(sourceAddress, destination, message)) {
+      if (!filters.get(i).acceptsMessage(sourceAddress, destination, message)) {
         return;
       }
     }
@@ -122,9 +123,9 @@ public final class SimulatedNetwork {
       }
       link.unreadCount++;
       lastArrivalNanos = Math.max(lastArrivalNanos, link.lastArrivalNanos + heldNanos);
-      simulation.schedule(
+      simulation.scheduleEvent(
           link.lastArrivalNanos + heldNanos - simulation.getNanos(),
-          () -> deliver(source, link, destination, message));
+          () -> deliverMessage(source, link, destination, message));
     }
   }
 
@@ -145,7 +146,7 @@ public final class SimulatedNetwork {
     }
   }
 
-  private void deliver(
+  private void deliverMessage(
       SimulatedEndpoint source,
       SimulatedEndpoint.Link link,
       NodeAddress destination,
@@ -169,18 +170,18 @@ public final class SimulatedNetwork {
     endpoint.loop.runTask(
         () -> {
           link.unreadCount--;
-          endpoint.dispatch(sender, encodingMessages ? copyThroughCodec(message) : message);
+          endpoint.dispatchMessage(sender, encodingMessages ? copyThroughCodec(message) : message);
         });
   }
 
   private static Message copyThroughCodec(Message message) {
-    MessageTypes.register(message.getClass());
-    return MessageTypes.CODEC.decode(MessageTypes.CODEC.encode(message));
+    MessageTypes.registerTypes(message.getClass());
+    return MessageTypes.CODEC.decodeValue(MessageTypes.CODEC.encodeValue(message));
   }
 
   private void sendReset(NodeAddress source, SimulatedEndpoint destination) {
     if (!isBlocked(source, destination.process.getIdentity().address())) {
-      simulation.schedule(drawDelay(), () -> destination.notifyDisconnect(source));
+      simulation.scheduleEvent(drawDelay(), () -> destination.notifyDisconnect(source));
     }
   }
 

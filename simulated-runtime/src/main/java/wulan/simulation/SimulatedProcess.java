@@ -83,18 +83,18 @@ final class SimulatedProcess implements NodeRuntime {
   public BlockingExecutor getExecutor(Pool pool, Scheduler callbackLoop) {
     return new BlockingExecutor() {
       @Override
-      public <T> void submit(Task<T> task, Callback<T> callback) {
+      public <T> void submitTask(Task<T> task, Callback<T> callback) {
         Runnable work =
             () -> poolThread.runTask(() -> runBlockingTask(pool, task, callbackLoop, callback));
-        simulation.schedule(drawTaskDelay(pool), () -> machine.runUnlessStalled(pool, work));
+        simulation.scheduleEvent(drawTaskDelay(pool), () -> machine.runUnlessStalled(pool, work));
       }
     };
   }
 
   @Override
-  public void halt(String reason) {
+  public void haltNode(String reason) {
     if (isAlive()) {
-      machine.halt(reason);
+      machine.haltProcess(reason);
     }
   }
 
@@ -147,12 +147,12 @@ final class SimulatedProcess implements NodeRuntime {
       Pool pool, BlockingExecutor.Task<T> task, Scheduler callbackLoop, Callback<T> callback) {
     Runnable completion;
     try {
-      T result = task.run();
+      T result = task.runTask();
       completion = () -> callback.onSuccess(result);
     } catch (IOException | UncheckedIOException | WulanException failure) {
-      completion = () -> callback.onFailure(WulanException.from(failure));
+      completion = () -> callback.onFailure(WulanException.convertException(failure));
     }
-    callbackLoop.schedule(drawTaskDelay(pool), completion);
+    callbackLoop.scheduleTask(drawTaskDelay(pool), completion);
   }
 
   /** Mostly a fraction of a millisecond, and one time in fifty 20 times that. */

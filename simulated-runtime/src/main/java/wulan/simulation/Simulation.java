@@ -106,7 +106,7 @@ public final class Simulation {
   }
 
   /** Schedules an action that belongs to no machine, such as a fault or a client's step. */
-  public void schedule(long delayNanos, Runnable action) {
+  public void scheduleEvent(long delayNanos, Runnable action) {
     events.add(new Event(nanos + Math.max(0, delayNanos), nextSequence++, action));
   }
 
@@ -149,7 +149,7 @@ public final class Simulation {
   public <T> T awaitResult(Consumer<Callback<T>> call, long timeoutNanos) {
     List<T> results = new ArrayList<>();
     List<WulanException> failures = new ArrayList<>();
-    call.accept(Callback.of(results::add, failures::add));
+    call.accept(Callback.createCallback(results::add, failures::add));
     runUntil(() -> results.size() + failures.size() > 0, timeoutNanos);
     if (!failures.isEmpty()) {
       throw failures.getFirst();

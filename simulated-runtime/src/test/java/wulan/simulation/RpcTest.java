@@ -21,9 +21,9 @@ class RpcTest {
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(60);
 
   private final Simulation simulation = new Simulation(1);
-  private final NodeRuntime caller = simulation.addMachine("caller").start();
-  private final NodeRuntime callee = simulation.addMachine("callee").start();
-  private final NodeRuntime relay = simulation.addMachine("relay").start();
+  private final NodeRuntime caller = simulation.addMachine("caller").startProcess();
+  private final NodeRuntime callee = simulation.addMachine("callee").startProcess();
+  private final NodeRuntime relay = simulation.addMachine("relay").startProcess();
   private final List<NodeIdentity> senders = new ArrayList<>();
 
   RpcTest() {
@@ -34,7 +34,7 @@ class RpcTest {
             Ping.class,
             (sender, ping, reply) -> {
               senders.add(sender);
-              lane.scheduler().schedule(ping.delayNanos(), () -> reply.onSuccess(ping));
+              lane.scheduler().scheduleTask(ping.delayNanos(), () -> reply.onSuccess(ping));
             });
   }
 
@@ -46,7 +46,7 @@ class RpcTest {
   @Test
   void reportsALostReplyOnceThePartitionEnds() {
     simulation.getNetwork().blockOneWay(getAddress(callee), getAddress(caller));
-    simulation.schedule(Nanos.ofSeconds(5), simulation.getNetwork()::heal);
+    simulation.scheduleEvent(Nanos.ofSeconds(5), simulation.getNetwork()::healPartitions);
     assertThat(sendPing(0)).isEqualTo(Rpc.DISCONNECTED);
   }
 
@@ -66,15 +66,18 @@ class RpcTest {
         .getLane(Lane.Kind.DATA)
         .rpc()
         .setRelayCandidates(() -> List.of(getAddress(callee), getAddress(relay)));
-    simulation.getNetwork().partition(List.of(getAddress(caller)), List.of(getAddress(callee)));
+    simulation
+        .getNetwork()
+        .partitionNetwork(List.of(getAddress(caller)), List.of(getAddress(callee)));
     assertThat(sendPing(0)).isEqualTo(Rpc.DISCONNECTED);
     assertThat(sendPing(Nanos.ofSeconds(20))).isEqualTo("answered");
 
-    simulation.getNetwork().heal();
+    simulation.getNetwork().healPartitions();
     simulation.runFor(Nanos.ofSeconds(1));
     simulation
         .getNetwork()
-        .partition(List.of(getAddress(relay)), List.of(getAddress(caller), getAddress(callee)));
+        .partitionNetwork(
+            List.of(getAddress(relay)), List.of(getAddress(caller), getAddress(callee)));
     assertThat(sendPing(0)).isEqualTo("answered");
     assertThat(senders).containsExactly(caller.getIdentity(), caller.getIdentity());
   }
@@ -85,14 +88,14 @@ class RpcTest {
     return simulation.<String>awaitResult(
         done ->
             lane.scheduler()
-                .execute(
+                .executeTask(
                     () ->
                         lane.rpc()
-                            .call(
+                            .callNode(
                                 getAddress(callee),
                                 new Ping(delayNanos),
                                 TIMEOUT_NANOS,
-                                Callback.of(
+                                Callback.createCallback(
                                     _ -> done.onSuccess("answered"),
                                     failure -> done.onSuccess(failure.getFailure().type())))),
         2 * TIMEOUT_NANOS);

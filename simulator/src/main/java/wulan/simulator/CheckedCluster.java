@@ -1,7 +1,7 @@
 package wulan.simulator;
 
 import static java.util.Objects.requireNonNull;
-import static wulan.simulator.check.Checks.check;
+import static wulan.simulator.check.Checks.checkCondition;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +23,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.simulation.Simulation;
 import wulan.simulator.check.DamageTracker;
-import wulan.simulator.check.PromiseChecker;
+import wulan.simulator.check.GuaranteeChecker;
 import wulan.simulator.client.AdminClient;
 import wulan.simulator.client.DocumentClient;
 import wulan.simulator.client.TemporaryIndexClient;
@@ -57,7 +57,7 @@ final class CheckedCluster {
   private static final long OPERATOR_DELAY_NANOS = Nanos.ofSeconds(45);
 
   final Simulation simulation;
-  final PromiseChecker checker;
+  final GuaranteeChecker checker;
   final SimulatedCluster cluster;
   final ClusterHealth health;
   final NodeSupervisor supervisor;
@@ -68,7 +68,7 @@ final class CheckedCluster {
 
   CheckedCluster(Simulation simulation, ClusterShape shape) {
     this.simulation = simulation;
-    checker = new PromiseChecker(simulation);
+    checker = new GuaranteeChecker(simulation);
     cluster = new SimulatedCluster(simulation, shape, checker);
     health = new ClusterHealth(cluster);
     supervisor = new NodeSupervisor(cluster);
@@ -91,7 +91,7 @@ final class CheckedCluster {
   void waitUntilSolved(Supplier<@Nullable String> findProblem) {
     long deadlineNanos = simulation.getNanos() + RECOVERY_TIMEOUT_NANOS;
     while (findProblem.get() != null) {
-      check(simulation.getNanos() < deadlineNanos, () -> "liveness: " + findProblem.get());
+      checkCondition(simulation.getNanos() < deadlineNanos, () -> "liveness: " + findProblem.get());
       simulation.runFor(POLL_INTERVAL_NANOS);
     }
   }
@@ -127,7 +127,7 @@ final class CheckedCluster {
    * After all faults have ended: checks that the cluster recovers and serves, and then checks the
    * history.
    */
-  void verifyPromises(Supplier<List<IndexMetadata>> indices) {
+  void verifyGuarantees(Supplier<List<IndexMetadata>> indices) {
     DamageTracker damage = checker.getDamage();
     simulation.runFor(
         Math.max(0, simulation.getNetwork().getLastArrivalNanos() - simulation.getNanos()));
@@ -146,7 +146,8 @@ final class CheckedCluster {
   }
 
   /**
-   * After {@link #verifyPromises}: checks that replicated indices serve while one node stays away.
+   * After {@link #verifyGuarantees}: checks that replicated indices serve while one node stays
+   * away.
    */
   void verifyAvailabilityWithout(SimulatedNode node, List<IndexMetadata> indices) {
     supervisor.holdNode(node);
@@ -198,12 +199,12 @@ final class CheckedCluster {
       documents.getDocuments(process, index, ids);
       if (ids.size() == index.shardCount()) {
         documents.searchIndex(
-            process, index, Preference.parse("_local"), Nanos.ofSeconds(30), false);
+            process, index, Preference.parsePreference("_local"), Nanos.ofSeconds(30), false);
       }
     }
     waitUntilAnswered();
     List<Failure> failures = documents.takeFailures();
-    check(
+    checkCondition(
         failures.isEmpty(),
         () -> "liveness: a green cluster failed a request: " + failures.getFirst());
   }
@@ -230,7 +231,7 @@ final class CheckedCluster {
   /** Finds files that were not deleted with their copy, or a copy that stays on a drained node. */
   private @Nullable String findMisplacedStore(Predicate<ShardId> required) {
     ClusterState state = checker.getLatestState();
-    List<String> drainedNames = ClusterSettings.EXCLUDED_NAMES.get(state);
+    List<String> drainedNames = ClusterSettings.EXCLUDED_NAMES.getValue(state);
     for (NodeProcess process : cluster.listProcesses()) {
       try {
         for (ShardId shardId : process.engine().listShards()) {
@@ -262,7 +263,7 @@ final class CheckedCluster {
             + " has writes in flight or does not trim its WAL: "
             + replication.getStats();
       }
-      check(
+      checkCondition(
           !process.node().isMasterEligible()
               || process.getMasterStats().componentFailureCount() == 0,
           () -> "a master component on " + process.node() + " threw an exception");

@@ -92,7 +92,7 @@ final class CostMeter {
     if (masters.contains(source)) {
       costs.masterBytesByKind.merge(
           MessageKinds.computeKind(message),
-          (long) MessageTypes.CODEC.encode(message).length,
+          (long) MessageTypes.CODEC.encodeValue(message).length,
           Long::sum);
     }
     return true;

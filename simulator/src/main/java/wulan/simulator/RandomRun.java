@@ -47,7 +47,7 @@ final class RandomRun {
     return simulation;
   }
 
-  Result execute() {
+  Result executeRun() {
     CheckedCluster checked = new CheckedCluster(simulation, drawShape());
     Throwable failure = null;
     try {
@@ -79,17 +79,17 @@ final class RandomRun {
         new FaultInjector(
             cluster, checked.supervisor, checked.checker, workload, checked.history::countEvent);
     checked.supervisor.superviseNodes();
-    workload.start();
+    workload.startClients();
     if (random.nextInt(8) > 0) {
       checked.waitUntilSolved(
           () -> workload.listIndices().isEmpty() ? "no index was created" : null);
     }
-    faults.start();
+    faults.startFaults();
     simulation.runFor(Nanos.ofSeconds(cluster.drawElement(List.of(8, 20, 20, 45))));
-    faults.stop();
+    faults.stopFaults();
     simulation.runFor(random.nextLong(Nanos.ofSeconds(2)));
-    workload.stop();
-    checked.verifyPromises(workload::listIndices);
+    workload.stopClients();
+    checked.verifyGuarantees(workload::listIndices);
     SimulatedNode lostNode = cluster.drawElement(cluster.listNodes());
     if (random.nextInt(4) == 0
         && !(lostNode.isMasterEligible() && cluster.getShape().masterCount() == 1)) {

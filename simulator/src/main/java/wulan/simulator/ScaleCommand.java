@@ -50,7 +50,7 @@ final class ScaleCommand implements Runnable {
         "| phase | virtual ms | versions | elections | masters: CPU ms | longest task ms | data node: mean CPU ms | longest task ms | messages | sent by the masters |");
     output.println("|---".repeat(10) + "|");
     new ScaleRun(seed, dataNodeCount, indexCount, shardCount, phase -> printPhase(output, phase))
-        .execute();
+        .executeRun();
   }
 
   private void printPhase(PrintWriter output, ScaleRun.Phase phase) {

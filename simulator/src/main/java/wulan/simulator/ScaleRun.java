@@ -1,7 +1,7 @@
 package wulan.simulator;
 
 import static java.util.Objects.requireNonNull;
-import static wulan.simulator.check.Checks.check;
+import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -52,13 +52,13 @@ final class ScaleRun {
     this.indexCount = indexCount;
     this.shardCount = shardCount;
     this.listener = listener;
-    checked = new CheckedCluster(new Simulation(seed), ClusterShape.of(dataNodeCount, 3));
+    checked = new CheckedCluster(new Simulation(seed), ClusterShape.createShape(dataNodeCount, 3));
     cluster = checked.cluster;
     meter = new CostMeter(cluster);
     checked.simulation.getNetwork().setEncodingMessages(false);
   }
 
-  void execute() {
+  void executeRun() {
     runPhase("start all nodes", () -> startNodes(cluster.listNodes()));
     runPhase("create all indices", this::createIndices);
     runPhase("write to every shard", this::writeToAllShards);
@@ -90,7 +90,7 @@ final class ScaleRun {
     waitUntilSolved(checked.history::findUnansweredRequest);
     waitUntilSolved(checked.health::findNodeProblem);
     List<Failure> failures = checked.documents.takeFailures();
-    check(
+    checkCondition(
         failures.isEmpty(),
         () -> "a request failed in the phase \"" + name + "\": " + failures.getFirst());
     ClusterState after = checked.checker.getLatestState();
@@ -122,8 +122,8 @@ final class ScaleRun {
   private void startNodes(List<SimulatedNode> nodes) {
     nodes.forEach(
         node ->
-            checked.simulation.schedule(
-                checked.simulation.getRandom().nextLong(Nanos.ofSeconds(1)), node::start));
+            checked.simulation.scheduleEvent(
+                checked.simulation.getRandom().nextLong(Nanos.ofSeconds(1)), node::startNode));
     checked.simulation.runFor(Nanos.ofSeconds(1));
     waitUntilGreen();
   }
@@ -180,13 +180,13 @@ final class ScaleRun {
                         || (receivers.size() < receiverLimit && receivers.add(destination)));
     checked.admin.addField(drawDataProcess(), indices.getFirst().uuid(), () -> {});
     checked.simulation.runUntil(() -> receivers.size() == receiverLimit, Nanos.ofSeconds(10));
-    leader.getMachine().kill();
-    filter.cancel();
+    leader.getMachine().killProcess();
+    filter.cancelTask();
   }
 
   private void replaceDisk() {
     SimulatedNode node = cluster.drawElement(cluster.listDataNodes());
-    node.getMachine().kill();
+    node.getMachine().killProcess();
     node.getMachine().replaceDisk(new SimulatedDisk());
     startNodes(List.of(node));
   }

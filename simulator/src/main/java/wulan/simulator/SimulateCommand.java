@@ -122,7 +122,7 @@ public final class SimulateCommand implements Callable<Integer> {
           trace == Trace.NONE
               ? null
               : new TracePrinter(run.getSimulation(), output, trace == Trace.MESSAGES)) {
-        recordResult(run.execute(), output);
+        recordResult(run.executeRun(), output);
       }
     }
     return Unit.INSTANCE;

@@ -44,7 +44,7 @@ import wulan.state.ShardCopy;
  */
 class ClusterScenarioTest {
   private final CheckedCluster checked =
-      new CheckedCluster(new Simulation(1), ClusterShape.of(3, 1));
+      new CheckedCluster(new Simulation(1), ClusterShape.createShape(3, 1));
   private final SimulatedCluster cluster = checked.cluster;
   private final Simulation simulation = checked.simulation;
   private final SimulatedNetwork network = simulation.getNetwork();
@@ -57,9 +57,9 @@ class ClusterScenarioTest {
   }
 
   @AfterEach
-  void verifyPromises() {
-    network.heal();
-    checked.verifyPromises(() -> indices);
+  void verifyGuarantees() {
+    network.healPartitions();
+    checked.verifyGuarantees(() -> indices);
   }
 
   /** Scenario 11. */
@@ -75,14 +75,14 @@ class ClusterScenarioTest {
     checked.temporaryIndex.writeDocument(getClient());
     checked.waitUntilAnswered();
     SimulatedNode offlineNode = getReplica(oldIndex);
-    offlineNode.getMachine().kill();
+    offlineNode.getMachine().killProcess();
     Runnable restart = checked.supervisor.holdNode(offlineNode);
     Cancellable delay =
         network.addDelayRule(
             (_, _, message) -> isCall(message, WriteRequest.class) ? Nanos.ofSeconds(30) : 0);
     checked.temporaryIndex.writeDocument(getClient());
     simulation.runFor(Nanos.ofMillis(10));
-    delay.cancel();
+    delay.cancelTask();
     checked.admin.deleteIndex(getClient(), oldIndex.uuid(), () -> {});
     checked.waitUntilAnswered();
     checked.admin.createIndex(
@@ -125,7 +125,7 @@ class ClusterScenarioTest {
   void searchReportsUnassignedAndSilentShardsAsFailed() {
     IndexMetadata index = createFilledIndex(3, 0);
     List<SimulatedNode> dataNodes = cluster.listDataNodes();
-    dataNodes.get(0).getMachine().kill();
+    dataNodes.get(0).getMachine().killProcess();
     Runnable restart = checked.supervisor.holdNode(dataNodes.get(0));
     simulation.runFor(Nanos.ofSeconds(1));
     dataNodes.get(1).getMachine().setLoopStalled(Lane.Kind.DATA, true);
@@ -191,11 +191,11 @@ class ClusterScenarioTest {
             .filter(node -> node != primary && node != successor)
             .findFirst()
             .orElseThrow();
-    network.partition(
+    network.partitionNetwork(
         List.of(lagging.getAddress()), List.of(primary.getAddress(), successor.getAddress()));
     WriteCall write = sendWrite(index, "tail");
     simulation.runFor(Nanos.ofMillis(100));
-    primary.getMachine().kill();
+    primary.getMachine().killProcess();
     simulation.runFor(Nanos.ofSeconds(2));
     assertThat(getPrimary(index)).isSameAs(successor);
     assertThat(write.getResult()).isNull();
@@ -209,7 +209,7 @@ class ClusterScenarioTest {
             .filter(node -> node != cluster.findLeader().node() && node != getClient().node())
             .findFirst()
             .orElseThrow();
-    network.partition(
+    network.partitionNetwork(
         List.of(stale.getAddress()),
         cluster.listNodes().stream().map(SimulatedNode::getAddress).toList());
     checked.temporaryIndex.createIndex(getClient());
@@ -248,7 +248,7 @@ class ClusterScenarioTest {
     Disk wal = node.getMachine().getDisk().getRoot().openDirectory("wal");
     SimulatedDisk.corruptByte(wal.openFile(wal.listFiles().getFirst()), 40);
     checked.checker.getDamage().recordDamage(node.listIdentities(), true, getState());
-    node.getMachine().kill();
+    node.getMachine().killProcess();
     checked.waitUntilGreen(_ -> true);
 
     node.getMachine().setDiskStalled(true);
@@ -258,7 +258,7 @@ class ClusterScenarioTest {
     NodeId nodeId = node.getProcess().getIdentity().id();
     assertThat(getState().getIndex("new").shards())
         .anyMatch(shard -> shard.findCopy(nodeId) != null);
-    node.getMachine().kill();
+    node.getMachine().killProcess();
     node.getMachine().setDiskStalled(false);
     checked.waitUntilGreen(_ -> true);
   }
@@ -315,7 +315,7 @@ class ClusterScenarioTest {
   }
 
   private SimulatedNode getNode(ShardCopy copy) {
-    return cluster.getNode(getState().getNode(copy.nodeId()).address());
+    return cluster.getNode(getState().getNode(copy.nodeId()).getAddress());
   }
 
   private static ShardId getShardId(IndexMetadata index) {

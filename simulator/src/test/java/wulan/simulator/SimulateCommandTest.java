@@ -16,7 +16,7 @@ class SimulateCommandTest {
   private final StringWriter output = new StringWriter();
 
   @Test
-  void promisesHoldUnderRandomFaults() {
+  void guaranteesHoldUnderRandomFaults() {
     int seedCount = SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors();
     assertThat(runCommand("--count", Integer.toString(seedCount))).as(output::toString).isZero();
     assertThat(output.toString())

@@ -14,21 +14,21 @@ public final class ClusterSettings {
 
   // Metadata.
   public static final Setting<Integer> MAX_SHARDS_PER_NODE =
-      REGISTRY.register(ofInt("cluster.max_shards_per_node", 1000, 1));
+      REGISTRY.registerSetting(ofInt("cluster.max_shards_per_node", 1000, 1));
 
   /**
    * {@code true}, {@code false}, or patterns with an optional sign of which the first match
    * decides.
    */
   public static final Setting<List<String>> AUTO_CREATE_INDEX =
-      REGISTRY.register(ofList("action.auto_create_index", "true"));
+      REGISTRY.registerSetting(ofList("action.auto_create_index", "true"));
 
   // Placement.
   public static final Setting<String> LAYOUT =
-      REGISTRY.register(
+      REGISTRY.registerSetting(
           ofChoice("cluster.routing.allocation.layout", "grid", "grid", "mirrored", "spread"));
   public static final Setting<String> ALLOCATION_ENABLE =
-      REGISTRY.register(
+      REGISTRY.registerSetting(
           ofChoice(
               "cluster.routing.allocation.enable",
               "all",
@@ -37,44 +37,46 @@ public final class ClusterSettings {
               "new_primaries",
               "none"));
   public static final Setting<String> REBALANCE_ENABLE =
-      REGISTRY.register(ofChoice("cluster.routing.rebalance.enable", "all", "all", "none"));
+      REGISTRY.registerSetting(ofChoice("cluster.routing.rebalance.enable", "all", "all", "none"));
   public static final Setting<List<String>> EXCLUDED_NAMES =
-      REGISTRY.register(ofList("cluster.routing.allocation.exclude._name", ""));
+      REGISTRY.registerSetting(ofList("cluster.routing.allocation.exclude._name", ""));
   public static final Setting<List<String>> EXCLUDED_IDS =
-      REGISTRY.register(ofList("cluster.routing.allocation.exclude._id", ""));
+      REGISTRY.registerSetting(ofList("cluster.routing.allocation.exclude._id", ""));
   public static final Setting<List<String>> EXCLUDED_IPS =
-      REGISTRY.register(ofList("cluster.routing.allocation.exclude._ip", ""));
+      REGISTRY.registerSetting(ofList("cluster.routing.allocation.exclude._ip", ""));
   public static final Setting<List<String>> EXCLUDED_ZONES =
-      REGISTRY.register(ofList("cluster.routing.allocation.exclude.zone", ""));
+      REGISTRY.registerSetting(ofList("cluster.routing.allocation.exclude.zone", ""));
   public static final Setting<Boolean> DISK_THRESHOLD_ENABLED =
-      REGISTRY.register(ofBoolean("cluster.routing.allocation.disk.threshold_enabled", true));
+      REGISTRY.registerSetting(
+          ofBoolean("cluster.routing.allocation.disk.threshold_enabled", true));
   public static final Setting<DiskWatermark> LOW_WATERMARK =
-      REGISTRY.register(
+      REGISTRY.registerSetting(
           DiskWatermark.defineSetting("cluster.routing.allocation.disk.watermark.low", "85%"));
   public static final Setting<DiskWatermark> HIGH_WATERMARK =
-      REGISTRY.register(
+      REGISTRY.registerSetting(
           DiskWatermark.defineSetting("cluster.routing.allocation.disk.watermark.high", "90%"));
 
   /** How many recoveries a node can be the source of, and how many the target of. */
   public static final Setting<Integer> NODE_CONCURRENT_RECOVERIES =
-      REGISTRY.register(ofInt("cluster.routing.allocation.node_concurrent_recoveries", 4, 1));
+      REGISTRY.registerSetting(
+          ofInt("cluster.routing.allocation.node_concurrent_recoveries", 4, 1));
 
   // Writes.
   /** The longest time that a small write waits for others to share its fsync; at most 100 ms. */
   public static final Setting<Long> MAX_WRITE_BATCH_DELAY =
-      REGISTRY.register(Setting.ofNanos("cluster.write.max_batch_delay", "10ms"));
+      REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_batch_delay", "10ms"));
 
   // Recovery.
   /** The ceiling of the recovery throttle on each node; 0 is no ceiling. */
   public static final Setting<Long> RECOVERY_MAX_BYTES_PER_SECOND =
-      REGISTRY.register(ofBytes("indices.recovery.max_bytes_per_sec", "0b"));
+      REGISTRY.registerSetting(ofBytes("indices.recovery.max_bytes_per_sec", "0b"));
 
   /**
    * {@code feedback} follows search latency up to the ceiling. {@code fixed} (the ceiling) and
    * {@code none} recover faster but slow searches down; see journal/recovery-throttle.md.
    */
   public static final Setting<String> RECOVERY_THROTTLE =
-      REGISTRY.register(
+      REGISTRY.registerSetting(
           Setting.ofChoice(
               "cluster.routing.recovery.throttle", "feedback", "feedback", "fixed", "none"));
 

@@ -78,8 +78,8 @@ public record ClusterState(
   }
 
   /** Returns the next version, in time proportional to the size of {@code delta}. */
-  public ClusterState apply(StateDelta delta) {
-    Invariants.check(
+  public ClusterState applyDelta(StateDelta delta) {
+    Invariants.checkInvariant(
         delta.version() == version + 1 && delta.previousHash() == hash,
         "delta %s with previousHash %s does not follow version %s with hash %s",
         delta.version(),
@@ -87,11 +87,11 @@ public record ClusterState(
         version,
         hash);
     StateBuilder builder = new StateBuilder(this);
-    delta.changes().forEach(builder::apply);
+    delta.changes().forEach(builder::applyChange);
     long newHash = hash;
-    for (byte value : RecordCodec.of(StateDelta.class).encode(delta)) {
+    for (byte value : RecordCodec.getCodec(StateDelta.class).encodeValue(delta)) {
       newHash = (newHash ^ value) * 0x100000001B3L; // FNV-1a
     }
-    return builder.build(delta.term(), delta.version(), newHash);
+    return builder.buildState(delta.term(), delta.version(), newHash);
   }
 }

@@ -6,7 +6,7 @@ import wulan.runtime.Units;
 /** A disk usage limit: a used fraction such as {@code 85%}, or free space such as {@code 50gb}. */
 public record DiskWatermark(double maxUsedFraction, long minFreeBytes) {
   static Setting<DiskWatermark> defineSetting(String key, String defaultText) {
-    return Setting.ofScalar(key, defaultText, text -> parse(key, text));
+    return Setting.ofScalar(key, defaultText, text -> parseWatermark(key, text));
   }
 
   public boolean isExceededBy(Disk.Usage usage) {
@@ -14,7 +14,7 @@ public record DiskWatermark(double maxUsedFraction, long minFreeBytes) {
         || usage.totalBytes() - usage.freeBytes() > maxUsedFraction * usage.totalBytes();
   }
 
-  private static DiskWatermark parse(String key, String text) {
+  private static DiskWatermark parseWatermark(String key, String text) {
     if (!text.matches("\\d+(\\.\\d+)?%?")) {
       return new DiskWatermark(1, Units.parseBytes(key, text));
     }

@@ -36,7 +36,8 @@ public record IndexOptions(
         case "all", "none" -> visible = hidden = value.equals("all");
         case "closed" -> {} // Indices cannot be closed, so this state matches none.
         default ->
-            throw WulanException.illegalArgument("No valid expand wildcard value [" + value + "]");
+            throw WulanException.createIllegalArgument(
+                "No valid expand wildcard value [" + value + "]");
       }
     }
     return new IndexOptions(ignoreUnavailable, allowNoIndices, visible, hidden);

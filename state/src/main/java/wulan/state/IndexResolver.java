@@ -106,7 +106,7 @@ public final class IndexResolver {
         return applyIndexRouting(index, alias, routing);
       }
     }
-    throw WulanException.illegalArgument(
+    throw WulanException.createIllegalArgument(
         "no write index is defined for alias ["
             + name
             + "]. The write index may be explicitly disabled using is_write_index=false or the alias points to multiple indices without one being designated as a write index");
@@ -124,7 +124,7 @@ public final class IndexResolver {
       throw createIndexNotFound(name);
     }
     if (indices.size() > 1) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "alias ["
               + name
               + "] has more than one index associated with it "
@@ -141,7 +141,7 @@ public final class IndexResolver {
       return new DocumentTarget(index, routing);
     }
     if (routing != null && !routing.equals(alias.indexRouting())) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Alias [%s] has index routing [%s], but the request has routing [%s]"
               .formatted(alias.name(), alias.indexRouting(), routing));
     }
@@ -198,7 +198,7 @@ public final class IndexResolver {
     boolean selectsAll = expression.isEmpty() || expression.equals(List.of("_all"));
     for (String part : selectsAll ? List.of("*") : expression) {
       if (wildcardSeen && part.startsWith("-")) {
-        names.removeIf(name -> Wildcards.matches(part.substring(1), name));
+        names.removeIf(name -> Wildcards.matchesPattern(part.substring(1), name));
       } else if (part.startsWith("_")) {
         throw IndexNames.createInvalidIndexName(part, "must not start with '_'.");
       } else if (Wildcards.isPattern(part)) {
@@ -213,7 +213,7 @@ public final class IndexResolver {
         names.add(part);
       } else if (!options.ignoreUnavailable()) {
         throw state.aliasIndices().containsKey(part)
-            ? WulanException.illegalArgument(
+            ? WulanException.createIllegalArgument(
                 "The provided expression ["
                     + part
                     + "] matches an alias, specify the corresponding concrete indices instead.")
@@ -235,13 +235,13 @@ public final class IndexResolver {
     boolean includeHidden = options.expandHidden() || pattern.startsWith(".");
     for (IndexState index : state.indices().values()) {
       IndexMetadata metadata = index.metadata();
-      if (Wildcards.matches(pattern, metadata.name())
-          && (includeHidden || !IndexSettings.HIDDEN.get(metadata.settings()))) {
+      if (Wildcards.matchesPattern(pattern, metadata.name())
+          && (includeHidden || !IndexSettings.HIDDEN.getValue(metadata.settings()))) {
         matches.add(metadata.name());
       }
       for (Alias alias : metadata.aliases().values()) {
         if (includeAliases
-            && Wildcards.matches(pattern, alias.name())
+            && Wildcards.matchesPattern(pattern, alias.name())
             && (includeHidden || !Boolean.TRUE.equals(alias.hidden()))) {
           matches.add(alias.name());
         }

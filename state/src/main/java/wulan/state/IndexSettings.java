@@ -15,103 +15,105 @@ public final class IndexSettings {
   public static final SettingRegistry REGISTRY = new SettingRegistry();
 
   public static final Setting<Integer> SHARD_COUNT =
-      REGISTRY.register(ofInt("index.number_of_shards", 1, 1, 1024).asStatic());
+      REGISTRY.registerSetting(ofInt("index.number_of_shards", 1, 1, 1024).asStatic());
   public static final Setting<Integer> REPLICA_COUNT =
-      REGISTRY.register(ofInt("index.number_of_replicas", 1, 0, 1024));
-  public static final Setting<Boolean> HIDDEN = REGISTRY.register(ofBoolean("index.hidden", false));
+      REGISTRY.registerSetting(ofInt("index.number_of_replicas", 1, 0, 1024));
+  public static final Setting<Boolean> HIDDEN =
+      REGISTRY.registerSetting(ofBoolean("index.hidden", false));
 
   /** Epoch milliseconds, set by the master. */
   public static final Setting<Long> CREATION_DATE =
-      REGISTRY.register(Setting.ofLong("index.creation_date", -1).asStatic());
+      REGISTRY.registerSetting(Setting.ofLong("index.creation_date", -1).asStatic());
 
   // Placement.
   public static final Setting<Long> NODE_LEFT_DELAY =
-      REGISTRY.register(ofNanos("index.unassigned.node_left.delayed_timeout", "60s"));
+      REGISTRY.registerSetting(ofNanos("index.unassigned.node_left.delayed_timeout", "60s"));
 
   /** How many shards of the index share a node; 0 derives it from the measured load. */
   public static final Setting<Integer> GROUP_SIZE =
-      REGISTRY.register(ofInt("index.routing.allocation.group_size", 0, 0, 1024));
+      REGISTRY.registerSetting(ofInt("index.routing.allocation.group_size", 0, 0, 1024));
 
   /** The modulus of the routing hash; unless set, {@link DocumentRouting} derives it. */
   public static final Setting<Integer> ROUTING_SHARD_COUNT =
-      REGISTRY.register(ofInt("index.number_of_routing_shards", 1, 1).asStatic());
+      REGISTRY.registerSetting(ofInt("index.number_of_routing_shards", 1, 1).asStatic());
 
   // Writes and storage.
 
   public static final Setting<Long> REFRESH_INTERVAL =
-      REGISTRY.register(ofNanos("index.refresh_interval", "1s"));
+      REGISTRY.registerSetting(ofNanos("index.refresh_interval", "1s"));
   public static final Setting<Long> TOMBSTONE_RETENTION =
-      REGISTRY.register(ofNanos("index.gc_deletes", "7d"));
+      REGISTRY.registerSetting(ofNanos("index.gc_deletes", "7d"));
 
   public static final Setting<List<String>> SORT_FIELDS =
-      REGISTRY.register(ofList("index.sort.field", "").asStatic());
+      REGISTRY.registerSetting(ofList("index.sort.field", "").asStatic());
   public static final Setting<List<String>> SORT_ORDERS =
-      REGISTRY.register(ofList("index.sort.order", "").asStatic());
+      REGISTRY.registerSetting(ofList("index.sort.order", "").asStatic());
   public static final Setting<List<String>> SORT_MODES =
-      REGISTRY.register(ofList("index.sort.mode", "").asStatic());
+      REGISTRY.registerSetting(ofList("index.sort.mode", "").asStatic());
   public static final Setting<List<String>> SORT_MISSING_VALUES =
-      REGISTRY.register(ofList("index.sort.missing", "").asStatic());
+      REGISTRY.registerSetting(ofList("index.sort.missing", "").asStatic());
 
   public static final Setting<List<String>> DEFAULT_FIELD =
-      REGISTRY.register(ofList("index.query.default_field", "*"));
+      REGISTRY.registerSetting(ofList("index.query.default_field", "*"));
 
   // Mapping and analysis.
-  public static final Setting<JsonNode> ANALYSIS = REGISTRY.register(ofGroup("index.analysis."));
+  public static final Setting<JsonNode> ANALYSIS =
+      REGISTRY.registerSetting(ofGroup("index.analysis."));
   public static final Setting<Integer> MAX_FIELD_COUNT =
-      REGISTRY.register(ofInt("index.mapping.total_fields.limit", 1000, 0));
+      REGISTRY.registerSetting(ofInt("index.mapping.total_fields.limit", 1000, 0));
   public static final Setting<Integer> MAX_MAPPING_DEPTH =
-      REGISTRY.register(ofInt("index.mapping.depth.limit", 20, 1));
+      REGISTRY.registerSetting(ofInt("index.mapping.depth.limit", 20, 1));
   public static final Setting<Integer> MAX_NESTED_FIELD_COUNT =
-      REGISTRY.register(ofInt("index.mapping.nested_fields.limit", 50, 0));
+      REGISTRY.registerSetting(ofInt("index.mapping.nested_fields.limit", 50, 0));
   public static final Setting<Integer> MAX_NESTED_OBJECT_COUNT =
-      REGISTRY.register(ofInt("index.mapping.nested_objects.limit", 10_000, 0));
+      REGISTRY.registerSetting(ofInt("index.mapping.nested_objects.limit", 10_000, 0));
   public static final Setting<Boolean> COERCE =
-      REGISTRY.register(ofBoolean("index.mapping.coerce", true).asStatic());
+      REGISTRY.registerSetting(ofBoolean("index.mapping.coerce", true).asStatic());
   public static final Setting<Boolean> IGNORE_MALFORMED =
-      REGISTRY.register(ofBoolean("index.mapping.ignore_malformed", false).asStatic());
+      REGISTRY.registerSetting(ofBoolean("index.mapping.ignore_malformed", false).asStatic());
   public static final Setting<Integer> MAX_NGRAM_DIFFERENCE =
-      REGISTRY.register(ofInt("index.max_ngram_diff", 1, 0));
+      REGISTRY.registerSetting(ofInt("index.max_ngram_diff", 1, 0));
   public static final Setting<Integer> MAX_SHINGLE_DIFFERENCE =
-      REGISTRY.register(ofInt("index.max_shingle_diff", 3, 0));
+      REGISTRY.registerSetting(ofInt("index.max_shingle_diff", 3, 0));
   public static final Setting<Integer> MAX_ANALYZED_TOKEN_COUNT =
-      REGISTRY.register(ofInt("index.analyze.max_token_count", 10_000, 1));
+      REGISTRY.registerSetting(ofInt("index.analyze.max_token_count", 10_000, 1));
 
   // Search.
   public static final Setting<Integer> MAX_RESULT_WINDOW =
-      REGISTRY.register(ofInt("index.max_result_window", 10_000, 1));
+      REGISTRY.registerSetting(ofInt("index.max_result_window", 10_000, 1));
   public static final Setting<Integer> MAX_TERMS_COUNT =
-      REGISTRY.register(ofInt("index.max_terms_count", 65_536, 1));
+      REGISTRY.registerSetting(ofInt("index.max_terms_count", 65_536, 1));
 
   // The slow-query log: the duration from which a search is logged at each level, or -1 for never.
   public static final Setting<Long> SLOW_QUERY_WARN =
-      REGISTRY.register(ofNanos("index.search.slowlog.threshold.query.warn", "1s"));
+      REGISTRY.registerSetting(ofNanos("index.search.slowlog.threshold.query.warn", "1s"));
   public static final Setting<Long> SLOW_QUERY_INFO =
-      REGISTRY.register(ofNanos("index.search.slowlog.threshold.query.info", "-1"));
+      REGISTRY.registerSetting(ofNanos("index.search.slowlog.threshold.query.info", "-1"));
   public static final Setting<Long> SLOW_QUERY_DEBUG =
-      REGISTRY.register(ofNanos("index.search.slowlog.threshold.query.debug", "-1"));
+      REGISTRY.registerSetting(ofNanos("index.search.slowlog.threshold.query.debug", "-1"));
   public static final Setting<Long> SLOW_QUERY_TRACE =
-      REGISTRY.register(ofNanos("index.search.slowlog.threshold.query.trace", "-1"));
+      REGISTRY.registerSetting(ofNanos("index.search.slowlog.threshold.query.trace", "-1"));
 
   static {
     for (IndexBlock block : IndexBlock.values()) {
-      REGISTRY.register(block.defineSetting());
+      REGISTRY.registerSetting(block.defineSetting());
     }
   }
 
   // Index definitions often spell these out. Only the value that describes this server is accepted.
   static {
-    REGISTRY.register(ofChoice("index.translog.durability", "request", "request"));
-    REGISTRY.register(ofChoice("index.replication.type", "DOCUMENT", "DOCUMENT"));
-    REGISTRY.register(ofChoice("index.codec", "default", "default"));
-    REGISTRY.register(ofChoice("index.auto_expand_replicas", "false", "false"));
-    REGISTRY.register(ofChoice("index.write.wait_for_active_shards", "1", "1"));
+    REGISTRY.registerSetting(ofChoice("index.translog.durability", "request", "request"));
+    REGISTRY.registerSetting(ofChoice("index.replication.type", "DOCUMENT", "DOCUMENT"));
+    REGISTRY.registerSetting(ofChoice("index.codec", "default", "default"));
+    REGISTRY.registerSetting(ofChoice("index.auto_expand_replicas", "false", "false"));
+    REGISTRY.registerSetting(ofChoice("index.write.wait_for_active_shards", "1", "1"));
   }
 
   // Tuning of mechanisms that this server does not have. No value can change a result.
   static {
-    REGISTRY.register(ofBoolean("index.requests.cache.enable", true));
-    REGISTRY.register(Setting.ofBytes("index.translog.flush_threshold_size", "512mb"));
-    REGISTRY.register(
+    REGISTRY.registerSetting(ofBoolean("index.requests.cache.enable", true));
+    REGISTRY.registerSetting(Setting.ofBytes("index.translog.flush_threshold_size", "512mb"));
+    REGISTRY.registerSetting(
         ofChoice("index.search.concurrent_segment_search.mode", "none", "none", "auto", "all"));
   }
 

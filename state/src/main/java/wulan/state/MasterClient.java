@@ -23,7 +23,7 @@ public interface MasterClient {
    * timeout is a 503, and leaves the outcome unknown. A retry can execute a request twice, so each
    * request is idempotent or conditional.
    */
-  void submit(
+  void submitRequest(
       MasterRequest request,
       Completion completion,
       long timeoutNanos,
@@ -35,5 +35,5 @@ public interface MasterClient {
   void awaitAcknowledgement(long version, long timeoutNanos, Callback<ClusterState> callback);
 
   /** Sends a read-only {@code request} to the elected master, on the state lane. */
-  <R extends Message> void query(Request<R> request, long timeoutNanos, Callback<R> callback);
+  <R extends Message> void queryMaster(Request<R> request, long timeoutNanos, Callback<R> callback);
 }

@@ -41,11 +41,11 @@ public record NodeInfo(
     this(identity, name, httpAddress, zone, masterEligible, dataNode, online, oldDisk, false, 0, 0);
   }
 
-  public NodeId id() {
+  public NodeId getId() {
     return identity.id();
   }
 
-  public NodeAddress address() {
+  public NodeAddress getAddress() {
     return identity.address();
   }
 

@@ -20,14 +20,14 @@ import wulan.runtime.WulanException;
 public record Setting<T>(
     String key, String defaultText, boolean dynamic, Function<JsonNode, T> parser) {
   /** Parses the value in {@code settings}, or the default. Hot paths cache the result. */
-  public T get(Settings settings) {
+  public T getValue(Settings settings) {
     JsonNode value = settings.values().get(key);
     return parser.apply(value != null ? value : TextNode.valueOf(defaultText));
   }
 
   /** Parses the value of a cluster setting: transient, else persistent, else the default. */
-  public T get(ClusterState state) {
-    return get(
+  public T getValue(ClusterState state) {
+    return getValue(
         state.transientSettings().values().containsKey(key)
             ? state.transientSettings()
             : state.persistentSettings());
@@ -136,7 +136,7 @@ public record Setting<T>(
   }
 
   public static WulanException createParseFailure(String key, String text, String expected) {
-    return WulanException.illegalArgument(
+    return WulanException.createIllegalArgument(
         "Failed to parse value [" + text + "] for setting [" + key + "] must be " + expected);
   }
 }

@@ -18,8 +18,8 @@ import wulan.runtime.WulanException;
 public final class SettingRegistry {
   private final NavigableMap<String, Setting<?>> settingsByKey = new TreeMap<>();
 
-  <T> Setting<T> register(Setting<T> setting) {
-    Invariants.check(
+  <T> Setting<T> registerSetting(Setting<T> setting) {
+    Invariants.checkInvariant(
         settingsByKey.put(setting.key(), setting) == null,
         "setting %s is registered twice",
         setting.key());
@@ -63,7 +63,7 @@ public final class SettingRegistry {
           if (!key.endsWith(".") && !settings.values().containsKey(key)) {
             defaults.put(
                 key,
-                setting.get(Settings.EMPTY) instanceof List<?> elements
+                setting.getValue(Settings.EMPTY) instanceof List<?> elements
                     ? Json.MAPPER.valueToTree(elements)
                     : TextNode.valueOf(setting.defaultText()));
           }

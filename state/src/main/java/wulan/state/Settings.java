@@ -36,7 +36,7 @@ public record Settings(SortedMap<String, JsonNode> values) {
     try {
       return text == null ? defaultValue : Integer.parseInt(text);
     } catch (NumberFormatException _) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Failed to parse value [" + text + "] for setting [" + key + "]");
     }
   }
@@ -51,7 +51,7 @@ public record Settings(SortedMap<String, JsonNode> values) {
     return text == null ? defaultBytes : Units.parseBytes(key, text);
   }
 
-  public Settings with(String key, Object value) {
+  public Settings withSetting(String key, Object value) {
     SortedMap<String, JsonNode> updated = new TreeMap<>(values);
     updated.put(key, TextNode.valueOf(value.toString()));
     return new Settings(updated);
@@ -66,7 +66,7 @@ public record Settings(SortedMap<String, JsonNode> values) {
     changes.values.forEach(
         (pattern, value) -> {
           if (value.isNull()) {
-            updated.keySet().removeIf(key -> Wildcards.matches(pattern, key));
+            updated.keySet().removeIf(key -> Wildcards.matchesPattern(pattern, key));
           }
         });
     changes.values.forEach(

@@ -10,7 +10,7 @@ import wulan.runtime.IndexUuid;
 public final class ShardSearchCounter {
   private final Map<IndexUuid, Long> counts = new ConcurrentHashMap<>();
 
-  public void add(IndexUuid index, int shardCount) {
+  public void addSearches(IndexUuid index, int shardCount) {
     counts.merge(index, (long) shardCount, Long::sum);
   }
 

@@ -58,7 +58,7 @@ public final class StateBuilder {
 
   /** Returns the state with all changes so far, under the base state's version. Takes O(1). */
   public ClusterState getState() {
-    return build(baseState.term(), baseState.version(), baseState.hash());
+    return buildState(baseState.term(), baseState.version(), baseState.hash());
   }
 
   /** Returns a live view of the changes so far. */
@@ -67,13 +67,13 @@ public final class StateBuilder {
   }
 
   /** Applies and records {@code change}. If it throws, nothing has changed. */
-  public void apply(StateChange change) {
+  public void applyChange(StateChange change) {
     switch (change) {
       case StateChange.SetMaster(long uuid, NodeId nodeId) -> {
         clusterUuid = uuid;
         masterId = nodeId;
       }
-      case StateChange.PutNode(NodeInfo node) -> nodes = nodes.plus(node.id(), node);
+      case StateChange.PutNode(NodeInfo node) -> nodes = nodes.plus(node.getId(), node);
       case StateChange.PutCredential(String name, Credential credential) ->
           credentials =
               credential == null ? credentials.minus(name) : credentials.plus(name, credential);
@@ -81,7 +81,7 @@ public final class StateBuilder {
       case StateChange.PutIndex(IndexMetadata metadata) -> putIndex(metadata);
       case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
         IndexMetadata metadata = requireIndex(uuid).metadata();
-        putIndex(metadata.withMapping(metadata.mapping().merge(patch)));
+        putIndex(metadata.withMapping(metadata.mapping().mergePatch(patch)));
       }
       case StateChange.RemoveIndex(IndexUuid uuid) -> removeIndex(requireIndex(uuid).metadata());
       case StateChange.PutShard(ShardId shardId, ShardRouting routing) -> {
@@ -108,7 +108,7 @@ public final class StateBuilder {
     changes.add(change);
   }
 
-  ClusterState build(long term, long version, long hash) {
+  ClusterState buildState(long term, long version, long hash) {
     return new ClusterState(
         clusterUuid,
         term,

@@ -28,7 +28,7 @@ public record StateSnapshot(
   public record IndexEntry(
       IndexMetadata metadata, int mappingOrdinal, List<ShardRouting> shards, long createdVersion) {}
 
-  public static StateSnapshot of(ClusterState state) {
+  public static StateSnapshot createSnapshot(ClusterState state) {
     Map<Mapping, Integer> mappingOrdinals = new LinkedHashMap<>();
     List<IndexEntry> indices = new ArrayList<>();
     for (IndexState index : state.indices().values()) {
@@ -60,19 +60,19 @@ public record StateSnapshot(
   public ClusterState toState() {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     if (masterId != null) {
-      builder.apply(new StateChange.SetMaster(clusterUuid, masterId));
+      builder.applyChange(new StateChange.SetMaster(clusterUuid, masterId));
     }
-    builder.apply(new StateChange.PutSettings(persistentSettings, transientSettings));
-    recentRequestIds.forEach(id -> builder.apply(new StateChange.RecordRequest(id)));
+    builder.applyChange(new StateChange.PutSettings(persistentSettings, transientSettings));
+    recentRequestIds.forEach(id -> builder.applyChange(new StateChange.RecordRequest(id)));
     credentials.forEach(
-        (name, credential) -> builder.apply(new StateChange.PutCredential(name, credential)));
-    nodes.forEach(node -> builder.apply(new StateChange.PutNode(node)));
+        (name, credential) -> builder.applyChange(new StateChange.PutCredential(name, credential)));
+    nodes.forEach(node -> builder.applyChange(new StateChange.PutNode(node)));
     for (IndexEntry index : indices) {
       builder.putIndex(
           index.metadata().withMapping(mappings.get(index.mappingOrdinal())),
           TreePVector.from(index.shards()),
           index.createdVersion());
     }
-    return builder.build(term, version, hash);
+    return builder.buildState(term, version, hash);
   }
 }

@@ -31,20 +31,22 @@ import wulan.state.mapping.Mapping;
 
 class ClusterStateTest {
   private static final JsonNode MAPPING =
-      Json.parse(
+      Json.parseJson(
           IntStream.range(0, 50)
               .mapToObj(i -> "\"field_" + i + "\":{\"type\":\"keyword\"}")
               .collect(Collectors.joining(",", "{\"properties\":{", "}}")));
   private static final JsonNode PATCH =
-      Json.parse("{\"properties\":{\"price\":{\"type\":\"long\"}}}");
+      Json.parseJson("{\"properties\":{\"price\":{\"type\":\"long\"}}}");
 
   @Test
   void snapshotOfTheFullClusterIsUnderOneMegabyteAndRoundTrips() {
     ClusterState state = createState(120);
-    byte[] encoded = RecordCodec.of(StateSnapshot.class).encode(StateSnapshot.of(state));
+    byte[] encoded =
+        RecordCodec.getCodec(StateSnapshot.class).encodeValue(StateSnapshot.createSnapshot(state));
     System.out.println("snapshot of 403 nodes and 24,000 copies: " + encoded.length + " bytes");
     assertThat(encoded.length).isLessThan(1_000_000);
-    ClusterState restored = RecordCodec.of(StateSnapshot.class).decode(encoded).toState();
+    ClusterState restored =
+        RecordCodec.getCodec(StateSnapshot.class).decodeValue(encoded).toState();
     assertThat(restored).isEqualTo(state);
     assertThat(countMappingInstances(restored)).isEqualTo(1);
   }
@@ -53,13 +55,13 @@ class ClusterStateTest {
   void equalMappingsShareAnInstanceAfterEveryChange() {
     StateBuilder builder = new StateBuilder(createState(3));
     List<IndexUuid> uuids = List.copyOf(builder.getState().indices().keySet());
-    builder.apply(new StateChange.MergeMapping(uuids.get(0), PATCH));
-    builder.apply(new StateChange.MergeMapping(uuids.get(1), PATCH));
+    builder.applyChange(new StateChange.MergeMapping(uuids.get(0), PATCH));
+    builder.applyChange(new StateChange.MergeMapping(uuids.get(1), PATCH));
     assertThat(countMappingInstances(builder.getState())).isEqualTo(2);
-    builder.apply(new StateChange.MergeMapping(uuids.get(2), PATCH));
+    builder.applyChange(new StateChange.MergeMapping(uuids.get(2), PATCH));
     assertThat(countMappingInstances(builder.getState())).isEqualTo(1);
     assertThat(builder.getState().mappingPool().entries()).hasSize(1);
-    uuids.forEach(uuid -> builder.apply(new StateChange.RemoveIndex(uuid)));
+    uuids.forEach(uuid -> builder.applyChange(new StateChange.RemoveIndex(uuid)));
     assertThat(builder.getState().mappingPool().entries()).isEmpty();
     assertThat(builder.getState().aliasIndices()).isEmpty();
   }
@@ -91,12 +93,12 @@ class ClusterStateTest {
             : new StateChange.PutShard(
                 new ShardId(uuid, 0), requireNonNull(state.getShard(new ShardId(uuid, 1))));
     StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), List.of(change));
-    assertThat(RecordCodec.of(StateDelta.class).encode(delta).length).isLessThan(150);
+    assertThat(RecordCodec.getCodec(StateDelta.class).encodeValue(delta).length).isLessThan(150);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     long versionSum = 0;
     for (int i = 0; i < 100; i++) {
-      versionSum += state.apply(delta).version();
+      versionSum += state.applyDelta(delta).version();
     }
     return (threads.getCurrentThreadAllocatedBytes() - startBytes) * delta.version() / versionSum;
   }
@@ -115,7 +117,7 @@ class ClusterStateTest {
       NodeAddress address = new NodeAddress("search-" + i + ".example.com", 9700);
       nodes.add(
           new NodeIdentity(new NodeId(Ids.generateId(random)), Ids.generateId(random), address));
-      builder.apply(
+      builder.applyChange(
           new StateChange.PutNode(
               new NodeInfo(
                   nodes.getLast(),
@@ -131,15 +133,21 @@ class ClusterStateTest {
       IndexUuid uuid = new IndexUuid(Ids.generateId(random));
       Settings settings =
           Settings.EMPTY
-              .with("index.number_of_shards", 100)
-              .with("index.creation_date", 1_800_000_000_000L + i);
+              .withSetting("index.number_of_shards", 100)
+              .withSetting("index.creation_date", 1_800_000_000_000L + i);
       SortedMap<String, Alias> aliases =
           new TreeMap<>(Map.of("all", new Alias("all", null, null, null, null, null)));
-      builder.apply(
+      builder.applyChange(
           new StateChange.PutIndex(
               new IndexMetadata(
-                  uuid, "listings-" + i, 100, 1, settings, Mapping.EMPTY.merge(MAPPING), aliases)));
-      builder.apply(new StateChange.RecordRequest(uuid.value()));
+                  uuid,
+                  "listings-" + i,
+                  100,
+                  1,
+                  settings,
+                  Mapping.EMPTY.mergePatch(MAPPING),
+                  aliases)));
+      builder.applyChange(new StateChange.RecordRequest(uuid.value()));
       for (int number = 0; number < 100; number++) {
         List<ShardCopy> copies =
             random
@@ -147,7 +155,7 @@ class ClusterStateTest {
                 .mapToObj(nodes::get)
                 .map(node -> new ShardCopy(Ids.generateId(random), node.id(), node.bootId(), 0))
                 .toList();
-        builder.apply(
+        builder.applyChange(
             new StateChange.PutShard(
                 new ShardId(uuid, number),
                 new ShardRouting(3, 9, copies.getFirst().allocationId(), 0, copies)));

@@ -36,7 +36,7 @@ class IndexResolverTest {
         Settings.EMPTY,
         new Alias("vehicles", null, null, null, null, null),
         new Alias("nearby", null, null, null, null, null));
-    addIndex("cabins", Settings.EMPTY.with("index.hidden", true));
+    addIndex("cabins", Settings.EMPTY.withSetting("index.hidden", true));
   }
 
   @ParameterizedTest
@@ -116,7 +116,7 @@ class IndexResolverTest {
   private void addIndex(String name, Settings settings, Alias... aliases) {
     SortedMap<String, Alias> aliasesByName = new TreeMap<>();
     Arrays.stream(aliases).forEach(alias -> aliasesByName.put(alias.name(), alias));
-    builder.apply(
+    builder.applyChange(
         new StateChange.PutIndex(
             new IndexMetadata(
                 new IndexUuid(name.hashCode()),

@@ -25,7 +25,8 @@ final class Connection extends ByteToMessageDecoder {
   static final int HIGH_WATERMARK_BYTES = 1 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-  private static final Codec<NodeIdentity> IDENTITY_CODEC = RecordCodec.of(NodeIdentity.class);
+  private static final Codec<NodeIdentity> IDENTITY_CODEC =
+      RecordCodec.getCodec(NodeIdentity.class);
   private static final int MAX_IDENTITY_BYTES = 1024;
   private static final long MAX_MESSAGE_BYTES = Runtime.getRuntime().maxMemory() / 2;
   private static final long MAX_QUEUED_BYTES =
@@ -48,24 +49,24 @@ final class Connection extends ByteToMessageDecoder {
     appendValue(IDENTITY_CODEC, network.identity);
   }
 
-  void activate(Channel connectedChannel) {
+  void activateChannel(Channel connectedChannel) {
     if (closed) {
       connectedChannel.close();
       return;
     }
     channel = connectedChannel;
     connectedChannel.closeFuture().addListener(_ -> close());
-    network.scheduler.schedule(
+    network.scheduler.scheduleTask(
         HANDSHAKE_TIMEOUT_NANOS,
         () -> {
           if (peer == null) {
             close();
           }
         });
-    flush();
+    flushMessages();
   }
 
-  void send(Message message) {
+  void sendMessage(Message message) {
     if (getQueuedBytes() > MAX_QUEUED_BYTES) {
       LOG.warn(
           "closing the connection to {}: it has not read {} queued bytes",
@@ -77,7 +78,7 @@ final class Connection extends ByteToMessageDecoder {
     appendValue(MessageTypes.CODEC, message);
     if (!flushScheduled) {
       flushScheduled = true;
-      network.scheduler.execute(this::flush);
+      network.scheduler.executeTask(this::flushMessages);
     }
   }
 
@@ -116,7 +117,7 @@ final class Connection extends ByteToMessageDecoder {
       byte[] bytes = new byte[length];
       input.skipBytes(Integer.BYTES).readBytes(bytes);
       if (peer == null) {
-        handleIdentity(IDENTITY_CODEC.decode(bytes));
+        handleIdentity(IDENTITY_CODEC.decodeValue(bytes));
       } else {
         handleMessage(peer, bytes);
       }
@@ -145,7 +146,7 @@ final class Connection extends ByteToMessageDecoder {
   private void handleMessage(NodeIdentity sender, byte[] bytes) {
     Message message;
     try {
-      message = MessageTypes.CODEC.decode(bytes);
+      message = MessageTypes.CODEC.decodeValue(bytes);
     } catch (RuntimeException exception) {
       // A call registers its response types, so such a reply answers a call of the previous
       // process at this address.
@@ -158,16 +159,16 @@ final class Connection extends ByteToMessageDecoder {
       }
       return;
     }
-    network.scheduler.runTask(() -> network.dispatch(sender, message));
+    network.scheduler.runTask(() -> network.dispatchMessage(sender, message));
   }
 
   private <T> void appendValue(Codec<T> codec, T value) {
     int start = pending.getSize();
     pending.writeFixedInt(0);
     try {
-      codec.write(pending, value);
+      codec.writeValue(pending, value);
     } catch (RuntimeException exception) {
-      pending.truncate(start);
+      pending.truncateBuffer(start);
       throw exception;
     }
     pending.asByteBuffer().putInt(start, pending.getSize() - start - Integer.BYTES);
@@ -182,7 +183,7 @@ final class Connection extends ByteToMessageDecoder {
     return pending.getSize() + socketQueueBytes;
   }
 
-  private void flush() {
+  private void flushMessages() {
     flushScheduled = false;
     int size = pending.getSize();
     if (channel == null || closed || size == 0) {
@@ -194,7 +195,7 @@ final class Connection extends ByteToMessageDecoder {
     if (size > MAX_RETAINED_BUFFER_BYTES) {
       pending = new BinaryWriter();
     } else {
-      pending.truncate(0);
+      pending.truncateBuffer(0);
     }
   }
 }

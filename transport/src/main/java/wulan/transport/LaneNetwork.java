@@ -49,23 +49,24 @@ public final class LaneNetwork implements Network {
   }
 
   @Override
-  public void send(NodeAddress destination, Message message) {
-    Invariants.check(scheduler.getLoop().inEventLoop(), "the %s lane was used off its loop", lane);
+  public void sendMessage(NodeAddress destination, Message message) {
+    Invariants.checkInvariant(
+        scheduler.getLoop().inEventLoop(), "the %s lane was used off its loop", lane);
     if (destination.equals(identity.address())) {
-      scheduler.execute(() -> dispatch(identity, message));
+      scheduler.executeTask(() -> dispatchMessage(identity, message));
     } else {
-      connections.computeIfAbsent(destination, this::openConnection).send(message);
+      connections.computeIfAbsent(destination, this::openConnection).sendMessage(message);
     }
   }
 
   @Override
   public <M extends Message> void registerHandler(
       Class<M> type, BiConsumer<NodeIdentity, M> handler) {
-    for (Class<?> concreteType : MessageTypes.register(type)) {
+    for (Class<?> concreteType : MessageTypes.registerTypes(type)) {
       Object previous =
           handlers.put(
               concreteType, (sender, message) -> handler.accept(sender, type.cast(message)));
-      Invariants.check(previous == null, "%s already has a handler", concreteType);
+      Invariants.checkInvariant(previous == null, "%s already has a handler", concreteType);
     }
   }
 
@@ -89,7 +90,7 @@ public final class LaneNetwork implements Network {
     sentBytes.addAndGet(byteCount);
   }
 
-  void dispatch(NodeIdentity sender, Message message) {
+  void dispatchMessage(NodeIdentity sender, Message message) {
     BiConsumer<NodeIdentity, Message> handler = handlers.get(message.getClass());
     if (handler != null) {
       handler.accept(sender, message);
@@ -111,7 +112,8 @@ public final class LaneNetwork implements Network {
 
   void removeConnection(NodeAddress address, Connection connection) {
     if (connections.remove(address, connection)) {
-      scheduler.execute(() -> disconnectListeners.forEach(listener -> listener.accept(address)));
+      scheduler.executeTask(
+          () -> disconnectListeners.forEach(listener -> listener.accept(address)));
     }
   }
 
@@ -122,7 +124,7 @@ public final class LaneNetwork implements Network {
         () -> {
           InetSocketAddress resolved =
               new InetSocketAddress(destination.host(), destination.port());
-          scheduler.execute(() -> connectChannel(connection, resolved));
+          scheduler.executeTask(() -> connectChannel(connection, resolved));
         };
     if (NetUtil.createByteArrayFromIpAddressString(destination.host()) != null) {
       resolveAndConnect.run();
@@ -148,7 +150,7 @@ public final class LaneNetwork implements Network {
     connecting.addListener(
         result -> {
           if (result.isSuccess()) {
-            connecting.channel().writeAndFlush(Preamble.encode(lane));
+            connecting.channel().writeAndFlush(Preamble.encodePreamble(lane));
             activateConnection(connection, connecting.channel(), true);
           } else {
             connection.close();
@@ -172,6 +174,6 @@ public final class LaneNetwork implements Network {
                 Connection.HIGH_WATERMARK_BYTES / 2, Connection.HIGH_WATERMARK_BYTES));
     security.addHandlers(channel.pipeline(), outbound);
     channel.pipeline().addLast(connection);
-    connection.activate(channel);
+    connection.activateChannel(channel);
   }
 }

@@ -31,7 +31,7 @@ public final class LoopScheduler implements Scheduler {
   }
 
   @Override
-  public void execute(Runnable task) {
+  public void executeTask(Runnable task) {
     try {
       loop.execute(() -> runTask(task));
     } catch (RejectedExecutionException _) {
@@ -40,7 +40,7 @@ public final class LoopScheduler implements Scheduler {
   }
 
   @Override
-  public Cancellable schedule(long delayNanos, Runnable task) {
+  public Cancellable scheduleTask(long delayNanos, Runnable task) {
     Future<?> future = loop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
   }

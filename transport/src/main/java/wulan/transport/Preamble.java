@@ -34,7 +34,7 @@ final class Preamble extends SimpleChannelInboundHandler<ByteBuf> {
     this.transport = transport;
   }
 
-  static ByteBuf encode(Lane.Kind lane) {
+  static ByteBuf encodePreamble(Lane.Kind lane) {
     return Unpooled.buffer(LENGTH)
         .writeInt(MAGIC)
         .writeByte(PROTOCOL_VERSION)

@@ -37,7 +37,7 @@ public final class Transport {
   }
 
   /** Starts to accept connections. The port closes with the control lane's loop. */
-  public ChannelFuture bind(NodeAddress address) {
+  public ChannelFuture bindAddress(NodeAddress address) {
     return new ServerBootstrap()
         .group(getNetwork(Lane.Kind.CONTROL).scheduler.getLoop())
         .channel(EventLoops.getServerChannelType())

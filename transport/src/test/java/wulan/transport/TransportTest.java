@@ -59,22 +59,22 @@ class TransportTest {
             identity, kind -> kind == Lane.Kind.DATA ? data : control, ChannelSecurity.PLAINTEXT);
     Lane lane = new Lane(data, transport.getNetwork(Lane.Kind.DATA), identity);
     lane.rpc().registerHandler(Echo.class, (_, request, reply) -> reply.onSuccess(request));
-    transport.bind(address).syncUninterruptibly();
+    transport.bindAddress(address).syncUninterruptibly();
     return new Node(address, lane, control, data);
   }
 
   private static CompletableFuture<Echo> sendEcho(Node source, NodeAddress destination, Echo echo) {
     CompletableFuture<Echo> result = new CompletableFuture<>();
-    source.data.execute(
+    source.data.executeTask(
         () ->
             source
                 .lane
                 .rpc()
-                .call(
+                .callNode(
                     destination,
                     echo,
                     TIMEOUT_NANOS,
-                    Callback.of(result::complete, result::completeExceptionally)));
+                    Callback.createCallback(result::complete, result::completeExceptionally)));
     return result;
   }
 

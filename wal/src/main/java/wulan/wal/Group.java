@@ -41,9 +41,9 @@ final class Group {
   }
 
   /** Returns the group that starts at {@code position}, or null unless all of it is intact. */
-  static @Nullable Group read(DiskFile file, long position) throws IOException {
+  static @Nullable Group readGroup(DiskFile file, long position) throws IOException {
     long offset = Positions.getOffset(position);
-    ByteBuffer header = ByteBuffer.wrap(file.read(offset, HEADER_BYTES));
+    ByteBuffer header = ByteBuffer.wrap(file.readBytes(offset, HEADER_BYTES));
     if (header.getInt(4) == 0 || !hasValidChecksum(header, 0, HEADER_BYTES, position)) {
       return null;
     }
@@ -58,7 +58,7 @@ final class Group {
     if (length < HEADER_BYTES || offset + padToBlock(length) > file.getSize()) {
       return null;
     }
-    ByteBuffer buffer = ByteBuffer.wrap(file.read(offset, padToBlock(length)));
+    ByteBuffer buffer = ByteBuffer.wrap(file.readBytes(offset, padToBlock(length)));
     for (int start = HEADER_BYTES; start < length; ) {
       long end =
           start
@@ -75,9 +75,9 @@ final class Group {
   /** Reads and verifies the one record at {@code position}. */
   static byte[] readRecord(DiskFile file, long position) throws IOException {
     long offset = Positions.getOffset(position);
-    int length = ByteBuffer.wrap(file.read(offset, RECORD_HEADER_BYTES)).getInt(4);
+    int length = ByteBuffer.wrap(file.readBytes(offset, RECORD_HEADER_BYTES)).getInt(4);
     if (length >= 0 && offset + RECORD_HEADER_BYTES + length <= file.getSize()) {
-      byte[] stored = file.read(offset, RECORD_HEADER_BYTES + length);
+      byte[] stored = file.readBytes(offset, RECORD_HEADER_BYTES + length);
       if (hasValidChecksum(ByteBuffer.wrap(stored), 0, stored.length, position)) {
         return Arrays.copyOfRange(stored, RECORD_HEADER_BYTES, stored.length);
       }
@@ -122,7 +122,7 @@ final class Group {
         .putLong(8, previousEnd)
         .putInt(16, buffer.position() - HEADER_BYTES);
     buffer.putInt(0, computeChecksum(buffer, 0, HEADER_BYTES, position));
-    file.write(
+    file.writeBytes(
         Positions.getOffset(position),
         ByteBuffer.wrap(buffer.array(), 0, padToBlock(buffer.position())));
   }

@@ -6,7 +6,7 @@ package wulan.wal;
 public final class Positions {
   private Positions() {}
 
-  public static long of(long segment, long offset) {
+  public static long encodePosition(long segment, long offset) {
     return (segment << 32) + offset;
   }
 

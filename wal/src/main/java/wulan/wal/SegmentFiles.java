@@ -92,9 +92,9 @@ final class SegmentFiles {
     try (DiskFile file = disk.openFile(UNFINISHED_SPARE_NAME)) {
       byte[] zeros = new byte[Math.min(segmentBytes, ZERO_CHUNK_BYTES)];
       for (long offset = 0; offset < segmentBytes; offset += zeros.length) {
-        file.write(offset, ByteBuffer.wrap(zeros));
+        file.writeBytes(offset, ByteBuffer.wrap(zeros));
       }
-      file.sync();
+      file.syncFile();
     }
     disk.renameFile(UNFINISHED_SPARE_NAME, SPARE_NAME);
   }

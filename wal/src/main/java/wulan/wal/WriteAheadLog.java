@@ -82,18 +82,19 @@ public final class WriteAheadLog {
     sealedEndPosition = replaySegments(segments, visitor);
     durablePosition = sealedEndPosition;
     // A new segment for each run, so that a torn group is never partly overwritten.
-    nextGroupPosition = Positions.of(segments.isEmpty() ? 1 : segments.lastKey() + 1, 0);
+    nextGroupPosition =
+        Positions.encodePosition(segments.isEmpty() ? 1 : segments.lastKey() + 1, 0);
     firstRetainedSegment = segments.isEmpty() ? 1 : segments.firstKey();
-    scheduler.execute(this::recycleSegments);
+    scheduler.executeTask(this::recycleSegments);
   }
 
   /** Adds a record, starts making it durable, and returns its position. Positions only grow. */
-  public long append(byte[] record) {
-    return append(record, 0);
+  public long appendRecord(byte[] record) {
+    return appendRecord(record, 0);
   }
 
   /** Adds a record whose fsync may wait for others, until {@code syncDelayNanos} after the last. */
-  public long append(byte[] record, long syncDelayNanos) {
+  public long appendRecord(byte[] record, long syncDelayNanos) {
     if (openGroup == null) {
       openGroup = new Group(nextGroupPosition, sealedEndPosition);
     }
@@ -102,10 +103,10 @@ public final class WriteAheadLog {
       long delayNanos = lastSealNanos + syncDelayNanos - scheduler.getNanos();
       if (delayNanos <= 0 || openGroup.getLength() > MAX_DELAYED_BYTES) {
         sealDue = true;
-        scheduler.execute(this::sealOpenGroup);
+        scheduler.executeTask(this::sealOpenGroup);
       } else if (sealTimer == null) {
         sealTimer =
-            scheduler.schedule(
+            scheduler.scheduleTask(
                 delayNanos,
                 () -> {
                   sealDue = true;
@@ -157,7 +158,7 @@ public final class WriteAheadLog {
 
   /** Returns the end of the oldest segment that has not been released. */
   public long getOldestSegmentEnd() {
-    return Positions.of(firstRetainedSegment + 1, 0);
+    return Positions.encodePosition(firstRetainedSegment + 1, 0);
   }
 
   /** Returns the number of segments that have not been released, including the current one. */
@@ -194,16 +195,18 @@ public final class WriteAheadLog {
       throws IOException {
     Group lastGroup = null;
     for (Map.Entry<Long, DiskFile> entry : segments.entrySet()) {
-      long segmentEnd = Positions.of(entry.getKey(), entry.getValue().getSize());
-      long position = Positions.of(entry.getKey(), 0);
+      long segmentEnd = Positions.encodePosition(entry.getKey(), entry.getValue().getSize());
+      long position = Positions.encodePosition(entry.getKey(), 0);
       while (position + Group.BLOCK_BYTES <= segmentEnd) {
-        Group group = Group.read(entry.getValue(), position);
+        Group group = Group.readGroup(entry.getValue(), position);
         if (group == null) {
           position += Group.BLOCK_BYTES;
           continue;
         }
         long intactEnd =
-            lastGroup != null ? lastGroup.getEndPosition() : Positions.of(segments.firstKey(), 0);
+            lastGroup != null
+                ? lastGroup.getEndPosition()
+                : Positions.encodePosition(segments.firstKey(), 0);
         if (group.previousEnd > intactEnd) {
           visitor.onCorruption(intactEnd, group.previousEnd);
         }
@@ -219,7 +222,7 @@ public final class WriteAheadLog {
     // clean.
     DiskFile lastFile = requireNonNull(segments.get(Positions.getSegment(lastGroup.position)));
     lastGroup.writeTo(lastFile);
-    lastFile.sync();
+    lastFile.syncFile();
     return lastGroup.getEndPosition();
   }
 
@@ -229,7 +232,7 @@ public final class WriteAheadLog {
       return;
     }
     if (sealTimer != null) {
-      sealTimer.cancel();
+      sealTimer.cancelTask();
       sealTimer = null;
     }
     sealDue = false;
@@ -240,15 +243,15 @@ public final class WriteAheadLog {
     nextGroupPosition =
         Positions.getOffset(sealedEndPosition) < segmentBytes
             ? sealedEndPosition
-            : Positions.of(Positions.getSegment(sealedEndPosition) + 1, 0);
+            : Positions.encodePosition(Positions.getSegment(sealedEndPosition) + 1, 0);
     syncStartNanos = lastSealNanos;
     writeGroup(group);
   }
 
   private void writeGroup(Group group) {
-    syncExecutor.submit(
+    syncExecutor.submitTask(
         () -> writeAndSync(group),
-        Callback.of(
+        Callback.createCallback(
             synced -> {
               if (synced) {
                 completeGroup(group);
@@ -256,7 +259,7 @@ public final class WriteAheadLog {
             },
             failure -> {
               LOG.warn("cannot write the WAL, retrying: {}", failure.getMessage());
-              scheduler.schedule(WRITE_RETRY_NANOS, () -> writeGroup(group));
+              scheduler.scheduleTask(WRITE_RETRY_NANOS, () -> writeGroup(group));
             }));
   }
 
@@ -264,10 +267,10 @@ public final class WriteAheadLog {
     DiskFile file = files.openSegment(Positions.getSegment(group.position));
     group.writeTo(file);
     try {
-      file.sync();
+      file.syncFile();
       return true;
     } catch (IOException exception) {
-      runtime.halt("fsync of the WAL failed: " + exception);
+      runtime.haltNode("fsync of the WAL failed: " + exception);
       return false;
     }
   }
@@ -293,12 +296,12 @@ public final class WriteAheadLog {
     }
     recycling = true;
     long retainedSegment = firstRetainedSegment;
-    backgroundExecutor.submit(
+    backgroundExecutor.submitTask(
         () -> {
           files.recycleSegments(retainedSegment);
           return Unit.INSTANCE;
         },
-        Callback.of(
+        Callback.createCallback(
             _ -> finishRecycling(),
             failure -> {
               LOG.warn("cannot prepare the next WAL segment: {}", failure.getMessage());

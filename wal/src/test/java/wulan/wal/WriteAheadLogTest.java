@@ -28,7 +28,7 @@ class WriteAheadLogTest {
     replayed.clear();
     corruptionCount = 0;
     return new WriteAheadLog(
-        machine.start(),
+        machine.startProcess(),
         SEGMENT_BYTES,
         new WriteAheadLog.Visitor() {
           @Override
@@ -44,7 +44,7 @@ class WriteAheadLogTest {
   }
 
   private long appendDurably(WriteAheadLog log, byte[] record) {
-    long position = log.append(record);
+    long position = log.appendRecord(record);
     simulation.runUntil(() -> log.getDurablePosition() > position, TIMEOUT_NANOS);
     return position;
   }
@@ -73,7 +73,7 @@ class WriteAheadLogTest {
     while (machine.isRunning()) {
       byte[] record = new byte[random.nextInt(9_000)];
       random.nextBytes(record);
-      long position = log.append(record);
+      long position = log.appendRecord(record);
       log.awaitDurable(() -> durable.put(position, record));
       if (durable.size() > 20) {
         durable.remove(durable.firstKey());
@@ -94,10 +94,10 @@ class WriteAheadLogTest {
         .getRoot()
         .openDirectory("wal")
         .openFile("segment-0000000001")
-        .write(Positions.getOffset(damaged) + 8, ByteBuffer.wrap(new byte[] {9}));
+        .writeBytes(Positions.getOffset(damaged) + 8, ByteBuffer.wrap(new byte[] {9}));
     assertThatThrownBy(() -> log.readRecord(damaged)).isInstanceOf(CorruptDataException.class);
     assertThat(log.readRecord(last)).containsExactly(3);
-    machine.kill();
+    machine.killProcess();
     openLog();
     assertThat(corruptionCount).isEqualTo(1);
     assertThat(replayed).containsOnlyKeys(first, last);
@@ -108,7 +108,7 @@ class WriteAheadLogTest {
     WriteAheadLog log = openLog();
     simulation.runFor(TIMEOUT_NANOS);
     machine.getDisk().failNextSync();
-    long position = log.append(new byte[] {1});
+    long position = log.appendRecord(new byte[] {1});
     simulation.runFor(TIMEOUT_NANOS);
     assertThat(machine.getHaltReason()).contains("fsync");
     assertThat(log.getDurablePosition()).isZero();
@@ -122,7 +122,7 @@ class WriteAheadLogTest {
   void resumesWhenFullDiskIsFreed() throws IOException {
     WriteAheadLog log = openLog();
     machine.getDisk().setFull(true);
-    long position = log.append(new byte[SEGMENT_BYTES * 2]);
+    long position = log.appendRecord(new byte[SEGMENT_BYTES * 2]);
     simulation.runFor(TIMEOUT_NANOS);
     assertThat(log.getOldestPendingSyncNanos()).isGreaterThan(Nanos.ofSeconds(4));
     machine.getDisk().setFull(false);

@@ -15,9 +15,10 @@ import wulan.api.search.HitsRequest;
 import wulan.runtime.WulanException;
 
 /**
- * Combines the results of disjoint sets of shards. A coordinator calls {@link #merge} until one
- * result is left, repeats the search while {@link #planRefinement} asks for it, and calls {@link
- * #finish}. Each list of results is parallel to {@code aggregations}. Any method can throw a 400.
+ * Combines the results of disjoint sets of shards. A coordinator calls {@link #mergeParts} until
+ * one result is left, repeats the search while {@link #planRefinement} asks for it, and calls
+ * {@link #finishResults}. Each list of results is parallel to {@code aggregations}. Any method can throw a
+ * 400.
  */
 public final class AggregationReducer {
   /** The maximum number of buckets of one merged result, before the final ones are selected. */
@@ -26,7 +27,7 @@ public final class AggregationReducer {
   private AggregationReducer() {}
 
   /** Merges two partial results. The operation is associative and changes neither argument. */
-  public static List<AggregationResult> merge(
+  public static List<AggregationResult> mergeParts(
       List<Aggregation> aggregations, List<AggregationResult> left, List<AggregationResult> right) {
     if (aggregations.isEmpty()) {
       return List.of();
@@ -50,7 +51,7 @@ public final class AggregationReducer {
   }
 
   /** Selects and orders the buckets of the response, and adds a histogram's empty buckets. */
-  public static List<AggregationResult> finish(
+  public static List<AggregationResult> finishResults(
       List<Aggregation> aggregations, List<AggregationResult> merged) {
     return new ResultFinisher().finishAll(aggregations, merged);
   }
@@ -65,7 +66,7 @@ public final class AggregationReducer {
         yield new HistogramBuckets(
             chooseFormat(histogram.format(), other.format()),
             mergeByKey(children, histogram.buckets(), other.buckets()),
-            merge(children, histogram.emptyChildren(), other.emptyChildren()),
+            mergeParts(children, histogram.emptyChildren(), other.emptyChildren()),
             Math.min(histogram.minBound(), other.minBound()),
             Math.max(histogram.maxBound(), other.maxBound()));
       }
@@ -92,7 +93,7 @@ public final class AggregationReducer {
       case TopHits(var hits) -> {
         HitsRequest request = ((AggregationType.TopHits) aggregation.type()).request();
         yield new TopHits(
-            Hits.merge(
+            Hits.mergeHits(
                 List.of(hits, ((TopHits) right).hits()), request.sort(), request.getLimit()));
       }
       case DistinctValues values -> {
@@ -115,7 +116,7 @@ public final class AggregationReducer {
     } else if (leftKind == ValueFormat.Kind.DOUBLE && rightKind == ValueFormat.Kind.LONG) {
       return mergeTerms(children, left, convertKeysToDouble(right, left.format()));
     } else if (leftKind != rightKind && !left.buckets().isEmpty() && !right.buckets().isEmpty()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "cannot merge terms of type [" + leftKind + "] and [" + rightKind + "] across indices");
     }
     boolean usesRightFormat = left.buckets().isEmpty() && rightKind != ValueFormat.Kind.UNMAPPED;
@@ -159,7 +160,7 @@ public final class AggregationReducer {
                 leftBucket.key(),
                 leftBucket.docCount() + rightBucket.docCount(),
                 leftBucket.resolvedError() + rightBucket.resolvedError(),
-                merge(children, leftBucket.children(), rightBucket.children())));
+                mergeParts(children, leftBucket.children(), rightBucket.children())));
       }
     }
     merged.addAll(left.subList(leftIndex, left.size()));

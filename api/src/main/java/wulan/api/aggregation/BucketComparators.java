@@ -108,7 +108,7 @@ public final class BucketComparators {
   }
 
   private static WulanException createInvalidPathFailure(String path, String reason) {
-    return WulanException.illegalArgument(
+    return WulanException.createIllegalArgument(
         "Invalid aggregation order path [" + path + "]: " + reason);
   }
 }

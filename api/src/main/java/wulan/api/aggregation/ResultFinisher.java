@@ -40,7 +40,7 @@ final class ResultFinisher {
       case FixedBuckets(var buckets) -> new FixedBuckets(finishBuckets(aggregation, buckets));
       case TopHits(var hits) -> {
         HitsRequest request = ((AggregationType.TopHits) aggregation.type()).request();
-        yield new TopHits(hits.slice(request.from(), request.size()));
+        yield new TopHits(hits.sliceHits(request.from(), request.size()));
       }
       default -> result;
     };

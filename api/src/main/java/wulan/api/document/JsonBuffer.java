@@ -11,12 +11,12 @@ public final class JsonBuffer {
     bytes = new byte[initialCapacity];
   }
 
-  public void append(char delimiter) {
+  public void appendJson(char delimiter) {
     reserveCapacity(1);
     bytes[length++] = (byte) delimiter;
   }
 
-  public void append(byte[] json, int start, int end) {
+  public void appendJson(byte[] json, int start, int end) {
     reserveCapacity(end - start);
     System.arraycopy(json, start, bytes, length, end - start);
     length += end - start;
@@ -25,7 +25,7 @@ public final class JsonBuffer {
   /** Appends a comma unless the next member is the first of its object or array. */
   public void startMember() {
     if (bytes[length - 1] != '{' && bytes[length - 1] != '[') {
-      append(',');
+      appendJson(',');
     }
   }
 
@@ -33,7 +33,7 @@ public final class JsonBuffer {
     return length;
   }
 
-  public void truncate(int newLength) {
+  public void truncateBuffer(int newLength) {
     length = newLength;
   }
 

@@ -25,7 +25,7 @@ public final class JsonCursor {
   }
 
   /** Moves to the next member; returns false at the closing bracket. */
-  public boolean advance() {
+  public boolean advanceToken() {
     int offset = skipWhitespace(valueEnd);
     if (json[offset] == '}' || json[offset] == ']') {
       return false;
@@ -42,7 +42,7 @@ public final class JsonCursor {
 
   public String getKey() {
     String key = new String(json, keyStart + 1, keyEnd - keyStart - 2, UTF_8);
-    return key.indexOf('\\') < 0 ? key : Json.parse(json, keyStart, keyEnd - keyStart).asText();
+    return key.indexOf('\\') < 0 ? key : Json.parseJson(json, keyStart, keyEnd - keyStart).asText();
   }
 
   /** Returns the offset of the key's opening quote, or in an array that of the value. */

@@ -17,7 +17,7 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
   public static final SourceFilter NONE = new SourceFilter(false, List.of(), List.of());
 
   /** Parses a body's {@code _source}: a boolean, a pattern, an array, or includes and excludes. */
-  public static SourceFilter parse(JsonNode json) {
+  public static SourceFilter parseFilter(JsonNode json) {
     if (json.isBoolean()) {
       return json.booleanValue() ? ALL : NONE;
     }
@@ -31,7 +31,8 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
         case "includes", "include" -> includes = parsePatterns(entry.getValue());
         case "excludes", "exclude" -> excludes = parsePatterns(entry.getValue());
         default ->
-            throw WulanException.parsing("Unknown key [" + entry.getKey() + "] in [_source]");
+            throw WulanException.createParsingError(
+                "Unknown key [" + entry.getKey() + "] in [_source]");
       }
     }
     return new SourceFilter(true, includes, excludes);
@@ -55,9 +56,9 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
       String parentPath,
       boolean parentIncluded,
       JsonBuffer output) {
-    output.append(object ? '{' : '[');
+    output.appendJson(object ? '{' : '[');
     int emptyLength = output.getLength();
-    for (JsonCursor cursor = new JsonCursor(source, offset); cursor.advance(); ) {
+    for (JsonCursor cursor = new JsonCursor(source, offset); cursor.advanceToken(); ) {
       String path =
           !object
               ? parentPath
@@ -71,19 +72,19 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
       int memberOffset = output.getLength();
       output.startMember();
       if (included && !(container && maySelectBelow(excludes, path))) {
-        output.append(source, cursor.getMemberStart(), cursor.getValueEnd());
+        output.appendJson(source, cursor.getMemberStart(), cursor.getValueEnd());
         continue;
       }
-      output.append(source, cursor.getMemberStart(), cursor.getValueStart());
+      output.appendJson(source, cursor.getMemberStart(), cursor.getValueStart());
       boolean hasMembers =
           copyMembers(
               source, cursor.getValueStart(), cursor.isObjectValue(), path, included, output);
       if (!hasMembers && !(included && object)) {
-        output.truncate(memberOffset);
+        output.truncateBuffer(memberOffset);
       }
     }
     boolean hasMembers = output.getLength() > emptyLength;
-    output.append(object ? '}' : ']');
+    output.appendJson(object ? '}' : ']');
     return hasMembers;
   }
 
@@ -91,7 +92,7 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     for (String pattern : patterns) {
       // A key can itself contain dots, so every prefix of the path is a candidate.
       for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
-        if (Wildcards.matches(pattern, path.substring(0, end))) {
+        if (Wildcards.matchesPattern(pattern, path.substring(0, end))) {
           return true;
         }
       }
@@ -113,7 +114,7 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
   private static List<String> parsePatterns(JsonNode json) {
     List<JsonNode> patterns = json.isArray() ? json.valueStream().toList() : List.of(json);
     if (!patterns.stream().allMatch(JsonNode::isTextual)) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "[_source] must be a boolean, a string, an array of strings or an object, but was ["
               + json
               + "]");

@@ -22,7 +22,7 @@ public final class Distances {
     } catch (NumberFormatException _) {
       // Reported below.
     }
-    throw WulanException.illegalArgument(
+    throw WulanException.createIllegalArgument(
         "failed to parse [" + text + "] as a distance such as 5km");
   }
 
@@ -37,7 +37,8 @@ public final class Distances {
       case "yd", "yards" -> 0.9144;
       case "mi", "miles" -> 1609.344;
       case "NM", "nmi", "nauticalmiles" -> 1852;
-      default -> throw WulanException.illegalArgument("No distance unit match [" + unit + "]");
+      default ->
+          throw WulanException.createIllegalArgument("No distance unit match [" + unit + "]");
     };
   }
 }

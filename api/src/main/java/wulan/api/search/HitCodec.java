@@ -23,7 +23,7 @@ final class HitCodec implements Codec<Hit> {
   private static final int STRING_TAG = 4;
 
   @Override
-  public void write(BinaryWriter writer, Hit hit) {
+  public void writeValue(BinaryWriter writer, Hit hit) {
     HitContent content = hit.content();
     int flags = hit.collapseKey() == null ? 0 : HAS_COLLAPSE_KEY;
     if (content != null) {
@@ -36,14 +36,14 @@ final class HitCodec implements Codec<Hit> {
     writer.writeByte(flags);
     writer.writeLong(hit.sortValues().size());
     for (int i = 0; i < hit.sortValues().size(); i++) {
-      writeValue(writer, hit.sortValues().get(i));
+      writeSortValue(writer, hit.sortValues().get(i));
     }
     writer.writeLong(hit.shardOrdinal());
     writer.writeLong(hit.seqNo());
     writer.writeLong(hit.doc());
     writer.writeFixedInt(Float.floatToRawIntBits(hit.score()));
     if (hit.collapseKey() != null) {
-      writeValue(writer, hit.collapseKey());
+      writeSortValue(writer, hit.collapseKey());
     }
     if (content != null) {
       writeContent(writer, content);
@@ -51,12 +51,12 @@ final class HitCodec implements Codec<Hit> {
   }
 
   @Override
-  public Hit read(BinaryReader reader) {
+  public Hit readValue(BinaryReader reader) {
     int flags = reader.readByte();
     int valueCount = reader.readLength();
     List<@Nullable Object> sortValues = valueCount == 0 ? List.of() : new ArrayList<>(valueCount);
     for (int i = 0; i < valueCount; i++) {
-      sortValues.add(readValue(reader));
+      sortValues.add(readSortValue(reader));
     }
     return new Hit(
         reader.readInt(),
@@ -64,7 +64,7 @@ final class HitCodec implements Codec<Hit> {
         reader.readInt(),
         Float.intBitsToFloat(reader.readFixedInt()),
         sortValues,
-        (flags & HAS_COLLAPSE_KEY) == 0 ? null : readValue(reader),
+        (flags & HAS_COLLAPSE_KEY) == 0 ? null : readSortValue(reader),
         (flags & HAS_CONTENT) == 0 ? null : readContent(reader, flags));
   }
 
@@ -92,10 +92,10 @@ final class HitCodec implements Codec<Hit> {
         reader.readLong(),
         reader.readLong(),
         (flags & HAS_SOURCE) == 0 ? null : reader.readBytes(),
-        (flags & HAS_EXTRAS) == 0 ? null : Json.parse(reader.readBytes()));
+        (flags & HAS_EXTRAS) == 0 ? null : Json.parseJson(reader.readBytes()));
   }
 
-  private static void writeValue(BinaryWriter writer, @Nullable Object value) {
+  private static void writeSortValue(BinaryWriter writer, @Nullable Object value) {
     switch (value) {
       case null -> writer.writeByte(NULL_TAG);
       case Long number -> {
@@ -117,7 +117,7 @@ final class HitCodec implements Codec<Hit> {
     }
   }
 
-  private static @Nullable Object readValue(BinaryReader reader) {
+  private static @Nullable Object readSortValue(BinaryReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
       case NULL_TAG -> null;

@@ -45,7 +45,7 @@ public final class HitComparator implements Comparator<Hit> {
     } else if (left instanceof String leftText && right instanceof String rightText) {
       return compareCodePoints(leftText, rightText);
     }
-    throw WulanException.illegalArgument(
+    throw WulanException.createIllegalArgument(
         "cannot sort on a field that is numeric in one index and a keyword in another");
   }
 

@@ -17,12 +17,12 @@ public record Hits(long totalCount, float maxScore, List<Hit> hits) {
   public static final Hits EMPTY = new Hits(0, Float.NaN, List.of());
 
   /** Merges the results of disjoint sets of shards and keeps the best {@code limit} hits. */
-  public static Hits merge(List<Hits> parts, List<SortKey> sort, int limit) {
-    return merge(parts, sort, limit, false);
+  public static Hits mergeHits(List<Hits> parts, List<SortKey> sort, int limit) {
+    return mergeHits(parts, sort, limit, false);
   }
 
   /** With {@code collapse}, keeps only the best hit of each collapse key. */
-  public static Hits merge(List<Hits> parts, List<SortKey> sort, int limit, boolean collapse) {
+  public static Hits mergeHits(List<Hits> parts, List<SortKey> sort, int limit, boolean collapse) {
     if (parts.size() == 1 && parts.getFirst().hits.size() <= limit) {
       return parts.getFirst();
     }
@@ -41,11 +41,11 @@ public record Hits(long totalCount, float maxScore, List<Hit> hits) {
       Set<@Nullable Object> seenKeys = new HashSet<>();
       candidates = candidates.stream().filter(hit -> seenKeys.add(hit.collapseKey())).toList();
     }
-    return new Hits(totalCount, maxScore, candidates).slice(0, limit);
+    return new Hits(totalCount, maxScore, candidates).sliceHits(0, limit);
   }
 
   /** Returns at most {@code size} hits, starting at rank {@code from}. */
-  public Hits slice(int from, int size) {
+  public Hits sliceHits(int from, int size) {
     int start = Math.min(from, hits.size());
     return withHits(List.copyOf(hits.subList(start, start + Math.min(size, hits.size() - start))));
   }

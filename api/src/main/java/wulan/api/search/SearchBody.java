@@ -26,7 +26,7 @@ public record SearchBody(
   public static final int COUNT_ALL = Integer.MAX_VALUE;
 
   /** Returns a search for {@code hits} of {@code query}, with an exact count. */
-  public static SearchBody of(Query query, HitsRequest hits) {
+  public static SearchBody createBody(Query query, HitsRequest hits) {
     return new SearchBody(query, null, null, hits, null, null, COUNT_ALL, 0, List.of());
   }
 
@@ -67,7 +67,7 @@ public record SearchBody(
 
   /** Merges the hits of disjoint sets of shards. */
   public Hits mergeHits(List<Hits> parts) {
-    return Hits.merge(parts, hits.sort(), hits.getLimit(), collapse != null);
+    return Hits.mergeHits(parts, hits.sort(), hits.getLimit(), collapse != null);
   }
 
   /** Returns the same search for the best {@code limit} hits. */

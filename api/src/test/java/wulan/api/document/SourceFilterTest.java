@@ -28,7 +28,9 @@ class SourceFilterTest {
   void copiesTheSelectedValuesAsWritten(String filter, String expected) {
     assertThat(
             new String(
-                SourceFilter.parse(Json.parse(filter)).filterSource(SOURCE.getBytes(UTF_8)), UTF_8))
+                SourceFilter.parseFilter(Json.parseJson(filter))
+                    .filterSource(SOURCE.getBytes(UTF_8)),
+                UTF_8))
         .isEqualTo(expected);
   }
 }

@@ -75,7 +75,7 @@ public final class FinalVerifier {
             .collect(Collectors.joining(",", "{\"ids\":[", "]}"));
     List<GetAnswer> answers = new ArrayList<>();
     client.sendWithRetries(
-        HttpCall.of("POST", "/" + dataset.getIndexName(index) + "/_mget", body),
+        HttpCall.createCall("POST", "/" + dataset.getIndexName(index) + "/_mget", body),
         result -> {
           answers.clear();
           answers.addAll(
@@ -93,8 +93,8 @@ public final class FinalVerifier {
    */
   public int verifyQueries(int index) {
     client.sendWithRetries(
-        HttpCall.of("POST", "/" + dataset.getIndexName(index) + "/_refresh"),
-        result -> result.isSuccess() && result.parseJson().at("/_shards/failed").asInt() == 0);
+        HttpCall.createCall("POST", "/" + dataset.getIndexName(index) + "/_refresh"),
+        result -> result.isSuccess() && result.json().at("/_shards/failed").asInt() == 0);
     List<ExpectedAnswer> expectedAnswers =
         sampleQueries(index).stream().map(ExpectedAnswer::new).toList();
     IndexModel indexModel = model.getIndex(index);
@@ -185,12 +185,12 @@ public final class FinalVerifier {
   }
 
   private interface BodyParser<T> {
-    T parse(byte[] body) throws IOException;
+    T parseBody(byte[] body) throws IOException;
   }
 
   private static <T> T parseBody(HttpResult result, BodyParser<T> parser) {
     try {
-      return parser.parse(result.body());
+      return parser.parseBody(result.body());
     } catch (IOException e) {
       throw new IllegalStateException("malformed response (" + e.getMessage() + "): " + result, e);
     }

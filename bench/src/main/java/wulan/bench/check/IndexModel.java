@@ -52,7 +52,7 @@ public final class IndexModel {
     this.partition = partition;
     this.index = index;
     this.visibilityBoundMillis = visibilityBoundMillis;
-    resize(partition.getLoadedCount());
+    resizeSlots(partition.getLoadedCount());
     for (int slot = 0; slot < slotCount; slot++) {
       bumpSeconds[slot] = generator.getLoadedBumpSecond(index, partition.getId(slot));
     }
@@ -65,7 +65,7 @@ public final class IndexModel {
   /** Starts the create of a listing with a new ID. */
   public synchronized Write beginCreate(int nowSecond) {
     int slot = slotCount;
-    resize(slot + 1);
+    resizeSlots(slot + 1);
     acknowledgedRevisions[slot] = NO_REVISION;
     return beginWrite(slot, nowSecond);
   }
@@ -148,7 +148,7 @@ public final class IndexModel {
   }
 
   synchronized void readState(DataInput input) throws IOException {
-    resize(input.readInt());
+    resizeSlots(input.readInt());
     for (int slot = 0; slot < slotCount; slot++) {
       acknowledgedRevisions[slot] = input.readInt();
       bumpSeconds[slot] = input.readInt();
@@ -176,7 +176,7 @@ public final class IndexModel {
     }
   }
 
-  private void resize(int newSlotCount) {
+  private void resizeSlots(int newSlotCount) {
     slotCount = newSlotCount;
     if (slotCount > acknowledgedRevisions.length) {
       int capacity = slotCount + slotCount / 8;

@@ -63,7 +63,7 @@ public final class ResponseParser {
   }
 
   private interface ObjectReader<T> {
-    T read(JsonParser parser) throws IOException;
+    T readObject(JsonParser parser) throws IOException;
   }
 
   private static <T> List<T> parseArrayField(byte[] body, String name, ObjectReader<T> reader)
@@ -73,7 +73,7 @@ public final class ResponseParser {
       for (String field; (field = advanceToValue(parser)) != null; ) {
         if (field.equals(name)) {
           while (parser.nextToken() == JsonToken.START_OBJECT) {
-            elements.add(reader.read(parser));
+            elements.add(reader.readObject(parser));
           }
         } else {
           parser.skipChildren();

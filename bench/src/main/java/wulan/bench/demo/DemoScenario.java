@@ -61,54 +61,58 @@ public final class DemoScenario {
   }
 
   /** Runs the demo, and returns whether every answer was right and no write was lost. */
-  public boolean run() {
+  public boolean runDemo() {
     try (Benchmark benchmark =
-        new Benchmark(Benchmark.Settings.of(ClientSettings.of(urls), DATASET, TRAFFIC))) {
+        new Benchmark(
+            Benchmark.Settings.createSettings(
+                ClientSettings.createSettings(urls), DATASET, TRAFFIC))) {
       Loader loader = benchmark.getLoader();
       loadListings(loader);
 
-      print("%n2. Sending %d operations/s: sellers edit listings while buyers search%n", RATE);
-      Measurement steady = benchmark.run(Schedule.of(RATE, WARMUP, RUN_DURATION));
+      printLine("%n2. Sending %d operations/s: sellers edit listings while buyers search%n", RATE);
+      Measurement steady =
+          benchmark.runSchedule(Schedule.createSchedule(RATE, WARMUP, RUN_DURATION));
       printMeasurement(steady);
 
-      print("%n3. Killing %s with SIGKILL under the same load%n", node.getNodeName());
+      printLine("%n3. Killing %s with SIGKILL under the same load%n", node.getNodeName());
       CompletableFuture<Void> kill =
           CompletableFuture.runAsync(
               node::killNode,
               CompletableFuture.delayedExecutor(KILL_DELAY.toMillis(), TimeUnit.MILLISECONDS));
-      Measurement failover = benchmark.run(Schedule.of(RATE, Duration.ZERO, RUN_DURATION));
+      Measurement failover =
+          benchmark.runSchedule(Schedule.createSchedule(RATE, Duration.ZERO, RUN_DURATION));
       kill.join();
       printMeasurement(failover);
 
-      print("%n4. Comparing the remaining nodes with every acknowledged write%n");
+      printLine("%n4. Comparing the remaining nodes with every acknowledged write%n");
       failover.addWrongAnswers(steady);
-      benchmark.verify(failover);
+      benchmark.verifyResults(failover);
       printVerification(failover);
 
-      print("%n5. Restarting %s%n", node.getNodeName());
+      printLine("%n5. Restarting %s%n", node.getNodeName());
       node.restartNode();
       loader.waitUntilGreen();
-      print("   Every shard has two copies again.%n");
+      printLine("   Every shard has two copies again.%n");
       printExamples();
       return failover.isCorrect();
     }
   }
 
   private void loadListings(Loader loader) {
-    print(
+    printLine(
         "1. Loading %,d listings into %d shards with two copies each%n",
         DATASET.getListingsPerIndex(), DATASET.shardCount());
     loader.deleteIndices();
     loader.createIndices(Map.of());
     long startNanos = System.nanoTime();
     long listingCount = loader.loadListings(LOAD_CONCURRENCY, this::printProgress);
-    print(
+    printLine(
         "%n   %,.0f listings/s%n", listingCount * 1e9 / (double) (System.nanoTime() - startNanos));
   }
 
   private synchronized void printProgress(double fraction) {
     printedBarWidth = Math.max(printedBarWidth, (int) (fraction * PROGRESS_BAR_WIDTH));
-    print(
+    printLine(
         "\r   [%s%s] %3d%%",
         "#".repeat(printedBarWidth),
         " ".repeat(PROGRESS_BAR_WIDTH - printedBarWidth),
@@ -116,38 +120,38 @@ public final class DemoScenario {
   }
 
   private void printMeasurement(Measurement measurement) {
-    print(
+    printLine(
         "   %,d of %,d operations succeeded%n",
         measurement.getCount(Counter.SUCCESSFUL), measurement.getCount(Counter.OPERATIONS));
     if (measurement.getCount(Counter.SUCCESSFUL) < measurement.getCount(Counter.OPERATIONS)) {
-      print(
+      printLine(
           "   %,d were rejected with 429, %,d were partial searches, %,d had a connection or other error%n",
           measurement.getCount(Counter.REJECTED),
           measurement.getCount(Counter.PARTIAL_SEARCHES),
           measurement.getCount(Counter.ERRORS));
     }
-    print(
+    printLine(
         "   search p99 %.0f ms, write p99 %.0f ms, longest write wait %.0f ms%n",
         measurement.getPercentileMillis(Latency.SEARCH, 99),
         measurement.getPercentileMillis(Latency.WRITE, 99),
         measurement.getPercentileMillis(Latency.WRITE_WAIT, 100));
-    print(
+    printLine(
         "   an edit was searchable after %.0f ms (median)%n",
         measurement.getPercentileMillis(Latency.SEARCHABLE, 50));
   }
 
   private void printVerification(Measurement measurement) {
-    print(
+    printLine(
         "   %,d listings and %d queries checked: %d writes lost, %d wrong answers%n",
         measurement.getCount(Counter.VERIFIED_LISTINGS),
         measurement.getCount(Counter.VERIFIED_QUERIES),
         measurement.getCount(Counter.LOST_WRITES),
         measurement.getCount(Counter.WRONG_ANSWERS));
-    measurement.getViolationExamples().forEach(example -> print("   %s%n", example));
+    measurement.getViolationExamples().forEach(example -> printLine("   %s%n", example));
   }
 
   private void printExamples() {
-    print(
+    printLine(
         """
 
         Nodes: %3$s
@@ -166,7 +170,7 @@ public final class DemoScenario {
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
-  private void print(String format, Object... arguments) {
+  private void printLine(String format, Object... arguments) {
     output.printf(Locale.ROOT, format, arguments);
     output.flush();
   }

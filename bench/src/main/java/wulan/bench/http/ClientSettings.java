@@ -29,7 +29,7 @@ public record ClientSettings(
   }
 
   /** Returns settings without authentication and with a timeout of 30 s. */
-  public static ClientSettings of(List<URI> urls) {
+  public static ClientSettings createSettings(List<URI> urls) {
     return new ClientSettings(urls, Duration.ofSeconds(30), null, null);
   }
 

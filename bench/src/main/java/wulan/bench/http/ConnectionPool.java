@@ -72,12 +72,13 @@ final class ConnectionPool {
     return nowNanos - skipUntilNanos >= 0;
   }
 
-  void submit(Exchange exchange) {
+  void submitExchange(Exchange exchange) {
     Connection connection = idleConnections.pollLast();
     if (connection != null) {
-      connection.write(exchange);
+      connection.writeFrame(exchange);
     } else if (queue.size() >= MAX_QUEUED_REQUESTS) {
-      exchange.fail(HttpResult.NOT_SENT, MAX_QUEUED_REQUESTS + " requests are queued for " + url);
+      exchange.failExchange(
+          HttpResult.NOT_SENT, MAX_QUEUED_REQUESTS + " requests are queued for " + url);
     } else {
       queue.add(exchange);
       openConnectionIfNeeded();
@@ -86,11 +87,13 @@ final class ConnectionPool {
 
   void failExpiredRequests(long nowNanos) {
     while (!queue.isEmpty() && queue.getFirst().isExpired(nowNanos)) {
-      queue.removeFirst().fail(HttpResult.NOT_SENT, "timeout waiting for a connection to " + url);
+      queue
+          .removeFirst()
+          .failExchange(HttpResult.NOT_SENT, "timeout waiting for a connection to " + url);
     }
     for (Connection connection : List.copyOf(connections)) {
       if (connection.exchange != null && connection.exchange.isExpired(nowNanos)) {
-        connection.abort("timeout");
+        connection.abortConnection("timeout");
       }
     }
   }
@@ -98,9 +101,10 @@ final class ConnectionPool {
   /** Fails every request and closes every connection. */
   void close() {
     while (!queue.isEmpty()) {
-      queue.removeFirst().fail(HttpResult.NOT_SENT, "the client is closed");
+      queue.removeFirst().failExchange(HttpResult.NOT_SENT, "the client is closed");
     }
-    List.copyOf(connections).forEach(connection -> connection.abort("the client is closed"));
+    List.copyOf(connections)
+        .forEach(connection -> connection.abortConnection("the client is closed"));
   }
 
   private void openConnectionIfNeeded() {
@@ -175,7 +179,7 @@ final class ConnectionPool {
 
     private @Nullable Exchange exchange;
 
-    void write(Exchange next) {
+    void writeFrame(Exchange next) {
       exchange = next;
       channel.writeAndFlush(encodeRequest(next.call()), channel.voidPromise());
     }
@@ -185,11 +189,11 @@ final class ConnectionPool {
       if (next == null) {
         idleConnections.addLast(this);
       } else {
-        write(next);
+        writeFrame(next);
       }
     }
 
-    void abort(String cause) {
+    void abortConnection(String cause) {
       if (!connections.remove(this)) {
         return;
       }
@@ -198,7 +202,7 @@ final class ConnectionPool {
       Exchange aborted = exchange;
       exchange = null;
       if (aborted != null) {
-        aborted.fail(HttpResult.NO_RESPONSE, "no response from " + url + ": " + cause);
+        aborted.failExchange(HttpResult.NO_RESPONSE, "no response from " + url + ": " + cause);
       }
       openConnectionIfNeeded();
     }
@@ -207,14 +211,14 @@ final class ConnectionPool {
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
       Exchange completed = exchange;
       if (completed == null || response.decoderResult().isFailure()) {
-        abort("unexpected or malformed HTTP response");
+        abortConnection("unexpected or malformed HTTP response");
         return;
       }
       exchange = null;
       if (HttpUtil.isKeepAlive(response)) {
         takeNextRequest();
       } else {
-        abort("the server closed the connection");
+        abortConnection("the server closed the connection");
       }
       completed
           .callback()
@@ -224,12 +228,12 @@ final class ConnectionPool {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      abort("the connection was closed");
+      abortConnection("the connection was closed");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      abort(cause.toString());
+      abortConnection(cause.toString());
     }
   }
 }

@@ -8,7 +8,7 @@ record Exchange(HttpCall call, long deadlineNanos, Consumer<HttpResult> callback
     return nowNanos - deadlineNanos >= 0;
   }
 
-  void fail(int status, String cause) {
+  void failExchange(int status, String cause) {
     callback.accept(HttpResult.createFailure(status, cause));
   }
 }

@@ -96,19 +96,19 @@ public final class HttpClient implements AutoCloseable {
   }
 
   /** Sends a request and calls {@code callback} exactly once, possibly before returning. */
-  public void send(HttpCall call, Consumer<HttpResult> callback) {
+  public void sendRequest(HttpCall call, Consumer<HttpResult> callback) {
     Exchange exchange = new Exchange(call, System.nanoTime() + timeoutNanos, callback);
     if (eventLoop.inEventLoop()) {
       dispatchToAvailableNode(exchange, "every node refused a connection in the last second");
     } else {
-      eventLoop.execute(() -> send(call, callback));
+      eventLoop.execute(() -> sendRequest(call, callback));
     }
   }
 
   /** Sends a request once and blocks for its outcome. Must not be called on the event loop. */
   public HttpResult sendAndWait(HttpCall call) {
     CompletableFuture<HttpResult> future = new CompletableFuture<>();
-    send(call, future::complete);
+    sendRequest(call, future::complete);
     return future.join();
   }
 
@@ -136,7 +136,7 @@ public final class HttpClient implements AutoCloseable {
 
   /** Repeats an idempotent request until it succeeds, and returns the parsed body. */
   public JsonNode fetchJson(HttpCall call) {
-    return sendWithRetries(call, HttpResult::isSuccess).parseJson();
+    return sendWithRetries(call, HttpResult::isSuccess).json();
   }
 
   /** Fails the requests in flight and stops the event loop. */
@@ -156,11 +156,11 @@ public final class HttpClient implements AutoCloseable {
       ConnectionPool pool = pools.get(nextPoolIndex);
       nextPoolIndex = (nextPoolIndex + 1) % pools.size();
       if (pool.isAvailable(nowNanos)) {
-        pool.submit(exchange);
+        pool.submitExchange(exchange);
         return;
       }
     }
-    exchange.fail(HttpResult.NOT_SENT, isClosed ? "the client is closed" : failureCause);
+    exchange.failExchange(HttpResult.NOT_SENT, isClosed ? "the client is closed" : failureCause);
   }
 
   private static boolean isHttps(URI url) {

@@ -186,20 +186,21 @@ public final class Measurement {
       if (getHistogram(distribution).getTotalCount() > 0) {
         summary.put(
             formatName(distribution) + "_p99_ms",
-            round(Histograms.getPercentileMillis(getHistogram(distribution), 99)));
+            roundValue(Histograms.getPercentileMillis(getHistogram(distribution), 99)));
       }
     }
     if (getHistogram(Latency.WRITE_WAIT).getTotalCount() > 0) {
-      summary.put("longest_write_wait_ms", round(getPercentileMillis(Latency.WRITE_WAIT, 100)));
+      summary.put(
+          "longest_write_wait_ms", roundValue(getPercentileMillis(Latency.WRITE_WAIT, 100)));
     }
     if (operationCount > 0 && !cpuSecondsByNode.isEmpty()) {
       double cpuSeconds = cpuSecondsByNode.values().stream().mapToDouble(Double::doubleValue).sum();
       summary.put(
           "cpu_s_per_1000_ops", Math.round(cpuSeconds * 1e6 / (double) operationCount) / 1000.0);
-      summary.put("server_cores", round(cpuSeconds / durationSeconds));
+      summary.put("server_cores", roundValue(cpuSeconds / durationSeconds));
     }
     if (operationCount > 0) {
-      summary.put("generator_cores", round(generatorCpuSeconds / durationSeconds));
+      summary.put("generator_cores", roundValue(generatorCpuSeconds / durationSeconds));
       for (Counter counter :
           List.of(
               Counter.REJECTED,
@@ -316,7 +317,7 @@ public final class Measurement {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  private static double round(double value) {
+  private static double roundValue(double value) {
     return Math.round(value * 100) / 100.0;
   }
 }

@@ -20,8 +20,8 @@ import wulan.bench.workload.Partition;
 import wulan.bench.workload.Traffic;
 
 /**
- * One generator's load on a cluster: {@link #getLoader load}, any number of {@link #run runs}, and
- * {@link #verify verification}. The methods block and must not overlap.
+ * One generator's load on a cluster: {@link #getLoader load}, any number of {@link #runSchedule runs}, and
+ * {@link #verifyResults verification}. The methods block and must not overlap.
  */
 public final class Benchmark implements AutoCloseable {
   /** The time within which an acknowledged write must be searchable. */
@@ -60,7 +60,7 @@ public final class Benchmark implements AutoCloseable {
     }
 
     /** Returns the settings of a sole generator with one thread. */
-    public static Settings of(ClientSettings client, Dataset dataset, Traffic traffic) {
+    public static Settings createSettings(ClientSettings client, Dataset dataset, Traffic traffic) {
       Partition partition = new Partition(dataset.getListingsPerIndex(), 0, 1);
       return new Settings(
           client, dataset, partition, traffic, 1, DEFAULT_VISIBILITY_BOUND, Map.of());
@@ -91,7 +91,7 @@ public final class Benchmark implements AutoCloseable {
   }
 
   /** Sends the load, and returns when every request is answered or has timed out. */
-  public Measurement run(Schedule schedule) {
+  public Measurement runSchedule(Schedule schedule) {
     Measurement measurement = new Measurement(settings.visibilityBound());
     RunState run = new RunState(schedule, measurement);
     startWorkers(run, schedule.rate());
@@ -119,7 +119,7 @@ public final class Benchmark implements AutoCloseable {
   }
 
   /** Compares the cluster with the model, and adds the results to {@code measurement}. */
-  public void verify(Measurement measurement) {
+  public void verifyResults(Measurement measurement) {
     FinalVerifier verifier =
         new FinalVerifier(clients.getFirst(), model, measurement::recordViolation);
     int indexCount = settings.dataset().indexCount();

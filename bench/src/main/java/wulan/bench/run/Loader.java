@@ -70,7 +70,8 @@ public final class Loader {
   public void waitUntilGreen() {
     for (String name : dataset.getIndexNames()) {
       client.fetchJson(
-          HttpCall.of("GET", "/_cluster/health/" + name + "?wait_for_status=green&timeout=2s"));
+          HttpCall.createCall(
+              "GET", "/_cluster/health/" + name + "?wait_for_status=green&timeout=2s"));
     }
   }
 
@@ -99,7 +100,7 @@ public final class Loader {
 
   public static int fetchDataNodeCount(HttpClient client) {
     return client
-        .fetchJson(HttpCall.of("GET", "/_cluster/health"))
+        .fetchJson(HttpCall.createCall("GET", "/_cluster/health"))
         .path("number_of_data_nodes")
         .asInt();
   }
@@ -108,7 +109,7 @@ public final class Loader {
   public String fetchIndexUuid() {
     String name = dataset.getIndexName(0);
     return client
-        .fetchJson(HttpCall.of("GET", "/" + name + "/_settings"))
+        .fetchJson(HttpCall.createCall("GET", "/" + name + "/_settings"))
         .path(name)
         .at("/settings/index/uuid")
         .asText();
@@ -123,7 +124,7 @@ public final class Loader {
             + partition.formatLoadedFilter()
             + ",{\"term\":{\"revision\":0}}]}}}";
     return dataset.getIndexNames().stream()
-        .map(name -> client.fetchJson(HttpCall.of("POST", "/" + name + "/_count", query)))
+        .map(name -> client.fetchJson(HttpCall.createCall("POST", "/" + name + "/_count", query)))
         .allMatch(response -> response.path("count").asLong() == partition.getLoadedCount());
   }
 
@@ -138,10 +139,9 @@ public final class Loader {
         INDEX_CONCURRENCY,
         index ->
             client.sendWithRetries(
-                HttpCall.of(method, "/" + dataset.getIndexName(index) + endpoint, body),
+                HttpCall.createCall(method, "/" + dataset.getIndexName(index) + endpoint, body),
                 result ->
-                    result.isSuccess()
-                        || getErrorType(result.parseJson()).equals(toleratedErrorType)));
+                    result.isSuccess() || getErrorType(result.json()).equals(toleratedErrorType)));
   }
 
   private static String getErrorType(JsonNode response) {
@@ -173,8 +173,7 @@ public final class Loader {
     }
     statuses.removeIf(status -> new HttpResult(status, result.body()).isTransientFailure());
     if (statuses.stream().anyMatch(status -> status >= 300)) {
-      throw new IllegalStateException(
-          "a bulk item failed: " + result.parseJson().findValue("error"));
+      throw new IllegalStateException("a bulk item failed: " + result.json().findValue("error"));
     }
     return statuses.size();
   }

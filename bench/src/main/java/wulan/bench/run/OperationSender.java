@@ -28,7 +28,7 @@ final class OperationSender {
   private record Completion(long scheduledNanos, long endNanos, HttpResult result) {}
 
   private interface CompletionHandler {
-    void handle(Completion completion) throws IOException;
+    void handleCompletion(Completion completion) throws IOException;
   }
 
   private final RunState run;
@@ -52,7 +52,7 @@ final class OperationSender {
   /** Sends one write as a single-document request, or several as a bulk request. */
   void sendWrites(List<Write> writes, long scheduledNanos) {
     boolean isBulk = writes.size() > 1;
-    send(
+    sendRequest(
         isBulk
             ? Write.createBulkCall(model.getDataset(), writes)
             : writes.getFirst().createCall(model.getDataset()),
@@ -76,7 +76,7 @@ final class OperationSender {
 
   void sendSearch(Query query, long scheduledNanos) {
     int startMillis = model.convertToMillis(System.nanoTime());
-    send(
+    sendRequest(
         query.createCall(model.getDataset(), false),
         scheduledNanos,
         completion -> {
@@ -101,8 +101,8 @@ final class OperationSender {
 
   void sendGet(int index, int slot, long scheduledNanos) {
     int minimumRevision = model.getIndex(index).getAcknowledgedRevision(slot);
-    send(
-        HttpCall.of(
+    sendRequest(
+        HttpCall.createCall(
             "GET",
             "/"
                 + model.getDataset().getIndexName(index)
@@ -153,13 +153,13 @@ final class OperationSender {
     }
   }
 
-  private void send(HttpCall call, long scheduledNanos, CompletionHandler handler) {
+  private void sendRequest(HttpCall call, long scheduledNanos, CompletionHandler handler) {
     run.outstandingCount.incrementAndGet();
-    client.send(
+    client.sendRequest(
         call,
         result -> {
           try {
-            handler.handle(new Completion(scheduledNanos, System.nanoTime(), result));
+            handler.handleCompletion(new Completion(scheduledNanos, System.nanoTime(), result));
           } catch (IOException | RuntimeException e) {
             recordViolation(
                 new Violation(

@@ -20,7 +20,7 @@ public record Schedule(
   }
 
   /** Returns a run that starts now and lasts its whole duration. */
-  public static Schedule of(double rate, Duration warmup, Duration duration) {
+  public static Schedule createSchedule(double rate, Duration warmup, Duration duration) {
     return new Schedule(rate, Instant.now(), warmup, duration, false);
   }
 }

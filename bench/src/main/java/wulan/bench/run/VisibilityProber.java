@@ -59,7 +59,7 @@ final class VisibilityProber {
     nextStartNanos = acknowledgedNanos;
     int id = write.listing().id();
     HttpCall call =
-        HttpCall.of(
+        HttpCall.createCall(
             "POST",
             "/" + model.getDataset().getIndexName(write.index()) + "/_search?routing=" + id,
             "{\"query\":{\"bool\":{\"filter\":[{\"term\":{\"id\":" + id + "}}]}}}");
@@ -71,7 +71,7 @@ final class VisibilityProber {
     nextStartNanos += nanosPerSearch;
     run.measurement.addCount(Counter.PROBE_SEARCHES, 1);
     long sentDelayNanos = System.nanoTime() - acknowledgedNanos;
-    client.send(
+    client.sendRequest(
         call,
         result -> {
           long delayNanos = System.nanoTime() - acknowledgedNanos;

@@ -62,7 +62,7 @@ public final class ListingGenerator {
   /** Returns the bump time, in epoch seconds, with which the load phase writes a listing. */
   public int getLoadedBumpSecond(int index, int id) {
     return LOADED_UNTIL_SECOND
-        - Math.floorMod(hash(index, id, NO_REVISION, Aspect.BUMP), LOADED_PERIOD_SECONDS);
+        - Math.floorMod(hashListing(index, id, NO_REVISION, Aspect.BUMP), LOADED_PERIOD_SECONDS);
   }
 
   /** Returns a listing as the load phase writes it. */
@@ -90,12 +90,13 @@ public final class ListingGenerator {
         bumpRevision = earlier;
       }
     }
-    SplittableRandom attributes = new SplittableRandom(hash(index, id, 0, Aspect.ATTRIBUTES));
+    SplittableRandom attributes =
+        new SplittableRandom(hashListing(index, id, 0, Aspect.ATTRIBUTES));
     Category category = Catalog.sampleCategory(attributes);
     City city = Catalog.sampleCity(attributes);
     double basePrice = category.medianPrice() * StrictMath.exp(3 * sampleTriangular(attributes));
-    int pricePercent = 80 + Math.floorMod(hash(index, id, priceRevision, Aspect.PRICE), 41);
-    SplittableRandom text = new SplittableRandom(hash(index, id, textRevision, Aspect.TEXT));
+    int pricePercent = 80 + Math.floorMod(hashListing(index, id, priceRevision, Aspect.PRICE), 41);
+    SplittableRandom text = new SplittableRandom(hashListing(index, id, textRevision, Aspect.TEXT));
     return new Listing(
         id,
         revision,
@@ -112,7 +113,8 @@ public final class ListingGenerator {
         sampleSeller(attributes),
         Math.round(basePrice * pricePercent / 100_000) * 1000,
         getWriteKind(index, id, revision) == OperationKind.SOLD ? Listing.SOLD : Listing.ACTIVE,
-        bumpSecond * 1000L + Math.floorMod(hash(index, id, bumpRevision, Aspect.BUMP), 1000));
+        bumpSecond * 1000L
+            + Math.floorMod(hashListing(index, id, bumpRevision, Aspect.BUMP), 1000));
   }
 
   String sampleSeller(SplittableRandom random) {
@@ -133,7 +135,7 @@ public final class ListingGenerator {
   }
 
   private OperationKind drawWriteKind(int index, int id, int revision) {
-    int percentile = Math.floorMod(hash(index, id, revision, Aspect.KIND), 100);
+    int percentile = Math.floorMod(hashListing(index, id, revision, Aspect.KIND), 100);
     if (percentile < 70) {
       return percentile < 38 ? OperationKind.PRICE : OperationKind.BUMP;
     }
@@ -152,7 +154,7 @@ public final class ListingGenerator {
     return kind == OperationKind.SOLD || kind == OperationKind.DELETE;
   }
 
-  private long hash(int index, int id, int revision, Aspect aspect) {
+  private long hashListing(int index, int id, int revision, Aspect aspect) {
     return mixHash(
         mixHash(dataset.seed(), ((long) index << 32) + id), revision * 8L + aspect.ordinal());
   }

@@ -33,7 +33,7 @@ public record Query(OperationKind kind, int index, List<Filter> filters, Sort so
   }
 
   public HttpCall createCall(Dataset dataset, boolean hasExactTotal) {
-    return HttpCall.of(
+    return HttpCall.createCall(
         "POST", "/" + dataset.getIndexName(index) + "/_search", formatJson(hasExactTotal));
   }
 

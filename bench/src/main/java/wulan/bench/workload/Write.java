@@ -9,9 +9,9 @@ public record Write(int index, OperationKind kind, Listing listing) {
     String endpoint = isPartialUpdate() ? "/_update/" : "/_doc/";
     String path = "/" + dataset.getIndexName(index) + endpoint + listing.id();
     if (kind == OperationKind.DELETE) {
-      return HttpCall.of("DELETE", path);
+      return HttpCall.createCall("DELETE", path);
     }
-    return HttpCall.of(
+    return HttpCall.createCall(
         isPartialUpdate() ? "POST" : "PUT", path, appendBody(new StringBuilder(640)));
   }
 
@@ -27,7 +27,7 @@ public record Write(int index, OperationKind kind, Listing listing) {
         write.appendBody(body).append('\n');
       }
     }
-    return HttpCall.of("POST", "/_bulk", body);
+    return HttpCall.createCall("POST", "/_bulk", body);
   }
 
   private boolean isPartialUpdate() {

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class HttpClientTest {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-  private static final HttpCall CALL = HttpCall.of("GET", "/");
+  private static final HttpCall CALL = HttpCall.createCall("GET", "/");
 
   private final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
   private HttpServer server;
@@ -68,9 +68,10 @@ class HttpClientTest {
       URI refusingUrl = createUrl(notListening.getLocalPort());
       try (HttpClient client =
               new HttpClient(
-                  ClientSettings.of(
+                  ClientSettings.createSettings(
                       List.of(refusingUrl, createUrl(server.getAddress().getPort()))));
-          HttpClient clientWithoutNodes = new HttpClient(ClientSettings.of(List.of(refusingUrl)))) {
+          HttpClient clientWithoutNodes =
+              new HttpClient(ClientSettings.createSettings(List.of(refusingUrl)))) {
         for (int count = 0; count < 4; count++) {
           assertThat(client.sendAndWait(CALL).status()).isEqualTo(200);
         }
@@ -84,7 +85,7 @@ class HttpClientTest {
     try (ServerSocket unresponsive = new ServerSocket(0, 1, ANY_PORT.getAddress());
         HttpClient client =
             new HttpClient(
-                ClientSettings.of(List.of(createUrl(unresponsive.getLocalPort())))
+                ClientSettings.createSettings(List.of(createUrl(unresponsive.getLocalPort())))
                     .withTimeout(Duration.ofSeconds(1)))) {
       assertThat(client.sendAndWait(CALL).status()).isEqualTo(HttpResult.NO_RESPONSE);
     }

@@ -80,14 +80,16 @@ class BenchmarkTest {
     server.createContext("/", exchange -> handleRequest(exchange, faultStatus, appliesFaultyWrite));
     server.start();
     ClientSettings clientSettings =
-        ClientSettings.of(List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())));
+        ClientSettings.createSettings(
+            List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())));
     try (Benchmark benchmark =
             new Benchmark(
-                Benchmark.Settings.of(
+                Benchmark.Settings.createSettings(
                     clientSettings, DATASET, Traffic.parseMix("2:0:1", 1, false)));
         HttpClient client = new HttpClient(clientSettings)) {
       Measurement measurement =
-          benchmark.run(Schedule.of(400, Duration.ZERO, Duration.ofMillis(500)));
+          benchmark.runSchedule(
+              Schedule.createSchedule(400, Duration.ZERO, Duration.ofMillis(500)));
       FinalVerifier verifier =
           new FinalVerifier(client, benchmark.getModel(), measurement::recordViolation);
       verifier.selectSlotBatches(0, 1).forEach(slots -> verifier.verifyListings(0, slots));

@@ -48,7 +48,7 @@ public final class ClusterService {
         new HeartbeatClient(runtime, localNode, masters, membership, applier, caller, poller);
     applier.setProgressListener(
         () ->
-            controlLoop.execute(
+            controlLoop.executeTask(
                 () -> {
                   heartbeatClient.joinIfNeeded();
                   poller.evaluateReplies();
@@ -67,14 +67,14 @@ public final class ClusterService {
    * Starts to join. {@code reportSupplier} is called once inline, for the WAL position found on
    * disk, and then on the data loop twice a heartbeat.
    */
-  public void start(Supplier<NodeReport> reportSupplier) {
+  public void startService(Supplier<NodeReport> reportSupplier) {
     NodeReport firstReport = reportSupplier.get();
-    controlLoop.execute(
+    controlLoop.executeTask(
         () -> {
-          heartbeatClient.start(firstReport);
+          heartbeatClient.startHeartbeats(firstReport);
           controlLoop.scheduleRepeating(
               Leases.HEARTBEAT_INTERVAL_NANOS, heartbeatClient::handleTick);
-          dataLoop.execute(
+          dataLoop.executeTask(
               () ->
                   dataLoop.scheduleRepeating(
                       Leases.HEARTBEAT_INTERVAL_NANOS / 2,

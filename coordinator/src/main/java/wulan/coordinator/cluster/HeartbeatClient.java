@@ -79,7 +79,7 @@ final class HeartbeatClient {
             address -> {
               Contact current = contact;
               if (current != null && current.master().equals(address)) {
-                loseMaster(current, "its connection failed");
+                handleMasterLoss(current, "its connection failed");
               }
             });
   }
@@ -94,7 +94,7 @@ final class HeartbeatClient {
     report = newReport;
   }
 
-  void start(NodeReport firstReport) {
+  void startHeartbeats(NodeReport firstReport) {
     startWalPosition = firstReport.walPosition();
     nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;
     setReport(firstReport);
@@ -108,7 +108,7 @@ final class HeartbeatClient {
     if (current == null) {
       logWarning("no master answers at " + masters);
     } else if (silenceNanos > MASTER_LOST_NANOS) {
-      loseMaster(current, "it is silent");
+      handleMasterLoss(current, "it is silent");
     } else {
       sendHeartbeat(current.master());
     }
@@ -124,7 +124,7 @@ final class HeartbeatClient {
   void joinIfNeeded() {
     Contact current = contact;
     ClusterState state = applier.getState();
-    NodeInfo registered = state.getNode(localNode.id());
+    NodeInfo registered = state.getNode(localNode.getId());
     if (registered != null && registered.identity().equals(localNode.identity())) {
       membership.forgetEarlierBoots();
       if (registered.online()) {
@@ -141,7 +141,7 @@ final class HeartbeatClient {
     joining = true;
     long registeredBootId = registered == null ? 0 : registered.identity().bootId();
     EncodedMessage request =
-        EncodedMessage.encode(
+        EncodedMessage.encodeMessage(
             new JoinRequest(
                 localNode,
                 membership.getClusterUuid(),
@@ -149,23 +149,23 @@ final class HeartbeatClient {
                 membership.hasBoot(registeredBootId),
                 startWalPosition));
     Callback<MasterCalls.Outcome> callback =
-        Callback.of(
+        Callback.createCallback(
             outcome -> finishJoin(outcome.refusal()), failure -> finishJoin(failure.getFailure()));
     runtime
         .getLane(Lane.Kind.STATE)
         .scheduler()
-        .execute(() -> caller.submitRequest(request, JOIN_TIMEOUT_NANOS, callback));
+        .executeTask(() -> caller.submitRequest(request, JOIN_TIMEOUT_NANOS, callback));
   }
 
   /** Allows another attempt after a heartbeat interval, by which time a join has been applied. */
   private void finishJoin(@Nullable Failure failure) {
     lane.scheduler()
-        .execute(
+        .executeTask(
             () -> {
               if (failure != null) {
                 logWarning("cannot join: " + failure.reason());
               }
-              lane.scheduler().schedule(Leases.HEARTBEAT_INTERVAL_NANOS, () -> joining = false);
+              lane.scheduler().scheduleTask(Leases.HEARTBEAT_INTERVAL_NANOS, () -> joining = false);
             });
   }
 
@@ -176,7 +176,7 @@ final class HeartbeatClient {
       long masterTick =
           current != null && current.master().equals(master) ? current.reply().tick() : 0;
       lane.network()
-          .send(
+          .sendMessage(
               master,
               new Heartbeat(
                   membership.getClusterUuid(),
@@ -209,7 +209,7 @@ final class HeartbeatClient {
     if (state.version() == reply.version()
         ? state.hash() != reply.hash()
         : state.version() > reply.version() && state.term() < reply.term()) {
-      runtime.halt(
+      runtime.haltNode(
           "master " + sender.address() + " has lost committed state version " + state.version());
       return;
     }
@@ -226,7 +226,7 @@ final class HeartbeatClient {
     joinIfNeeded();
   }
 
-  private void loseMaster(Contact lost, String reason) {
+  private void handleMasterLoss(Contact lost, String reason) {
     LOGGER.warn("lost master {}: {}", lost.master(), reason);
     contact = null;
     nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;

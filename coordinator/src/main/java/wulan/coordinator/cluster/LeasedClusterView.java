@@ -35,7 +35,7 @@ final class LeasedClusterView implements ClusterView {
 
     void completeIfSatisfied(Set<Waiter> waiters) {
       if (condition.test(state) && waiters.remove(this)) {
-        timer.cancel();
+        timer.cancelTask();
         callback.onSuccess(state);
       }
     }
@@ -152,7 +152,7 @@ final class LeasedClusterView implements ClusterView {
       Set<Waiter> waiters, Waiter waiter, long timeoutNanos, String failureType, String reason) {
     waiters.add(waiter);
     waiter.timer =
-        scheduler.schedule(
+        scheduler.scheduleTask(
             timeoutNanos,
             () -> {
               waiters.remove(waiter);

@@ -35,28 +35,29 @@ final class MasterCaller {
   /** Directs all calls to {@code address}, or holds them if null. Callable from any thread. */
   void setMaster(@Nullable NodeAddress address) {
     lane.scheduler()
-        .execute(
+        .executeTask(
             () -> {
               master = address;
               if (address != null) {
-                List.copyOf(calls).forEach(Call::restart);
+                List.copyOf(calls).forEach(Call::restartCall);
               }
             });
   }
 
   void submitRequest(
       EncodedMessage request, long timeoutNanos, Callback<MasterCalls.Outcome> callback) {
-    call(new MasterCalls.Submit(nextRequestId++, request), timeoutNanos, callback);
+    callMaster(new MasterCalls.Submit(nextRequestId++, request), timeoutNanos, callback);
   }
 
-  <R extends Message> void call(Request<R> request, long timeoutNanos, Callback<R> callback) {
+  <R extends Message> void callMaster(Request<R> request, long timeoutNanos, Callback<R> callback) {
     if (calls.size() >= MAX_CALL_COUNT) {
-      callback.onFailure(WulanException.rejected(MAX_CALL_COUNT + " requests wait for the master"));
+      callback.onFailure(
+          WulanException.createRejection(MAX_CALL_COUNT + " requests wait for the master"));
       return;
     }
     Call<R> call = new Call<>(request, timeoutNanos, callback);
     calls.add(call);
-    call.send();
+    call.sendRequest();
   }
 
   private final class Call<R extends Message> {
@@ -69,24 +70,25 @@ final class MasterCaller {
     Call(Request<R> request, long timeoutNanos, Callback<R> callback) {
       this.request = request;
       this.callback = callback;
-      deadline = lane.scheduler().schedule(timeoutNanos, () -> expire(timeoutNanos));
+      deadline = lane.scheduler().scheduleTask(timeoutNanos, () -> expireCall(timeoutNanos));
     }
 
-    void restart() {
-      attempt.cancel();
+    void restartCall() {
+      attempt.cancelTask();
       backoffShift = 0;
-      send();
+      sendRequest();
     }
 
-    void send() {
+    void sendRequest() {
       if (master != null) {
         attempt =
             lane.rpc()
-                .call(
+                .callNode(
                     master,
                     request,
                     FIRST_TIMEOUT_NANOS << backoffShift,
-                    Callback.of(result -> finish().onSuccess(result), this::handleFailure));
+                    Callback.createCallback(
+                        result -> finishCall().onSuccess(result), this::handleFailure));
       }
     }
 
@@ -95,18 +97,18 @@ final class MasterCaller {
         // After a timeout the master is probably still working, and the new call joins the old.
         attempt =
             lane.scheduler()
-                .schedule(
+                .scheduleTask(
                     failure.hasType(Rpc.TIMEOUT) ? 0 : FIRST_RETRY_DELAY_NANOS << backoffShift,
-                    this::send);
+                    this::sendRequest);
         backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
       } else {
-        finish().onFailure(failure);
+        finishCall().onFailure(failure);
       }
     }
 
-    private void expire(long timeoutNanos) {
+    private void expireCall(long timeoutNanos) {
       String duration = " within " + Nanos.toMillis(timeoutNanos) + " ms";
-      finish()
+      finishCall()
           .onFailure(
               master == null
                   ? new WulanException(
@@ -119,10 +121,10 @@ final class MasterCaller {
                       "master " + master + " did not complete the request" + duration));
     }
 
-    private Callback<R> finish() {
+    private Callback<R> finishCall() {
       calls.remove(this);
-      attempt.cancel();
-      deadline.cancel();
+      attempt.cancelTask();
+      deadline.cancelTask();
       return callback;
     }
   }

@@ -36,14 +36,14 @@ final class MembershipFile {
             "membership",
             FORMAT_VERSION,
             Content.class);
-    Content stored = Objects.requireNonNullElse(file.read(), new Content(0, List.of()));
+    Content stored = Objects.requireNonNullElse(file.readRecord(), new Content(0, List.of()));
     List<Long> bootIds = new ArrayList<>(stored.bootIds());
     bootIds.add(runtime.getIdentity().bootId());
     if (bootIds.size() > MAX_BOOT_COUNT) {
       bootIds.remove(1);
     }
     content = new Content(stored.clusterUuid(), bootIds);
-    file.write(content);
+    file.writeRecord(content);
   }
 
   /** Returns the stored cluster UUID, or 0 before the first contact. Callable from any thread. */
@@ -75,12 +75,12 @@ final class MembershipFile {
     writing = true;
     runtime
         .getExecutor(NodeRuntime.Pool.SYNC, runtime.getLane(Lane.Kind.CONTROL).scheduler())
-        .submit(
+        .submitTask(
             () -> {
-              file.write(newContent);
+              file.writeRecord(newContent);
               return Unit.INSTANCE;
             },
-            Callback.of(
+            Callback.createCallback(
                 _ -> {
                   writing = false;
                   content = newContent;

@@ -32,7 +32,7 @@ final class RetryingMasterClient implements MasterClient {
   }
 
   @Override
-  public void submit(
+  public void submitRequest(
       MasterRequest request,
       Completion completion,
       long timeoutNanos,
@@ -40,7 +40,7 @@ final class RetryingMasterClient implements MasterClient {
     long startNanos = dataLoop.getNanos();
     LongSupplier remainingNanos =
         () -> Math.max(0, timeoutNanos - (dataLoop.getNanos() - startNanos));
-    EncodedMessage encoded = EncodedMessage.encode(request);
+    EncodedMessage encoded = EncodedMessage.encodeMessage(request);
     Callback<MasterCalls.Outcome> onOutcome =
         callback.onResult(
             outcome ->
@@ -58,25 +58,26 @@ final class RetryingMasterClient implements MasterClient {
                             callback.onSuccess(state);
                           }
                         })));
-    stateLoop.execute(() -> caller.submitRequest(encoded, timeoutNanos, bindToDataLoop(onOutcome)));
+    stateLoop.executeTask(
+        () -> caller.submitRequest(encoded, timeoutNanos, bindToDataLoop(onOutcome)));
   }
 
   @Override
   @SuppressWarnings("unchecked")
-  public <R extends Message> void query(
+  public <R extends Message> void queryMaster(
       Request<R> request, long timeoutNanos, Callback<R> callback) {
-    MessageTypes.register(request.getClass());
-    MasterCalls.Query query = new MasterCalls.Query(EncodedMessage.encode(request));
+    MessageTypes.registerTypes(request.getClass());
+    MasterCalls.Query query = new MasterCalls.Query(EncodedMessage.encodeMessage(request));
     Callback<MasterCalls.QueryResult> onResult =
         callback.onResult(result -> callback.onSuccess((R) result.response()));
-    stateLoop.execute(() -> caller.call(query, timeoutNanos, bindToDataLoop(onResult)));
+    stateLoop.executeTask(() -> caller.callMaster(query, timeoutNanos, bindToDataLoop(onResult)));
   }
 
   @Override
   public void awaitAcknowledgement(
       long version, long timeoutNanos, Callback<ClusterState> callback) {
     Callback<Unit> onAcknowledged =
-        Callback.of(
+        Callback.createCallback(
             _ -> callback.onSuccess(view.getState()),
             _ ->
                 callback.onFailure(
@@ -86,17 +87,17 @@ final class RetryingMasterClient implements MasterClient {
                         "state version "
                             + version
                             + " is committed, but a node may still serve an earlier one")));
-    stateLoop.execute(
+    stateLoop.executeTask(
         () ->
-            caller.call(
+            caller.callMaster(
                 new MasterCalls.AwaitAcknowledgement(version),
                 timeoutNanos,
                 bindToDataLoop(onAcknowledged)));
   }
 
   private <T> Callback<T> bindToDataLoop(Callback<T> callback) {
-    return Callback.of(
-        result -> dataLoop.execute(() -> callback.onSuccess(result)),
-        failure -> dataLoop.execute(() -> callback.onFailure(failure)));
+    return Callback.createCallback(
+        result -> dataLoop.executeTask(() -> callback.onSuccess(result)),
+        failure -> dataLoop.executeTask(() -> callback.onFailure(failure)));
   }
 }

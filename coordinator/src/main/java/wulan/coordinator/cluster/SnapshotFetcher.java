@@ -50,11 +50,11 @@ final class SnapshotFetcher {
 
     void fetchChunk(long version) {
       lane.rpc()
-          .call(
+          .callNode(
               offer.sources().get(sourceIndex),
               new FetchSnapshot(offer.clusterUuid(), offer.minVersion(), version, bytes.size()),
               CHUNK_TIMEOUT_NANOS,
-              Callback.of(this::handleChunk, this::handleFailure));
+              Callback.createCallback(this::handleChunk, this::handleFailure));
     }
 
     private void handleChunk(FetchSnapshot.Chunk chunk) {
@@ -64,9 +64,9 @@ final class SnapshotFetcher {
         return;
       }
       byte[] encoded = bytes.toByteArray();
-      executor.submit(
+      executor.submitTask(
           () -> SnapshotCodec.decodeState(encoded),
-          Callback.of(
+          Callback.createCallback(
               state -> {
                 fetching = false;
                 onFetched.accept(state);

@@ -52,7 +52,7 @@ final class StateApplier {
     lane.network().registerHandler(Publication.class, this::handlePublication);
     lane.network().registerHandler(FetchDeltas.class, this::handleFetch);
     // A node answers a witness's publication as it answers the master's.
-    MessageTypes.register(Publication.Applied.class);
+    MessageTypes.registerTypes(Publication.Applied.class);
   }
 
   /** Sets what runs on the state loop after a publication has reached the data loop. */
@@ -78,17 +78,17 @@ final class StateApplier {
   /** Asks {@code witness} for newer deltas. Callable from any thread. */
   void fetchDeltas(NodeAddress witness) {
     lane.scheduler()
-        .execute(
+        .executeTask(
             () ->
                 lane.network()
-                    .send(witness, new FetchDeltas(state.clusterUuid(), state.version())));
+                    .sendMessage(witness, new FetchDeltas(state.clusterUuid(), state.version())));
   }
 
   private void handleFetch(NodeIdentity sender, FetchDeltas fetch) {
     List<byte[]> deltas = history.listDeltasAfter(fetch.version());
     if (fetch.clusterUuid() == state.clusterUuid() && !deltas.isEmpty()) {
       lane.network()
-          .send(
+          .sendMessage(
               sender.address(),
               new Publication.Deltas(state.clusterUuid(), fetch.version() + 1, deltas));
     }
@@ -122,10 +122,11 @@ final class StateApplier {
       byte[] bytes = deltas.deltas().get((int) index);
       StateDelta delta = DeltaCodec.decodeDelta(bytes);
       if (delta.previousHash() != state.hash()) {
-        runtime.halt("delta " + delta.version() + " does not continue this node's cluster state");
+        runtime.haltNode(
+            "delta " + delta.version() + " does not continue this node's cluster state");
         return;
       }
-      setState(state.apply(delta), delta.changes());
+      setState(state.applyDelta(delta), delta.changes());
       history.addDelta(delta.version(), bytes);
       Counters previous = counters;
       counters =
@@ -147,7 +148,7 @@ final class StateApplier {
 
   private void setState(ClusterState newState, @Nullable List<StateChange> changes) {
     state = newState;
-    dataLoop.execute(
+    dataLoop.executeTask(
         () -> {
           view.publishState(newState, changes);
           visibleVersion = newState.version();
@@ -156,13 +157,13 @@ final class StateApplier {
 
   /** Answers after the data loop has caught up, which also bounds what is queued for that loop. */
   private void acknowledgePublication(NodeIdentity sender) {
-    dataLoop.execute(
+    dataLoop.executeTask(
         () ->
             lane.scheduler()
-                .execute(
+                .executeTask(
                     () -> {
                       lane.network()
-                          .send(sender.address(), new Publication.Applied(visibleVersion));
+                          .sendMessage(sender.address(), new Publication.Applied(visibleVersion));
                       progressListener.run();
                     }));
   }

@@ -58,7 +58,7 @@ final class WitnessPoller {
   /** Renews the lease, given that {@code version} was current at {@code currentNanos}. */
   void renewLease(long version, long currentNanos) {
     renewalNanos = Math.max(renewalNanos, currentNanos);
-    dataLoop.execute(() -> view.grantLease(version, currentNanos + Leases.STATE_LEASE_NANOS));
+    dataLoop.executeTask(() -> view.grantLease(version, currentNanos + Leases.STATE_LEASE_NANOS));
   }
 
   /** Starts a round if the lease is about to expire. */
@@ -75,8 +75,8 @@ final class WitnessPoller {
     roundNanos = now;
     Poll poll = new Poll(state.clusterUuid(), now);
     for (NodeInfo node : state.nodes().values()) {
-      if (node.dataNode() && lane.network().isWritable(node.address())) {
-        lane.network().send(node.address(), poll);
+      if (node.dataNode() && lane.network().isWritable(node.getAddress())) {
+        lane.network().sendMessage(node.getAddress(), poll);
       }
     }
   }
@@ -90,7 +90,7 @@ final class WitnessPoller {
     long[] sendTimes =
         state.nodes().values().stream()
             .filter(NodeInfo::dataNode)
-            .map(node -> replies.get(node.id()))
+            .map(node -> replies.get(node.getId()))
             .mapToLong(
                 reply ->
                     reply != null && reply.version() <= state.version() ? reply.sentNanos() : 0)
@@ -108,7 +108,7 @@ final class WitnessPoller {
     // A restarted node has lost what it applied before; its own join is later than all of that.
     if (poll.clusterUuid() == state.clusterUuid() && state.findProcess(identity) != null) {
       lane.network()
-          .send(
+          .sendMessage(
               sender.address(), new PollReply(sender.bootId(), poll.sentNanos(), state.version()));
     }
   }
@@ -128,7 +128,7 @@ final class WitnessPoller {
     if (!evaluationScheduled) {
       evaluationScheduled = true;
       lane.scheduler()
-          .schedule(
+          .scheduleTask(
               Nanos.ofMillis(10),
               () -> {
                 evaluationScheduled = false;

@@ -89,7 +89,7 @@ public final class DocumentCoordinator {
                             admitted.onResult(
                                 _ ->
                                     new WriteDispatch(context, deadlineNanos, options, admitted)
-                                        .start(writes, creationFailures))))));
+                                        .startWrites(writes, creationFailures))))));
   }
 
   /** Reads the latest acknowledged value of each document. */
@@ -100,7 +100,8 @@ public final class DocumentCoordinator {
       long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
       clusterView.awaitLease(
           READ_TIMEOUT_NANOS,
-          admitted.onResult(_ -> new ReadDispatch(context, deadlineNanos, admitted).start(reads)));
+          admitted.onResult(
+              _ -> new ReadDispatch(context, deadlineNanos, admitted).startReads(reads)));
     }
   }
 
@@ -109,7 +110,8 @@ public final class DocumentCoordinator {
     long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
     clusterView.awaitLease(
         READ_TIMEOUT_NANOS,
-        callback.onResult(_ -> new RefreshDispatch(context, deadlineNanos, callback).start(reads)));
+        callback.onResult(
+            _ -> new RefreshDispatch(context, deadlineNanos, callback).startRefresh(reads)));
   }
 
   /**
@@ -118,7 +120,7 @@ public final class DocumentCoordinator {
   private <T> @Nullable Callback<T> admitRequest(long byteCount, Callback<T> callback) {
     if (inFlightBytes > 0 && inFlightBytes + byteCount > maxInFlightBytes) {
       callback.onFailure(
-          WulanException.rejected(
+          WulanException.createRejection(
               "rejected execution of coordinating operation [in_flight_bytes="
                   + inFlightBytes
                   + ", operation_bytes="
@@ -129,7 +131,7 @@ public final class DocumentCoordinator {
       return null;
     }
     inFlightBytes += byteCount;
-    return Callback.of(
+    return Callback.createCallback(
         result -> {
           inFlightBytes -= byteCount;
           callback.onSuccess(result);

@@ -72,7 +72,7 @@ final class IndexAutoCreator {
           state,
           name,
           deadlineNanos,
-          Callback.of(
+          Callback.createCallback(
               _ -> markDone.run(),
               failure -> {
                 failures.put(name, failure.getFailure());
@@ -110,7 +110,7 @@ final class IndexAutoCreator {
             Json.createObject(),
             List.of());
     // Once the write is acknowledged, a get through any other node must find the index.
-    masterClient.submit(
+    masterClient.submitRequest(
         request,
         MasterClient.Completion.ACKNOWLEDGED,
         Math.max(MIN_TIMEOUT_NANOS, deadlineNanos - scheduler.getNanos()),
@@ -118,14 +118,14 @@ final class IndexAutoCreator {
   }
 
   private static void checkCreationAllowed(ClusterState state, String name) {
-    List<String> rules = ClusterSettings.AUTO_CREATE_INDEX.get(state);
+    List<String> rules = ClusterSettings.AUTO_CREATE_INDEX.getValue(state);
     for (String rule : rules) {
       if (rule.equals("true")
-          || Wildcards.matches(rule.startsWith("+") ? rule.substring(1) : rule, name)) {
+          || Wildcards.matchesPattern(rule.startsWith("+") ? rule.substring(1) : rule, name)) {
         return;
       }
       if (rule.equals("false")
-          || (rule.startsWith("-") && Wildcards.matches(rule.substring(1), name))) {
+          || (rule.startsWith("-") && Wildcards.matchesPattern(rule.substring(1), name))) {
         break;
       }
     }

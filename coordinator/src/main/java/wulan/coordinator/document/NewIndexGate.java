@@ -70,7 +70,7 @@ final class NewIndexGate {
     Runnable check = () -> awaitKnownIndices(writes, deadlineNanos, callback);
     waiters.put(
         check,
-        scheduler.schedule(
+        scheduler.scheduleTask(
             Math.max(MIN_WAIT_NANOS, deadlineNanos - scheduler.getNanos()),
             () -> {
               waiters.remove(check);
@@ -105,15 +105,15 @@ final class NewIndexGate {
     masterClient.awaitAcknowledgement(
         version,
         REQUEST_TIMEOUT_NANOS,
-        Callback.of(
+        Callback.createCallback(
             _ -> {
               acknowledgedVersion = version;
               finishRequest.run();
-              waiters.values().forEach(Cancellable::cancel);
+              waiters.values().forEach(Cancellable::cancelTask);
               List<Runnable> checks = List.copyOf(waiters.keySet());
               waiters.clear();
               checks.forEach(Runnable::run);
             },
-            _ -> scheduler.schedule(RETRY_NANOS, finishRequest)));
+            _ -> scheduler.scheduleTask(RETRY_NANOS, finishRequest)));
   }
 }

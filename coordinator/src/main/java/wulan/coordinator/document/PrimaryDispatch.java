@@ -147,7 +147,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
         if (shard == null || shard.primaryTerm() != batch.primaryTerm) {
           markAttemptLost(batch, "the primary was replaced before it answered");
           if (--call.batchCount == 0) {
-            call.handle.cancel();
+            call.handle.cancelTask();
           }
         }
       }
@@ -212,11 +212,11 @@ abstract class PrimaryDispatch<I, R extends Message> {
     call.handle =
         context
             .rpc()
-            .call(
-                requireNonNull(state.getNode(nodeId)).address(),
+            .callNode(
+                requireNonNull(state.getNode(nodeId)).getAddress(),
                 createRequest(state.version(), timeoutNanos, nodeBatches),
                 timeoutNanos + RESPONSE_MARGIN_NANOS + getExtraWaitNanos(),
-                Callback.of(
+                Callback.createCallback(
                     response -> handleResponse(call, nodeBatches, response),
                     failure -> handleCallFailure(call, nodeBatches, failure)));
   }
@@ -260,14 +260,14 @@ abstract class PrimaryDispatch<I, R extends Message> {
       completed = true;
       context.activeDispatches().remove(this);
       if (retryTimer != null) {
-        retryTimer.cancel();
+        retryTimer.cancelTask();
       }
       completeRequest();
     } else if (retryTimer == null && hasWaitingBatch()) {
       retryTimer =
           context
               .scheduler()
-              .schedule(
+              .scheduleTask(
                   Math.clamp(deadlineNanos - context.scheduler().getNanos(), 0, backoffNanos),
                   () -> {
                     retryTimer = null;

@@ -26,7 +26,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
     this.callback = callback;
   }
 
-  void start(List<DocumentRead> reads) {
+  void startReads(List<DocumentRead> reads) {
     ClusterState state = context.clusterView().getState();
     outcomes = new ReadOutcome[reads.size()];
     for (int i = 0; i < outcomes.length; i++) {

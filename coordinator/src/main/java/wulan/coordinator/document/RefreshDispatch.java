@@ -21,7 +21,7 @@ final class RefreshDispatch extends PrimaryDispatch<DocumentRead, MaintenanceRes
     this.callback = callback;
   }
 
-  void start(List<DocumentRead> reads) {
+  void startRefresh(List<DocumentRead> reads) {
     for (DocumentRead read : reads) {
       try {
         addItem(

@@ -78,7 +78,7 @@ public final class RefreshedReader {
             return;
           }
           outcomes.add(outcome);
-          scheduler.execute(() -> readRemaining(reads, preference, budget, outcomes, callback));
+          scheduler.executeTask(() -> readRemaining(reads, preference, budget, outcomes, callback));
         });
   }
 
@@ -100,13 +100,13 @@ public final class RefreshedReader {
     SearchRequest request =
         new SearchRequest(
             scope,
-            SearchBody.of(new Query.Ids(List.of(read.id())), ONE_HIT),
+            SearchBody.createBody(new Query.Ids(List.of(read.id())), ONE_HIT),
             SearchRequest.DEFAULT_TIMEOUT_NANOS,
             false,
             false);
-    searchCoordinator.search(
+    searchCoordinator.executeSearch(
         request,
-        Callback.of(
+        Callback.createCallback(
             response ->
                 next.accept(
                     new ReadOutcome(

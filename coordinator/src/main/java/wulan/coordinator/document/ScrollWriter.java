@@ -106,13 +106,13 @@ public final class ScrollWriter {
         source, true, true, true, false, List.of(), List.of(), null, List.of(), false);
   }
 
-  public void start() {
+  public void startScroll() {
     searchCoordinator.openScroll(
         job.search(),
         getKeepAliveNanos(),
         callback.onResult(
             page -> {
-              scrollId = page.contextId() == null ? null : ContextId.parse(page.contextId());
+              scrollId = page.contextId() == null ? null : ContextId.parseId(page.contextId());
               totalCount = Math.min(page.hits().totalCount(), job.maxDocumentCount());
               handlePage(page);
             }));
@@ -144,7 +144,7 @@ public final class ScrollWriter {
       searchCoordinator.continueScroll(
           scrollId,
           getKeepAliveNanos(),
-          Callback.of(this::handlePage, failure -> finishJob(failure.getFailure())));
+          Callback.createCallback(this::handlePage, failure -> finishJob(failure.getFailure())));
     }
   }
 
@@ -156,14 +156,14 @@ public final class ScrollWriter {
     Consumer<List<DocumentWrite>> retry =
         rejected -> {
           retryCount++;
-          scheduler.schedule(
+          scheduler.scheduleTask(
               INITIAL_BACKOFF_NANOS << attempt,
               () -> writeBatch(rejected, attempt + 1, resumeNanos));
         };
     documentCoordinator.writeDocuments(
         batch,
         job.options(),
-        Callback.of(
+        Callback.createCallback(
             outcomes -> {
               List<DocumentWrite> rejected = new ArrayList<>();
               for (int i = 0; i < outcomes.size(); i++) {
@@ -177,7 +177,7 @@ public final class ScrollWriter {
               if (rejected.isEmpty()) {
                 long delayNanos = Math.max(0, resumeNanos - scheduler.getNanos());
                 throttledNanos += delayNanos;
-                scheduler.schedule(delayNanos, this::continueJob);
+                scheduler.scheduleTask(delayNanos, this::continueJob);
               } else {
                 retry.accept(rejected);
               }
@@ -231,7 +231,8 @@ public final class ScrollWriter {
     // A scroll that cannot be closed expires.
     searchCoordinator.selectContexts(
         new ContextMessages.SelectContexts(true, List.of(scrollId), true),
-        Callback.of(_ -> callback.onSuccess(summary), _ -> callback.onSuccess(summary)));
+        Callback.createCallback(
+            _ -> callback.onSuccess(summary), _ -> callback.onSuccess(summary)));
   }
 
   private long getKeepAliveNanos() {

@@ -55,7 +55,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   }
 
   /** {@code creationFailures} tells why each index that is still missing was not created. */
-  void start(List<DocumentWrite> writes, Map<String, Failure> creationFailures) {
+  void startWrites(List<DocumentWrite> writes, Map<String, Failure> creationFailures) {
     ClusterState state = context.clusterView().getState();
     outcomes = new WriteOutcome[writes.size()];
     for (int i = 0; i < outcomes.length; i++) {

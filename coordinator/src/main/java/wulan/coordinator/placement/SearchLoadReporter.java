@@ -16,16 +16,18 @@ public final class SearchLoadReporter {
   private SearchLoadReporter() {}
 
   /** Starts reporting on {@code dataLoop}. A report that is lost only makes the sample smaller. */
-  public static void start(
+  public static void startReporting(
       Scheduler dataLoop, ShardSearchCounter counter, MasterClient masterClient) {
     Runnable sendReport =
         () -> {
           Map<IndexUuid, Long> counts = counter.drainCounts();
           if (!counts.isEmpty()) {
-            masterClient.query(
-                new SearchLoadReport(counts), REPORT_INTERVAL_NANOS, Callback.of(_ -> {}, _ -> {}));
+            masterClient.queryMaster(
+                new SearchLoadReport(counts),
+                REPORT_INTERVAL_NANOS,
+                Callback.createCallback(_ -> {}, _ -> {}));
           }
         };
-    dataLoop.execute(() -> dataLoop.scheduleRepeating(REPORT_INTERVAL_NANOS, sendReport));
+    dataLoop.executeTask(() -> dataLoop.scheduleRepeating(REPORT_INTERVAL_NANOS, sendReport));
   }
 }

@@ -12,23 +12,24 @@ import wulan.runtime.codec.RecordCodec;
  * @param indexExpression what a client must be allowed to read in order to use it
  */
 public record ContextId(NodeId homeNodeId, long number, String indexExpression) {
-  /** Parses the text of {@link #format}; anything else is a 400. */
-  public static ContextId parse(String text) {
+  /** Parses the text of {@link #formatId}; anything else is a 400. */
+  public static ContextId parseId(String text) {
     try {
-      ContextId id = RecordCodec.of(ContextId.class).decode(Base64.getUrlDecoder().decode(text));
-      if (id.format().equals(text)) {
+      ContextId id =
+          RecordCodec.getCodec(ContextId.class).decodeValue(Base64.getUrlDecoder().decode(text));
+      if (id.formatId().equals(text)) {
         return id;
       }
     } catch (RuntimeException _) {
       // Reported below.
     }
-    throw WulanException.illegalArgument(
+    throw WulanException.createIllegalArgument(
         "Cannot parse scroll id or point in time id [" + text + "]");
   }
 
-  public String format() {
+  public String formatId() {
     return Base64.getUrlEncoder()
         .withoutPadding()
-        .encodeToString(RecordCodec.of(ContextId.class).encode(this));
+        .encodeToString(RecordCodec.getCodec(ContextId.class).encodeValue(this));
   }
 }

@@ -54,14 +54,16 @@ final class CopyDirectory {
 
   /** Returns whether the latest state has the process of {@code peer} online. */
   boolean isOnline(SearchPeer peer) {
-    NodeInfo node = clusterView.getState().getNode(peer.getNode().id());
+    NodeInfo node = clusterView.getState().getNode(peer.getNode().getId());
     return node != null && node.online() && node.identity().equals(peer.getNode().identity());
   }
 
   private void dropOutdatedEntries() {
     ClusterState latest = clusterView.getState();
     if (latest.nodes() != state.nodes()) {
-      peers.values().removeIf(peer -> !peer.getNode().equals(latest.getNode(peer.getNode().id())));
+      peers
+          .values()
+          .removeIf(peer -> !peer.getNode().equals(latest.getNode(peer.getNode().getId())));
       layouts.clear();
     } else if (latest.indexNames() != state.indexNames()) {
       layouts.keySet().removeIf(uuid -> latest.getIndex(uuid) == null);

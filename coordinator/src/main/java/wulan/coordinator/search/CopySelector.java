@@ -73,6 +73,6 @@ final class CopySelector {
 
   /** Returns a pseudo-random number below 1 that depends on both arguments. */
   private static double computeTieBreak(long seed, SearchPeer peer) {
-    return new SplittableRandom(seed ^ peer.getNode().id().value()).nextDouble();
+    return new SplittableRandom(seed ^ peer.getNode().getId().value()).nextDouble();
   }
 }

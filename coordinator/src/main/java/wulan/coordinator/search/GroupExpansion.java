@@ -56,11 +56,11 @@ final class GroupExpansion {
     if (collapse == null || collapse.innerHits().isEmpty() || hits.isEmpty()) {
       callback.onSuccess(List.of());
     } else {
-      new GroupExpansion(body, collapse, searcher, callback).start(hits);
+      new GroupExpansion(body, collapse, searcher, callback).startExpansion(hits);
     }
   }
 
-  private void start(List<Hit> hits) {
+  private void startExpansion(List<Hit> hits) {
     for (Hit hit : hits) {
       results.add(new TreeMap<>());
       collapse
@@ -88,12 +88,12 @@ final class GroupExpansion {
                 List.of(), List.of(), List.of(), List.of(new Query.Exists(collapse.field())), null);
     searcher.accept(
         body.toGroupSearch(filter, group.innerHits()),
-        Callback.of(
+        Callback.createCallback(
             response -> {
               try {
                 budget.reserveBytes(response.hits().estimateContentBytes());
               } catch (WulanException failure) {
-                fail(failure);
+                failExpansion(failure);
                 return;
               }
               group.results().put(group.name(), response.hits());
@@ -103,10 +103,10 @@ final class GroupExpansion {
                 searchNextGroup();
               }
             },
-            this::fail));
+            this::failExpansion));
   }
 
-  private void fail(WulanException failure) {
+  private void failExpansion(WulanException failure) {
     if (unfinishedCount > 0) {
       unfinishedCount = -1;
       waitingGroups.clear();

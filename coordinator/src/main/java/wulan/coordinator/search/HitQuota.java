@@ -23,7 +23,7 @@ public record HitQuota(int limit, int fetchStart, int fetchEnd) {
   private static final double MAX_LIMITED_SHARE = 0.2;
 
   /** Returns the quota of a node that has {@code share} of the searched shards. */
-  static HitQuota estimate(HitsRequest hits, double share) {
+  static HitQuota estimateQuota(HitsRequest hits, double share) {
     double variance = share * (1 - share);
     double deviation = Math.sqrt(hits.getLimit() * variance);
     double mean = hits.getLimit() * share;

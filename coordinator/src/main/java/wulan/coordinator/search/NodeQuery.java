@@ -39,9 +39,9 @@ final class NodeQuery {
   /**
    * Splits the shards among {@code taskCount} pool tasks. Calls back when no task is left running.
    */
-  void run(SearchQueue queue, int taskCount, Callback<Outcome> callback) {
+  void runQuery(SearchQueue queue, int taskCount, Callback<Outcome> callback) {
     if (taskCount == 1) {
-      queue.submit(
+      queue.submitTask(
           () -> {
             SearchJob job = query.job().toJob();
             return fetchQuota(job, searchShards(job, shards));
@@ -59,7 +59,7 @@ final class NodeQuery {
           results -> {
             resultsByTask.put(taskIndex, results);
             if (resultsByTask.size() == taskCount) {
-              queue.submit(
+              queue.submitTask(
                   () ->
                       fetchQuota(
                           query.job().toJob(),
@@ -67,9 +67,9 @@ final class NodeQuery {
                   callback);
             }
           };
-      queue.submit(
+      queue.submitTask(
           () -> searchShards(query.job().toJob(), subset),
-          Callback.of(
+          Callback.createCallback(
               addResults,
               failure -> {
                 subset.forEach(
@@ -88,19 +88,19 @@ final class NodeQuery {
   private List<PartialResult> searchShards(SearchJob fullJob, List<Shard> subset) {
     SearchJob job = applyQuota(fullJob);
     return work.runIsolatingFailures(
-        subset, someShards -> searcher.search(job, someShards, work::checkDeadline));
+        subset, someShards -> searcher.searchShards(job, someShards, work::checkDeadline));
   }
 
   private Outcome fetchQuota(SearchJob fullJob, List<PartialResult> results) throws IOException {
     SearchJob job = applyQuota(fullJob);
     HitQuota quota = query.quota();
-    PartialResult result = PartialResult.merge(job.body(), results);
+    PartialResult result = PartialResult.mergeResults(job.body(), results);
     List<Hit> hits = new ArrayList<>(result.hits().hits());
     int fetchEnd = Math.min(quota.fetchEnd(), hits.size());
     List<Hit> fetchedHits =
         quota.fetchStart() >= fetchEnd
             ? List.of()
-            : searcher.fetch(job, shards, hits.subList(quota.fetchStart(), fetchEnd));
+            : searcher.fetchHits(job, shards, hits.subList(quota.fetchStart(), fetchEnd));
     for (int i = 0; i < fetchedHits.size(); i++) {
       hits.set(quota.fetchStart() + i, fetchedHits.get(i));
     }

@@ -15,9 +15,9 @@ import wulan.state.IndexMetadata;
 public interface NodeSearcher {
   /** A reference-counted, immutable view of one copy. Thread-safe; never blocks. */
   interface ShardReader {
-    void retain();
+    void retainReference();
 
-    void release();
+    void releaseReference();
   }
 
   /**
@@ -40,7 +40,7 @@ public interface NodeSearcher {
    * when it is kept for minutes. The caller releases both.
    */
   default ShardReader acquireLongLivedReader(Shard shard) throws IOException {
-    shard.reader().retain();
+    shard.reader().retainReference();
     return shard.reader();
   }
 
@@ -48,11 +48,13 @@ public interface NodeSearcher {
    * Returns the best hits, without content, and the aggregations of {@code shards}. Calls {@code
    * checkDeadline}, which throws once the result is no longer needed, at least once for each shard.
    */
-  PartialResult search(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+  PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
       throws IOException;
 
-  /** Returns {@code hits}, which {@link #search} found in {@code shards}, with their content. */
-  List<Hit> fetch(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException;
+  /**
+   * Returns {@code hits}, which {@link #searchShards} found in {@code shards}, with their content.
+   */
+  List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException;
 
   /** Returns the statistics of the fields and terms that the job's query scores with. */
   ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) throws IOException;

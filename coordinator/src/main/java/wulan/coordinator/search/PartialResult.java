@@ -11,15 +11,16 @@ import wulan.api.search.SearchBody;
 public record PartialResult(
     Hits hits, List<AggregationResult> aggregations, boolean terminatedEarly) {
   /** Merges the results of disjoint sets of shards; no results give no aggregations. */
-  public static PartialResult merge(SearchBody body, List<PartialResult> parts) {
+  public static PartialResult mergeResults(SearchBody body, List<PartialResult> parts) {
     if (parts.size() == 1) {
       return parts.getFirst();
     }
-    return combine(body, body.mergeHits(parts.stream().map(PartialResult::hits).toList()), parts);
+    return combineResults(
+        body, body.mergeHits(parts.stream().map(PartialResult::hits).toList()), parts);
   }
 
   /** Returns {@code mergedHits} with the merged aggregations of {@code parts}. */
-  static PartialResult combine(SearchBody body, Hits mergedHits, List<PartialResult> parts) {
+  static PartialResult combineResults(SearchBody body, Hits mergedHits, List<PartialResult> parts) {
     List<AggregationResult> aggregations = List.of();
     boolean terminatedEarly = false;
     for (PartialResult part : parts) {
@@ -27,7 +28,7 @@ public record PartialResult(
       aggregations =
           aggregations.isEmpty()
               ? part.aggregations
-              : AggregationReducer.merge(body.aggregations(), aggregations, part.aggregations);
+              : AggregationReducer.mergeParts(body.aggregations(), aggregations, part.aggregations);
       terminatedEarly |= part.terminatedEarly;
     }
     return new PartialResult(mergedHits, aggregations, terminatedEarly);

@@ -41,7 +41,7 @@ final class PendingFetches {
    * Takes over the references of {@code shards}, whose search took {@code latencyNanos}; returns
    * the fetch ID.
    */
-  long add(SearchJob job, List<Shard> shards, List<Hit> hits, long latencyNanos) {
+  long addFetch(SearchJob job, List<Shard> shards, List<Hit> hits, long latencyNanos) {
     entries.put(
         ++nextFetchId,
         new Entry(
@@ -57,14 +57,14 @@ final class PendingFetches {
   }
 
   /** Returns the entry, whose references the caller does not own, or null if it has expired. */
-  @Nullable Entry find(long fetchId) {
+  @Nullable Entry findFetch(long fetchId) {
     return entries.get(fetchId);
   }
 
   private void scheduleSweep() {
     if (!sweepScheduled && !entries.isEmpty()) {
       sweepScheduled = true;
-      scheduler.schedule(
+      scheduler.scheduleTask(
           SWEEP_INTERVAL_NANOS,
           () -> {
             sweepScheduled = false;

@@ -31,7 +31,7 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
   }
 
   /** Parses the parameter; an unknown value that starts with an underscore is a 400. */
-  public static Preference parse(@Nullable String text) {
+  public static Preference parsePreference(@Nullable String text) {
     if (text == null || text.isEmpty()) {
       return NONE;
     } else if (!text.startsWith("_")) {
@@ -40,10 +40,10 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
       String[] parts = text.substring("_shards:".length()).split("\\|", 2);
       if (!parts[0].matches("\\d{1,9}+(?:,\\d{1,9}+)*+")
           || (parts.length == 2 && parts[1].startsWith("_shards:"))) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "preference [_shards:] takes one list of shard numbers, but was [" + text + "]");
       }
-      Preference rest = parse(parts.length == 2 ? parts[1] : null);
+      Preference rest = parsePreference(parts.length == 2 ? parts[1] : null);
       return new Preference(
           Arrays.stream(parts[0].split(",")).map(Integer::valueOf).toList(),
           rest.rule,
@@ -60,12 +60,12 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
           case "_primary" -> Rule.PRIMARY;
           case "_replica_first" -> Rule.REPLICA_FIRST;
           case "_replica" -> Rule.REPLICA;
-          default -> throw WulanException.illegalArgument("no Preference for [" + text + "]");
+          default -> throw WulanException.createIllegalArgument("no Preference for [" + text + "]");
         };
     return new Preference(List.of(), rule, List.of(text.substring(nameLength).split(",")));
   }
 
-  /** Returns whether copies that {@link #matches} refuses are excluded, not only tried last. */
+  /** Returns whether copies that {@link #matchesNode} refuses are excluded, not only tried last. */
   boolean isExclusive() {
     return rule == Rule.ONLY_NODES
         || rule == Rule.ONLY_LOCAL
@@ -73,12 +73,12 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
         || rule == Rule.REPLICA;
   }
 
-  boolean matches(NodeInfo node, boolean local, boolean primary) {
+  boolean matchesNode(NodeInfo node, boolean local, boolean primary) {
     return switch (rule) {
       case NONE, STICKY -> true;
       case PREFER_NODES, ONLY_NODES ->
           Wildcards.matchesAny(arguments, node.name())
-              || arguments.contains(node.id().toString())
+              || arguments.contains(node.getId().toString())
               || (local && arguments.contains("_local"));
       case LOCAL, ONLY_LOCAL -> local;
       case PRIMARY_FIRST, PRIMARY -> primary;

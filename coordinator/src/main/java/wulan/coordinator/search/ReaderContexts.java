@@ -28,7 +28,7 @@ final class ReaderContexts {
   }
 
   static WulanException createLimitFailure() {
-    return WulanException.rejected(
+    return WulanException.createRejection(
         "too many scrolls and points in time are open on this node; the limit [wulan.search.max_open_contexts] is "
             + MAX_CONTEXT_COUNT);
   }
@@ -38,17 +38,17 @@ final class ReaderContexts {
   }
 
   /** Adds its own references to {@code shards}. A shard that the context has keeps its reader. */
-  void open(long contextId, List<Shard> shards, long keepAliveNanos) {
+  void openContext(long contextId, List<Shard> shards, long keepAliveNanos) {
     if (contexts.size() >= MAX_CONTEXT_COUNT && !contexts.containsKey(contextId)) {
       throw createLimitFailure();
     }
     Context context = contexts.computeIfAbsent(contextId, _ -> new Context());
     for (Shard shard : shards) {
       if (context.shardsByOrdinal.putIfAbsent(shard.ordinal(), shard) == null) {
-        shard.reader().retain();
+        shard.reader().retainReference();
       }
     }
-    renew(contextId, keepAliveNanos);
+    renewContext(contextId, keepAliveNanos);
   }
 
   /** Returns the shard with a new reference to its reader, or null if it is not kept. */
@@ -56,21 +56,24 @@ final class ReaderContexts {
     Context context = contexts.get(contextId);
     Shard shard = context == null ? null : context.shardsByOrdinal.get(ordinal);
     if (shard != null) {
-      shard.reader().retain();
+      shard.reader().retainReference();
     }
     return shard;
   }
 
-  void renew(long contextId, long keepAliveNanos) {
+  void renewContext(long contextId, long keepAliveNanos) {
     Context context = contexts.get(contextId);
     if (context != null) {
-      context.expiryTimer.cancel();
+      context.expiryTimer.cancelTask();
       context.expiryTimer =
-          scheduler.schedule(
+          scheduler.scheduleTask(
               keepAliveNanos,
               () -> {
                 contexts.remove(contextId);
-                context.shardsByOrdinal.values().forEach(shard -> shard.reader().release());
+                context
+                    .shardsByOrdinal
+                    .values()
+                    .forEach(shard -> shard.reader().releaseReference());
               });
     }
   }
@@ -81,7 +84,7 @@ final class ReaderContexts {
         (contextId, context) -> {
           if (context.shardsByOrdinal.values().stream()
               .anyMatch(shard -> state.getIndex(shard.id().index()) == null)) {
-            renew(contextId, 0);
+            renewContext(contextId, 0);
           }
         });
   }

@@ -121,15 +121,15 @@ final class ScatterRound {
   }
 
   /** Starts the round, which can complete inline. {@code lastResortPeer} is tried last. */
-  void start(List<SearchTargets.Shard> shards, @Nullable SearchPeer lastResortPeer) {
+  void startRound(List<SearchTargets.Shard> shards, @Nullable SearchPeer lastResortPeer) {
     avoidedPeer = lastResortPeer;
     unfinishedCount = shards.size();
-    dispatch(shards.stream().map(ShardState::new).toList());
+    dispatchShards(shards.stream().map(ShardState::new).toList());
     scheduleHedge();
   }
 
   /** Sends each shard to an untried copy. One without a copy or a request in flight is failed. */
-  private void dispatch(List<ShardState> states) {
+  private void dispatchShards(List<ShardState> states) {
     long nowNanos = lane.scheduler().getNanos();
     List<ShardState> sendableStates = new ArrayList<>(states.size());
     List<List<SearchPeer>> candidates = new ArrayList<>(states.size());
@@ -164,11 +164,12 @@ final class ScatterRound {
                   sendRequest(peer, indices.stream().map(sendableStates::get).toList(), nowNanos));
     }
     if (!secondPassStates.isEmpty()) {
-      lane.scheduler().schedule(SECOND_PASS_DELAY_NANOS, () -> dispatch(secondPassStates));
+      lane.scheduler()
+          .scheduleTask(SECOND_PASS_DELAY_NANOS, () -> dispatchShards(secondPassStates));
     }
     if (unfinishedCount == 0 && !completed) {
       completed = true;
-      hedgeTimer.cancel();
+      hedgeTimer.cancelTask();
       services.admission().recordRound(outcome.parts().size(), maxDelayNanos);
       listener.accept(outcome);
     }
@@ -189,7 +190,7 @@ final class ScatterRound {
     for (CopyDirectory.Copy copy : copiesByShard.get(state.shard.number())) {
       SearchPeer peer = copy.peer();
       boolean preferred =
-          targets.preference().matches(peer.getNode(), peer.isLocal(), copy.primary());
+          targets.preference().matchesNode(peer.getNode(), peer.isLocal(), copy.primary());
       if (state.triedPeers.contains(peer) || (!preferred && targets.preference().isExclusive())) {
         continue;
       }
@@ -262,11 +263,11 @@ final class ScatterRound {
             leaseWaitNanos,
             timeoutNanos,
             operationFactory.createOperation(states.size()));
-    peer.call(
+    peer.callPeer(
         lane,
         request,
         timeoutNanos,
-        Callback.of(
+        Callback.createCallback(
             response -> {
               peer.recordQueueLength(response.queueLength());
               if (!completed) {
@@ -351,7 +352,7 @@ final class ScatterRound {
                   requireNonNull(result)));
     }
     // A failed hedge moves on to the next copy at once, since the first request may never return.
-    dispatch(
+    dispatchShards(
         failures.isEmpty() && !overlaps
             ? List.of()
             : attempt.states.stream()
@@ -363,7 +364,7 @@ final class ScatterRound {
 
   private void scheduleHedge() {
     if (!completed) {
-      hedgeTimer = lane.scheduler().schedule(HedgeDelay.MIN_NANOS, this::hedgeStalledShards);
+      hedgeTimer = lane.scheduler().scheduleTask(HedgeDelay.MIN_NANOS, this::hedgeStalledShards);
     }
   }
 
@@ -401,7 +402,7 @@ final class ScatterRound {
             state.triedPeers.retainAll(stalledPeers);
           }
         });
-    dispatch(List.copyOf(peersByStalledShard.keySet()));
+    dispatchShards(List.copyOf(peersByStalledShard.keySet()));
     scheduleHedge();
   }
 }

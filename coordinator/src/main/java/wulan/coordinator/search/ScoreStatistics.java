@@ -11,13 +11,13 @@ public record ScoreStatistics(Map<String, FieldCounts> fields, Map<FieldTerm, Te
 
   /** A term of a field; {@code term} has one character for each byte. */
   public record FieldTerm(String field, String term) {
-    public static FieldTerm of(String field, byte[] bytes, int offset, int length) {
+    public static FieldTerm createTerm(String field, byte[] bytes, int offset, int length) {
       return new FieldTerm(field, new String(bytes, offset, length, StandardCharsets.ISO_8859_1));
     }
   }
 
   public record FieldCounts(long maxDoc, long docCount, long sumTotalTermFreq, long sumDocFreq) {
-    FieldCounts add(FieldCounts other) {
+    FieldCounts addCounts(FieldCounts other) {
       return new FieldCounts(
           maxDoc + other.maxDoc,
           docCount + other.docCount,
@@ -27,17 +27,18 @@ public record ScoreStatistics(Map<String, FieldCounts> fields, Map<FieldTerm, Te
   }
 
   public record TermCounts(long docFreq, long totalTermFreq) {
-    TermCounts add(TermCounts other) {
+    TermCounts addCounts(TermCounts other) {
       return new TermCounts(docFreq + other.docFreq, totalTermFreq + other.totalTermFreq);
     }
   }
 
   /** Returns the sum of the statistics of disjoint sets of shards. */
-  public static ScoreStatistics sum(List<ScoreStatistics> parts) {
+  public static ScoreStatistics sumStatistics(List<ScoreStatistics> parts) {
     ScoreStatistics sum = new ScoreStatistics(new LinkedHashMap<>(), new LinkedHashMap<>());
     for (ScoreStatistics part : parts) {
-      part.fields.forEach((field, counts) -> sum.fields.merge(field, counts, FieldCounts::add));
-      part.terms.forEach((term, counts) -> sum.terms.merge(term, counts, TermCounts::add));
+      part.fields.forEach(
+          (field, counts) -> sum.fields.merge(field, counts, FieldCounts::addCounts));
+      part.terms.forEach((term, counts) -> sum.terms.merge(term, counts, TermCounts::addCounts));
     }
     return sum;
   }

@@ -43,7 +43,7 @@ final class SearchAdmission {
   /** Returns null and counts a search as running, or returns a 429. */
   @Nullable WulanException tryAdmit() {
     if (runningCount >= limit) {
-      return WulanException.rejected(
+      return WulanException.createRejection(
           "the cluster is overloaded: this node already coordinates "
               + runningCount
               + " searches, and its current limit is "
@@ -53,7 +53,7 @@ final class SearchAdmission {
     return null;
   }
 
-  void release() {
+  void releasePermit() {
     runningCount--;
   }
 

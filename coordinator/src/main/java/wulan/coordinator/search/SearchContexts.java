@@ -91,14 +91,14 @@ final class SearchContexts {
                         context.targets.indices().stream()
                             .anyMatch(index -> current.getIndex(index.metadata().uuid()) == null))
                 .toList()
-                .forEach(this::close);
+                .forEach(this::closeContext);
           }
         });
   }
 
   static WulanException createMissingFailure(ContextId id) {
     return SearchFailures.createSearchFailure(
-        List.of(new ShardFailure("", 0, null, SearchFailures.createContextMissing(id.format()))),
+        List.of(new ShardFailure("", 0, null, SearchFailures.createContextMissing(id.formatId()))),
         1);
   }
 
@@ -107,7 +107,7 @@ final class SearchContexts {
       SearchTargets targets,
       long keepAliveNanos,
       Callback<ContextInfo> callback) {
-    open(
+    openContext(
         scope,
         targets,
         keepAliveNanos,
@@ -119,7 +119,7 @@ final class SearchContexts {
       SearchTargets targets,
       long keepAliveNanos,
       Callback<SearchResponse> callback) {
-    open(
+    openContext(
         request.scope(),
         targets,
         keepAliveNanos,
@@ -128,16 +128,16 @@ final class SearchContexts {
               context.scrollRequest = request;
               searchNextPage(
                   context,
-                  Callback.of(
+                  Callback.createCallback(
                       callback::onSuccess,
                       failure -> {
-                        close(context);
+                        closeContext(context);
                         callback.onFailure(failure);
                       }));
             }));
   }
 
-  private void open(
+  private void openContext(
       SearchScope scope, SearchTargets targets, long keepAliveNanos, Callback<Context> callback) {
     checkKeepAlive(keepAliveNanos);
     if (contexts.size() + openingCount >= ReaderContexts.MAX_CONTEXT_COUNT) {
@@ -173,16 +173,16 @@ final class SearchContexts {
                       scheduler.getWallMillis());
               if (outcome.failures().isEmpty()) {
                 contexts.put(id, context);
-                renew(context, keepAliveNanos);
+                renewContext(context, keepAliveNanos);
                 callback.onSuccess(context);
               } else {
-                close(context);
+                closeContext(context);
                 callback.onFailure(
                     SearchFailures.createSearchFailure(
                         outcome.failures(), targets.shards().size()));
               }
             })
-        .start(targets.shards(), null);
+        .startRound(targets.shards(), null);
   }
 
   private void continueScroll(ContinueScroll request, Callback<SearchResponse> reply) {
@@ -194,13 +194,13 @@ final class SearchContexts {
           "the previous page of this scroll is still being searched");
     }
     boolean lastPage = request.keepAliveNanos() == ContextMessages.KEEP_ALIVE_UNCHANGED;
-    renew(context, request.keepAliveNanos());
+    renewContext(context, request.keepAliveNanos());
     searchNextPage(
         context,
         reply.onResult(
             response -> {
               if (lastPage) {
-                close(context);
+                closeContext(context);
               }
               reply.onSuccess(response);
             }));
@@ -208,7 +208,7 @@ final class SearchContexts {
 
   private void searchNextPage(Context context, Callback<SearchResponse> callback) {
     SearchRequest request = requireNonNull(context.scrollRequest);
-    search(
+    searchContext(
         context,
         request,
         context.creationMillis,
@@ -222,29 +222,31 @@ final class SearchContexts {
               if (context.firstPage == null) {
                 context.firstPage =
                     response.withPage(
-                        response.body(), response.hits().withHits(List.of()), context.id.format());
+                        response.body(),
+                        response.hits().withHits(List.of()),
+                        context.id.formatId());
               }
               // Later pages are not counted, and report the first page's total and maximum score.
               callback.onSuccess(
                   response.withPage(
                       context.firstPage.body(),
                       context.firstPage.hits().withHits(hits),
-                      context.id.format()));
+                      context.id.formatId()));
             }));
   }
 
   private void searchPointInTime(SearchPointInTime request, Callback<SearchResponse> reply) {
     Context context = getContext(request.id(), false);
     context.targets.checkResultWindow(request.request().body().hits());
-    renew(context, request.keepAliveNanos());
-    search(
+    renewContext(context, request.keepAliveNanos());
+    searchContext(
         context,
         request.request(),
         lane.scheduler().getWallMillis(),
-        reply.onResult(response -> reply.onSuccess(response.withContextId(context.id.format()))));
+        reply.onResult(response -> reply.onSuccess(response.withContextId(context.id.formatId()))));
   }
 
-  private void search(
+  private void searchContext(
       Context context, SearchRequest request, long nowMillis, Callback<SearchResponse> callback) {
     SearchRequest completeRequest =
         new SearchRequest(
@@ -264,7 +266,7 @@ final class SearchContexts {
             context.targets,
             completeRequest,
             nowMillis,
-            Callback.of(
+            Callback.createCallback(
                 response -> {
                   completeSearch.run();
                   callback.onSuccess(response);
@@ -273,7 +275,7 @@ final class SearchContexts {
                   completeSearch.run();
                   callback.onFailure(failure);
                 }))
-        .start();
+        .startSearch();
   }
 
   private ContextList selectContexts(SelectContexts request) {
@@ -285,7 +287,7 @@ final class SearchContexts {
                         && (request.ids() == null || request.ids().contains(context.id)))
             .toList();
     if (request.close()) {
-      selected.forEach(this::close);
+      selected.forEach(this::closeContext);
     }
     return new ContextList(selected.stream().map(Context::toInfo).toList());
   }
@@ -298,7 +300,7 @@ final class SearchContexts {
     return context;
   }
 
-  private void renew(Context context, long keepAliveNanos) {
+  private void renewContext(Context context, long keepAliveNanos) {
     if (keepAliveNanos != ContextMessages.KEEP_ALIVE_UNCHANGED) {
       checkKeepAlive(keepAliveNanos);
       // A point in time is shared by clients, so one of them cannot shorten it.
@@ -312,23 +314,23 @@ final class SearchContexts {
   }
 
   private void scheduleExpiry(Context context) {
-    context.expiryTimer.cancel();
+    context.expiryTimer.cancelTask();
     if (contexts.containsKey(context.id)) {
       context.expiryTimer =
           lane.scheduler()
-              .schedule(
+              .scheduleTask(
                   context.keepAliveNanos,
                   () -> {
                     if (context.runningSearchCount == 0) {
-                      close(context);
+                      closeContext(context);
                     }
                   });
     }
   }
 
-  private void close(Context context) {
+  private void closeContext(Context context) {
     contexts.remove(context.id);
-    context.expiryTimer.cancel();
+    context.expiryTimer.cancelTask();
     renewReaders(context, 0);
   }
 
@@ -336,12 +338,12 @@ final class SearchContexts {
     RenewContext message = new RenewContext(context.id.number(), keepAliveNanos);
     context.targets.contextPeers().values().stream()
         .distinct()
-        .forEach(peer -> lane.network().send(peer.getNode().address(), message));
+        .forEach(peer -> lane.network().sendMessage(peer.getNode().getAddress(), message));
   }
 
   private static void checkKeepAlive(long keepAliveNanos) {
     if (keepAliveNanos < 0 || keepAliveNanos > MAX_KEEP_ALIVE_NANOS) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Keep alive for request must be between 0 and 24h, but was "
               + Nanos.toMillis(keepAliveNanos)
               + "ms");

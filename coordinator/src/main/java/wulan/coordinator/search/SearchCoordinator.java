@@ -65,8 +65,8 @@ public final class SearchCoordinator {
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());
   }
 
-  public void search(SearchRequest request, Callback<SearchResponse> callback) {
-    admit(
+  public void executeSearch(SearchRequest request, Callback<SearchResponse> callback) {
+    admitSearch(
         request.timeoutNanos(),
         callback,
         (state, done) -> {
@@ -77,14 +77,14 @@ public final class SearchCoordinator {
                   request,
                   lane.scheduler().getWallMillis(),
                   slowQueryLog.timeSearch(targets, request, done))
-              .start();
+              .startSearch();
         });
   }
 
   /** Returns the first page of a scroll, whose ID is the response's {@code contextId}. */
   public void openScroll(
       SearchRequest request, long keepAliveNanos, Callback<SearchResponse> callback) {
-    admit(
+    admitSearch(
         request.timeoutNanos(),
         callback,
         (state, done) -> {
@@ -102,12 +102,15 @@ public final class SearchCoordinator {
 
   public void openPointInTime(
       SearchScope scope, long keepAliveNanos, Callback<ContextInfo> callback) {
-    admit(
+    admitSearch(
         LEASE_TIMEOUT_NANOS,
         callback,
         (state, done) ->
             contexts.openPointInTime(
-                scope, SearchTargets.resolve(state, scope, filterParser), keepAliveNanos, done));
+                scope,
+                SearchTargets.resolveTargets(state, scope, filterParser),
+                keepAliveNanos,
+                done));
   }
 
   /** Searches the shards of the point in time; the request's scope is not used. */
@@ -119,7 +122,7 @@ public final class SearchCoordinator {
 
   /** Returns the selected contexts of all reachable nodes. The others' contexts expire. */
   public void selectContexts(SelectContexts request, Callback<List<ContextInfo>> callback) {
-    admit(
+    admitSearch(
         LEASE_TIMEOUT_NANOS,
         callback,
         (state, done) -> {
@@ -131,7 +134,7 @@ public final class SearchCoordinator {
                           node.online()
                               && (ids == null
                                   || ids.stream()
-                                      .anyMatch(id -> id.homeNodeId().equals(node.id()))))
+                                      .anyMatch(id -> id.homeNodeId().equals(node.getId()))))
                   .toList();
           List<ContextList> lists = new ArrayList<>();
           Consumer<ContextList> addList =
@@ -149,17 +152,17 @@ public final class SearchCoordinator {
           nodes.forEach(
               node ->
                   lane.rpc()
-                      .call(
-                          node.address(),
+                      .callNode(
+                          node.getAddress(),
                           request,
                           SELECT_TIMEOUT_NANOS,
-                          Callback.of(addList, _ -> addList.accept(emptyList))));
+                          Callback.createCallback(addList, _ -> addList.accept(emptyList))));
           addList.accept(emptyList);
         });
   }
 
   private SearchTargets resolveTargets(ClusterState state, SearchRequest request) {
-    SearchTargets targets = SearchTargets.resolve(state, request.scope(), filterParser);
+    SearchTargets targets = SearchTargets.resolveTargets(state, request.scope(), filterParser);
     targets.checkResultWindow(request.body().hits());
     return targets;
   }
@@ -169,7 +172,7 @@ public final class SearchCoordinator {
       Request<SearchResponse> request,
       long timeoutNanos,
       Callback<SearchResponse> callback) {
-    admit(
+    admitSearch(
         timeoutNanos,
         callback,
         (state, done) -> {
@@ -178,11 +181,11 @@ public final class SearchCoordinator {
             throw SearchContexts.createMissingFailure(id);
           }
           lane.rpc()
-              .call(
-                  node.address(),
+              .callNode(
+                  node.getAddress(),
                   request,
                   timeoutNanos + SELECT_TIMEOUT_NANOS,
-                  Callback.of(
+                  Callback.createCallback(
                       done::onSuccess,
                       failure -> {
                         // Clients retry a 503, which would skip a scroll page whose response was
@@ -196,7 +199,7 @@ public final class SearchCoordinator {
   }
 
   /** Runs {@code action} under the state lease. It throws only before it uses its callback. */
-  private <T> void admit(
+  private <T> void admitSearch(
       long timeoutNanos, Callback<T> callback, BiConsumer<ClusterState, Callback<T>> action) {
     WulanException rejection = services.admission().tryAdmit();
     if (rejection != null) {
@@ -204,13 +207,13 @@ public final class SearchCoordinator {
       return;
     }
     Callback<T> done =
-        Callback.of(
+        Callback.createCallback(
             result -> {
-              services.admission().release();
+              services.admission().releasePermit();
               callback.onSuccess(result);
             },
             failure -> {
-              services.admission().release();
+              services.admission().releasePermit();
               callback.onFailure(failure);
             });
     clusterView.awaitLease(

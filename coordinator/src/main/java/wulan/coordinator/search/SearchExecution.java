@@ -86,19 +86,19 @@ final class SearchExecution {
     this.job = new SearchJob(request.body(), nowMillis, null);
   }
 
-  void start() {
+  void startSearch() {
     if (!request.useGlobalStatistics() || targets.shards().size() < 2) {
       runQuery(targets.shards());
       return;
     }
-    CollectStatistics operation = new CollectStatistics(SharedJob.of(job));
-    scatter(
+    CollectStatistics operation = new CollectStatistics(SharedJob.wrapJob(job));
+    scatterQuery(
         targets.shards(),
         null,
         _ -> operation,
         parts -> {
           ScoreStatistics statistics =
-              ScoreStatistics.sum(
+              ScoreStatistics.sumStatistics(
                   parts.stream()
                       .map(part -> ((StatisticsResult) part.result()).statistics())
                       .toList());
@@ -108,15 +108,15 @@ final class SearchExecution {
   }
 
   private void runQuery(List<SearchTargets.Shard> shards) {
-    SharedJob sharedJob = SharedJob.of(job);
+    SharedJob sharedJob = SharedJob.wrapJob(job);
     pendingRequestCount = 1;
-    scatter(
+    scatterQuery(
         shards,
         null,
         shardCount ->
             new RunQuery(
                 sharedJob,
-                HitQuota.estimate(job.body().hits(), (double) shardCount / shards.size())),
+                HitQuota.estimateQuota(job.body().hits(), (double) shardCount / shards.size())),
         this::addParts);
   }
 
@@ -142,7 +142,7 @@ final class SearchExecution {
     Hits merged = body.mergeHits(nodeHits);
     List<Runnable> requests = new ArrayList<>();
     addRepeatedSearches(merged.hits(), requests);
-    Hits page = merged.slice(body.hits().from(), body.hits().size());
+    Hits page = merged.sliceHits(body.hits().from(), body.hits().size());
     if (requests.isEmpty()) {
       addFetches(page.hits(), requests);
     }
@@ -151,7 +151,7 @@ final class SearchExecution {
       List<PartialResult> results = new ArrayList<>(nodeResults.size());
       nodeResults.forEach(nodeResult -> results.add(nodeResult.result));
       refineAggregations(
-          PartialResult.combine(body, page, results),
+          PartialResult.combineResults(body, page, results),
           body.aggregations(),
           this::listAnsweredShards);
     }
@@ -197,7 +197,7 @@ final class SearchExecution {
         }
       }
       if (rankCount > 0) {
-        requests.add(new Fetch(nodeResult, Arrays.copyOf(ranks, rankCount))::send);
+        requests.add(new Fetch(nodeResult, Arrays.copyOf(ranks, rankCount))::sendFetch);
       }
     }
   }
@@ -208,8 +208,8 @@ final class SearchExecution {
   private void searchAgain(
       NodeResult nodeResult, @Nullable SearchPeer lastResortPeer, HitQuota quota) {
     nodeResults.remove(nodeResult);
-    RunQuery query = new RunQuery(SharedJob.of(job), quota);
-    scatter(nodeResult.part.shards(), lastResortPeer, _ -> query, this::addParts);
+    RunQuery query = new RunQuery(SharedJob.wrapJob(job), quota);
+    scatterQuery(nodeResult.part.shards(), lastResortPeer, _ -> query, this::addParts);
   }
 
   /**
@@ -226,18 +226,18 @@ final class SearchExecution {
       this.ranks = ranks;
     }
 
-    void send() {
+    void sendFetch() {
       watchSilence();
       nodeResult
           .part
           .peer()
-          .call(
+          .callPeer(
               lane,
               new FetchRequest(nodeResult.answer.fetchId(), ranks),
               Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos()),
-              Callback.of(
-                  response -> settle(() -> addContents(response.hits())),
-                  _ -> settle(this::searchOtherCopies)));
+              Callback.createCallback(
+                  response -> completeFetch(() -> addContents(response.hits())),
+                  _ -> completeFetch(this::searchOtherCopies)));
     }
 
     private void addContents(List<Hit> fetchedHits) {
@@ -253,24 +253,24 @@ final class SearchExecution {
     private void watchSilence() {
       silenceTimer =
           lane.scheduler()
-              .schedule(
+              .scheduleTask(
                   HedgeDelay.MIN_NANOS,
                   () -> {
                     if (nodeResult
                         .part
                         .peer()
                         .isSilent(lane.scheduler().getNanos(), services.hedgeDelay().getNanos())) {
-                      settle(this::searchOtherCopies);
+                      completeFetch(this::searchOtherCopies);
                     } else {
                       watchSilence();
                     }
                   });
     }
 
-    private void settle(Runnable nextStep) {
+    private void completeFetch(Runnable nextStep) {
       if (!settled) {
         settled = true;
-        silenceTimer.cancel();
+        silenceTimer.cancelTask();
         runStep(nextStep);
       }
     }
@@ -294,23 +294,24 @@ final class SearchExecution {
       List<AggregationResult> finished =
           result.aggregations().isEmpty()
               ? List.of()
-              : AggregationReducer.finish(aggregations, result.aggregations());
+              : AggregationReducer.finishResults(aggregations, result.aggregations());
       GroupExpansion.expandHits(
           job.body(),
           result.hits().hits(),
           this::searchGroup,
-          Callback.of(innerHits -> respond(result, innerHits, finished), this::fail));
+          Callback.createCallback(
+              innerHits -> sendResponse(result, innerHits, finished), this::failSearch));
       return;
     }
     SearchBody body = job.body().toAggregationsOnly(refined);
-    RunQuery query = new RunQuery(SharedJob.of(job.withBody(body)), new HitQuota(0, 0, 0));
-    scatter(
+    RunQuery query = new RunQuery(SharedJob.wrapJob(job.withBody(body)), new HitQuota(0, 0, 0));
+    scatterQuery(
         shards.get(),
         null,
         _ -> query,
         parts -> {
           PartialResult merged =
-              PartialResult.combine(
+              PartialResult.combineResults(
                   body,
                   result.hits(),
                   parts.stream().map(part -> ((QueryResult) part.result()).result()).toList());
@@ -335,10 +336,10 @@ final class SearchExecution {
             job.nowMillis(),
             groupCallback);
     execution.job = job.withBody(body);
-    execution.start();
+    execution.startSearch();
   }
 
-  private void respond(
+  private void sendResponse(
       PartialResult result,
       List<Map<String, Hits>> innerHits,
       List<AggregationResult> aggregations) {
@@ -366,7 +367,7 @@ final class SearchExecution {
   /**
    * Runs a round, records its failures, and continues with its parts unless the search has failed.
    */
-  private void scatter(
+  private void scatterQuery(
       List<SearchTargets.Shard> shards,
       @Nullable SearchPeer lastResortPeer,
       ScatterRound.OperationFactory operationFactory,
@@ -383,7 +384,7 @@ final class SearchExecution {
                       checkFailures();
                       nextStep.accept(outcome.parts());
                     }))
-        .start(shards, lastResortPeer);
+        .startRound(shards, lastResortPeer);
   }
 
   private void checkFailures() {
@@ -431,11 +432,11 @@ final class SearchExecution {
       if (completed) {
         throw exception;
       }
-      fail(WulanException.from(exception));
+      failSearch(WulanException.convertException(exception));
     }
   }
 
-  private void fail(WulanException failure) {
+  private void failSearch(WulanException failure) {
     if (!completed) {
       completed = true;
       callback.onFailure(failure);

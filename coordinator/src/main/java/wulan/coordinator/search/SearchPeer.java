@@ -43,7 +43,7 @@ final class SearchPeer {
   /**
    * Sends {@code request}. It is never cancelled, since a late answer shows that the node is back.
    */
-  <R extends Message> void call(
+  <R extends Message> void callPeer(
       Lane lane, Request<R> request, long timeoutNanos, Callback<R> callback) {
     Scheduler scheduler = lane.scheduler();
     lastSendNanos = scheduler.getNanos();
@@ -51,11 +51,11 @@ final class SearchPeer {
       silenceStartNanos = lastSendNanos;
     }
     lane.rpc()
-        .call(
-            node.address(),
+        .callNode(
+            node.getAddress(),
             request,
             timeoutNanos,
-            Callback.of(
+            Callback.createCallback(
                 response -> {
                   recordCompletion(scheduler.getNanos(), false);
                   callback.onSuccess(response);

@@ -49,7 +49,7 @@ final class SearchQueue {
     Entry oldest = waitingEntries.peek();
     long waitNanos = oldest == null ? 0 : scheduler.getNanos() - oldest.enqueueNanos;
     if (length >= CAPACITY || (length >= GUARANTEED_CAPACITY && waitNanos > MAX_WAIT_NANOS)) {
-      throw WulanException.rejected(
+      throw WulanException.createRejection(
           "the search queue is full: it holds "
               + length
               + " searches, and the oldest has waited "
@@ -58,16 +58,16 @@ final class SearchQueue {
     }
   }
 
-  <T> void submit(BlockingExecutor.Task<T> task, Callback<T> callback) {
+  <T> void submitTask(BlockingExecutor.Task<T> task, Callback<T> callback) {
     Entry entry = new Entry(scheduler.getNanos());
     waitingEntries.add(entry);
     length++;
-    executor.submit(
+    executor.submitTask(
         () -> {
           entry.started = true;
-          return task.run();
+          return task.runTask();
         },
-        Callback.of(
+        Callback.createCallback(
             result -> {
               completeTask();
               callback.onSuccess(result);

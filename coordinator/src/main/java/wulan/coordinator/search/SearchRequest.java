@@ -21,8 +21,9 @@ public record SearchRequest(
   public static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(120);
 
   /** Returns a search that fails unless every shard of {@code indices} answers. */
-  public static SearchRequest of(List<String> indices, SearchBody body) {
-    return new SearchRequest(SearchScope.of(indices), body, DEFAULT_TIMEOUT_NANOS, false, false);
+  public static SearchRequest createRequest(List<String> indices, SearchBody body) {
+    return new SearchRequest(
+        SearchScope.createScope(indices), body, DEFAULT_TIMEOUT_NANOS, false, false);
   }
 
   SearchRequest withBody(SearchBody newBody) {

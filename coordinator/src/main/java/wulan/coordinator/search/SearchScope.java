@@ -8,7 +8,7 @@ import wulan.state.IndexOptions;
  */
 public record SearchScope(
     List<String> indices, IndexOptions options, List<String> routingValues, Preference preference) {
-  public static SearchScope of(List<String> indices) {
+  public static SearchScope createScope(List<String> indices) {
     return new SearchScope(indices, IndexOptions.DEFAULT, List.of(), Preference.NONE);
   }
 

@@ -41,12 +41,12 @@ record SearchTargets(
 
     ShardFailure toFailure(@Nullable SearchPeer peer, Failure reason) {
       return new ShardFailure(
-          index.metadata().name(), number, peer == null ? null : peer.getNode().id(), reason);
+          index.metadata().name(), number, peer == null ? null : peer.getNode().getId(), reason);
     }
   }
 
   /** Resolves {@code scope}; {@code filterParser} converts the JSON of an alias filter. */
-  static SearchTargets resolve(
+  static SearchTargets resolveTargets(
       ClusterState state, SearchScope scope, Function<JsonNode, Query> filterParser) {
     List<Index> indices = new ArrayList<>();
     List<Shard> shards = new ArrayList<>();
@@ -97,10 +97,10 @@ record SearchTargets(
   void checkResultWindow(HitsRequest hits) {
     long window = (long) hits.from() + hits.size();
     for (Index index : indices) {
-      int maxWindow = IndexSettings.MAX_RESULT_WINDOW.get(index.metadata().settings());
+      int maxWindow = IndexSettings.MAX_RESULT_WINDOW.getValue(index.metadata().settings());
       if (window > maxWindow) {
         Failure reason =
-            WulanException.illegalArgument(
+            WulanException.createIllegalArgument(
                     "Result window is too large, from + size must be less than or equal to: ["
                         + maxWindow
                         + "] but was ["

@@ -91,7 +91,7 @@ public final class ShardSearchService {
     lane.network()
         .registerHandler(
             RenewContext.class,
-            (_, message) -> contexts.renew(message.contextId(), message.keepAliveNanos()));
+            (_, message) -> contexts.renewContext(message.contextId(), message.keepAliveNanos()));
     clusterView.addListener(
         (previous, current, _) -> {
           if (previous.indexNames() != current.indexNames()) {
@@ -112,7 +112,7 @@ public final class ShardSearchService {
 
   static void releaseReaders(List<Shard> shards) {
     for (Shard shard : shards) {
-      shard.reader().release();
+      shard.reader().releaseReference();
     }
   }
 
@@ -123,16 +123,16 @@ public final class ShardSearchService {
   }
 
   private void fetchHits(FetchRequest request, Callback<FetchResponse> reply) {
-    PendingFetches.Entry entry = pendingFetches.find(request.fetchId());
+    PendingFetches.Entry entry = pendingFetches.findFetch(request.fetchId());
     if (entry == null) {
       throw SearchFailures.createContextMissing(Long.toString(request.fetchId())).toException();
     }
-    entry.shards().forEach(shard -> shard.reader().retain());
-    queue.submit(
+    entry.shards().forEach(shard -> shard.reader().retainReference());
+    queue.submitTask(
         () -> {
           try {
             List<Hit> hits = Arrays.stream(request.ranks()).mapToObj(entry.hits()::get).toList();
-            return new FetchResponse(searcher.fetch(entry.job(), entry.shards(), hits));
+            return new FetchResponse(searcher.fetchHits(entry.job(), entry.shards(), hits));
           } finally {
             releaseReaders(entry.shards());
           }
@@ -160,7 +160,7 @@ public final class ShardSearchService {
 
     void acquireShards() {
       for (IndexShards index : request.indices()) {
-        counter.add(index.index(), index.shardNumbers().length);
+        counter.addSearches(index.index(), index.shardNumbers().length);
         IndexState indexState = clusterView.getState().getIndex(index.index());
         for (int number : index.shardNumbers()) {
           ShardId shardId = new ShardId(index.index(), number);
@@ -181,7 +181,7 @@ public final class ShardSearchService {
       leases.awaitReadable(
           shardId,
           request.leaseWaitNanos(),
-          Callback.of(
+          Callback.createCallback(
               _ -> {
                 acquireLatestShard(index, shardId, clusterView.getState().getIndex(index.index()));
                 completeAcquire();
@@ -226,25 +226,26 @@ public final class ShardSearchService {
       switch (request.operation()) {
         case RunQuery query ->
             new NodeQuery(searcher, query, shards, work)
-                .run(
+                .runQuery(
                     queue,
                     chooseTaskCount(shards.size()),
-                    Callback.of(this::completeQuery, this::fail));
+                    Callback.createCallback(this::completeQuery, this::failExecution));
         case CollectStatistics(SharedJob job) ->
-            queue.submit(
+            queue.submitTask(
                 () ->
-                    ScoreStatistics.sum(
+                    ScoreStatistics.sumStatistics(
                         work.runIsolatingFailures(
                             shards, subset -> searcher.collectStatistics(job.toJob(), subset))),
-                Callback.of(
+                Callback.createCallback(
                     statistics -> {
                       releaseReaders(shards);
                       sendResult(new StatisticsResult(statistics));
                     },
-                    this::fail));
+                    this::failExecution));
         case OpenContext open ->
-            queue.submit(
-                this::switchToLongLivedReaders, Callback.of(_ -> openContext(open), this::fail));
+            queue.submitTask(
+                this::switchToLongLivedReaders,
+                Callback.createCallback(_ -> openContext(open), this::failExecution));
       }
     }
 
@@ -254,16 +255,16 @@ public final class ShardSearchService {
         NodeSearcher.ShardReader reader = searcher.acquireLongLivedReader(shard);
         shards.set(
             i, new Shard(shard.ordinal(), shard.id(), shard.index(), shard.filter(), reader));
-        shard.reader().release();
+        shard.reader().releaseReference();
       }
       return Unit.INSTANCE;
     }
 
     private void openContext(OpenContext open) {
       try {
-        contexts.open(open.contextId(), shards, open.keepAliveNanos());
+        contexts.openContext(open.contextId(), shards, open.keepAliveNanos());
       } catch (WulanException failure) {
-        fail(failure);
+        failExecution(failure);
         return;
       }
       releaseReaders(shards);
@@ -277,7 +278,8 @@ public final class ShardSearchService {
       if (outcome.fullyFetched()) {
         releaseReaders(shards);
       } else {
-        fetchId = pendingFetches.add(outcome.job(), shards, outcome.rankedHits(), latencyNanos);
+        fetchId =
+            pendingFetches.addFetch(outcome.job(), shards, outcome.rankedHits(), latencyNanos);
       }
       latencyListener.accept(latencyNanos);
       sendResult(new QueryResult(outcome.result(), fetchId, outcome.truncated()));
@@ -289,7 +291,7 @@ public final class ShardSearchService {
               result, failures, queue.getLength(), leaseWaitNanos + work.getRunNanos()));
     }
 
-    private void fail(WulanException failure) {
+    private void failExecution(WulanException failure) {
       releaseReaders(shards);
       reply.onFailure(failure);
     }

@@ -22,7 +22,7 @@ final class ShardsWork {
   /** Work on a list of shards that includes all of them or throws. */
   @FunctionalInterface
   interface Task<T> {
-    T run(List<Shard> shards) throws IOException;
+    T runTask(List<Shard> shards) throws IOException;
   }
 
   private final Scheduler scheduler;
@@ -56,7 +56,7 @@ final class ShardsWork {
     long startNanos = scheduler.getNanos();
     try {
       checkDeadline();
-      T result = task.run(shards);
+      T result = task.runTask(shards);
       runNanos.addAndGet(scheduler.getNanos() - startNanos);
       return List.of(result);
     } catch (IOException | RuntimeException exception) {
@@ -64,7 +64,8 @@ final class ShardsWork {
         if (!(exception instanceof WulanException)) {
           LOG.warn("searching shard {} failed", shards.getFirst().id(), exception);
         }
-        failures.put(shards.getFirst().ordinal(), WulanException.from(exception).getFailure());
+        failures.put(
+            shards.getFirst().ordinal(), WulanException.convertException(exception).getFailure());
         return List.of();
       }
     }

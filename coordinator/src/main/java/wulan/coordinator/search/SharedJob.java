@@ -12,7 +12,7 @@ import wulan.runtime.codec.RecordCodec;
  */
 public final class SharedJob {
   public static final Codec<SharedJob> CODEC =
-      Codec.of(
+      Codec.createCodec(
           (writer, shared) -> writer.writeBytes(shared.getBytes()),
           reader -> new SharedJob(null, reader.readBytes()));
 
@@ -24,19 +24,19 @@ public final class SharedJob {
     this.bytes = bytes;
   }
 
-  static SharedJob of(SearchJob job) {
+  static SharedJob wrapJob(SearchJob job) {
     return new SharedJob(job, null);
   }
 
   /** Returns the job, which a receiving node decodes on each call. */
   SearchJob toJob() {
-    return job != null ? job : RecordCodec.of(SearchJob.class).decode(getBytes());
+    return job != null ? job : RecordCodec.getCodec(SearchJob.class).decodeValue(getBytes());
   }
 
   private byte[] getBytes() {
     byte[] encoded = bytes;
     if (encoded == null) {
-      encoded = RecordCodec.of(SearchJob.class).encode(requireNonNull(job));
+      encoded = RecordCodec.getCodec(SearchJob.class).encodeValue(requireNonNull(job));
       bytes = encoded;
     }
     return encoded;

@@ -28,7 +28,7 @@ final class SlowQueryLog {
 
   private record Threshold(Level level, String key, long defaultNanos) {
     Threshold(Level level, Setting<Long> setting) {
-      this(level, setting.key(), setting.get(Settings.EMPTY));
+      this(level, setting.key(), setting.getValue(Settings.EMPTY));
     }
 
     boolean isReached(IndexMetadata index, long elapsedNanos) {
@@ -58,7 +58,7 @@ final class SlowQueryLog {
   Callback<SearchResponse> timeSearch(
       SearchTargets targets, SearchRequest request, Callback<SearchResponse> callback) {
     long startNanos = scheduler.getNanos();
-    return Callback.of(
+    return Callback.createCallback(
         response -> {
           checkThresholds(
               targets, request, startNanos, response.failures().isEmpty() ? "complete" : "partial");

@@ -17,10 +17,10 @@ class ClusterFormationTest {
   void singleMasterFormsAClusterAndRestarts() {
     ControlPlaneCluster cluster = new ControlPlaneCluster(1, 1, 0, true);
     Node node = cluster.masters.getFirst();
-    node.start();
+    node.startNode();
     node.addIndex("listings");
     node.machine.losePower();
-    node.start();
+    node.startNode();
     assertThat(cluster.runUntil(node::hasLease)).isLessThan(1000);
     assertThat(node.hasIndex("listings")).isTrue();
   }
@@ -29,21 +29,21 @@ class ClusterFormationTest {
   void bootstrapWaitsForAllListedMasters() {
     ControlPlaneCluster cluster = new ControlPlaneCluster(2, 3, 1, false);
     Node late = cluster.masters.getLast();
-    cluster.nodes.stream().filter(node -> node != late).forEach(Node::start);
+    cluster.nodes.stream().filter(node -> node != late).forEach(Node::startNode);
     cluster.runSeconds(20);
     assertThat(cluster.masters.getFirst().master.getStats().status())
         .contains("bootstrap waits for [master-2:9700]");
-    late.start();
+    late.startNode();
     cluster.awaitConvergence();
   }
 
   @Test
   void acknowledgedChangeIsOnEveryNodeAndSurvivesPowerLossOfAll() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(3, 3, 3);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(3, 3, 3);
     cluster.dataNodes.getFirst().addIndex("listings");
     assertThat(cluster.nodes).allMatch(node -> node.hasIndex("listings"));
     cluster.nodes.forEach(node -> node.machine.losePower());
-    cluster.nodes.forEach(Node::start);
+    cluster.nodes.forEach(Node::startNode);
     cluster.awaitConvergence();
     assertThat(cluster.awaitLeader().getState().nodes().values())
         .hasSize(6)
@@ -52,7 +52,7 @@ class ClusterFormationTest {
 
   @Test
   void idleClusterAddsNoVersionsWhileWalPositionsGrow() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(4, 3, 3);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(4, 3, 3);
     long version = cluster.awaitLeader().getState().version();
     for (int second = 0; second < 60; second++) {
       cluster.dataNodes.forEach(node -> node.walPosition += 4096);
@@ -64,12 +64,12 @@ class ClusterFormationTest {
 
   @Test
   void componentDefectFailsOnlyItsRequest() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(5, 3, 1);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(5, 3, 1);
     Node node = cluster.dataNodes.getFirst();
     long term = cluster.getTerm();
     assertThatThrownBy(
             () ->
-                node.submit(
+                node.submitRequest(
                     cluster.createAddIndex("defect"), MasterClient.Completion.APPLIED_LOCALLY))
         .hasMessageContaining("internal_error");
     node.addIndex("listings");
@@ -80,21 +80,22 @@ class ClusterFormationTest {
 
   @Test
   void refusalsAndQueriesReachTheCaller() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(6, 3, 1);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(6, 3, 1);
     Node node = cluster.dataNodes.getFirst();
     node.addIndex("listings");
     assertThatThrownBy(
             () ->
-                node.submit(
+                node.submitRequest(
                     cluster.createAddIndex("listings"), MasterClient.Completion.ACKNOWLEDGED))
         .hasMessageContaining("index listings exists");
-    cluster.awaitLeader().machine.kill();
+    cluster.awaitLeader().machine.killProcess();
     ControlPlaneCluster.IndexCount result =
         cluster.simulation.awaitResult(
             callback ->
                 node.service
                     .getMasterClient()
-                    .query(new ControlPlaneCluster.CountIndices(), Nanos.ofSeconds(5), callback),
+                    .queryMaster(
+                        new ControlPlaneCluster.CountIndices(), Nanos.ofSeconds(5), callback),
             Nanos.ofSeconds(6));
     assertThat(result.count()).isEqualTo(1);
   }
@@ -102,13 +103,13 @@ class ClusterFormationTest {
   /** Scenario 35. */
   @Test
   void dataNodesRefuseTheClusterOfWipedMasters() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(7, 3, 2);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(7, 3, 2);
     Node running = cluster.dataNodes.getFirst();
     Node restarted = cluster.dataNodes.getLast();
     running.addIndex("listings", MasterClient.Completion.APPLIED_LOCALLY);
-    cluster.masters.forEach(node -> node.machine.kill());
+    cluster.masters.forEach(node -> node.machine.killProcess());
     cluster.masters.forEach(node -> node.restartWithDisk(new SimulatedDisk()));
-    restarted.restart();
+    restarted.restartNode();
     cluster.runSeconds(20);
     assertThat(cluster.awaitLeader().getState().nodes()).hasSize(3);
     assertThat(running.hasIndex("listings")).isTrue();
@@ -118,28 +119,32 @@ class ClusterFormationTest {
 
   @Test
   void forgetsOnlyAnOfflineNode() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(8, 3, 3);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(8, 3, 3);
     Node client = cluster.dataNodes.getFirst();
     Node target = cluster.dataNodes.getLast();
     ForgetNodeRequest request = new ForgetNodeRequest(target.getId());
-    assertThatThrownBy(() -> client.submit(request, MasterClient.Completion.ACKNOWLEDGED))
+    assertThatThrownBy(() -> client.submitRequest(request, MasterClient.Completion.ACKNOWLEDGED))
         .hasMessageContaining("is online");
-    target.machine.kill();
+    target.machine.killProcess();
     cluster.runUntil(() -> !client.seesOnline(target));
-    assertThat(client.submit(request, MasterClient.Completion.ACKNOWLEDGED).getNode(target.getId()))
+    assertThat(
+            client
+                .submitRequest(request, MasterClient.Completion.ACKNOWLEDGED)
+                .getNode(target.getId()))
         .isNull();
   }
 
   @Test
   void shuttingDownLastsUntilTheNextBoot() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(9, 3, 2);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(9, 3, 2);
     Node node = cluster.dataNodes.getFirst();
     assertThat(
-            node.submit(new MarkShuttingDownRequest(), MasterClient.Completion.APPLIED_LOCALLY)
+            node.submitRequest(
+                    new MarkShuttingDownRequest(), MasterClient.Completion.APPLIED_LOCALLY)
                 .getNode(node.getId())
                 .shuttingDown())
         .isTrue();
-    node.restart();
+    node.restartNode();
     cluster.awaitConvergence();
     assertThat(node.getState().getNode(node.getId()).shuttingDown()).isFalse();
   }

@@ -85,15 +85,15 @@ final class ControlPlaneCluster {
       this.dataNode = dataNode;
     }
 
-    void start() {
-      runtime = machine.start();
+    void startNode() {
+      runtime = machine.startProcess();
       master =
           masterEligible
               ? new MasterService(
                   runtime,
                   masterAddresses,
                   MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
-                  TestComponent::create)
+                  TestComponent::createComponents)
               : null;
       NodeInfo info =
           new NodeInfo(
@@ -107,18 +107,19 @@ final class ControlPlaneCluster {
               false);
       service = new ClusterService(runtime, info, masterAddresses);
       service.getClusterView().addListener(ControlPlaneCluster.this::checkAppliedState);
-      service.start(() -> new NodeReport(walPosition, pendingSyncNanos, new Disk.Usage(100, 50)));
+      service.startService(
+          () -> new NodeReport(walPosition, pendingSyncNanos, new Disk.Usage(100, 50)));
     }
 
-    void restart() {
-      machine.kill();
-      start();
+    void restartNode() {
+      machine.killProcess();
+      startNode();
     }
 
     void restartWithDisk(SimulatedDisk disk) {
-      machine.kill();
+      machine.killProcess();
       machine.replaceDisk(disk);
-      start();
+      startNode();
     }
 
     NodeAddress getAddress() {
@@ -147,10 +148,10 @@ final class ControlPlaneCluster {
       return masterEligible && machine.isRunning() && master.getStats().status().equals("leader");
     }
 
-    ClusterState submit(MasterRequest request, MasterClient.Completion completion) {
+    ClusterState submitRequest(MasterRequest request, MasterClient.Completion completion) {
       return simulation.awaitResult(
           callback ->
-              service.getMasterClient().submit(request, completion, TIMEOUT_NANOS, callback),
+              service.getMasterClient().submitRequest(request, completion, TIMEOUT_NANOS, callback),
           2 * TIMEOUT_NANOS);
     }
 
@@ -159,11 +160,11 @@ final class ControlPlaneCluster {
       List<ClusterState> results = new ArrayList<>();
       service
           .getMasterClient()
-          .submit(
+          .submitRequest(
               createAddIndex(name),
               completion,
               TIMEOUT_NANOS,
-              Callback.of(
+              Callback.createCallback(
                   state -> {
                     results.add(state);
                     committedNames.add(name);
@@ -191,7 +192,7 @@ final class ControlPlaneCluster {
 
   private record TestComponent(MasterContext context, AtomicInteger indexCount)
       implements MasterComponent {
-    static List<MasterComponent> create(MasterContext context) {
+    static List<MasterComponent> createComponents(MasterContext context) {
       AtomicInteger indexCount = new AtomicInteger();
       context.registerQueryHandler(
           CountIndices.class, (_, _, reply) -> reply.onSuccess(new IndexCount(indexCount.get())));
@@ -203,17 +204,17 @@ final class ControlPlaneCluster {
         StateBuilder builder, NodeIdentity sender, MasterRequest request) {
       switch (request) {
         case AddIndex add -> {
-          Invariants.check(!add.name().equals("defect"), "injected defect");
+          Invariants.checkInvariant(!add.name().equals("defect"), "injected defect");
           IndexState existing = builder.getState().getIndex(add.name());
           if (existing == null) {
-            builder.apply(new StateChange.PutIndex(createMetadata(add)));
+            builder.applyChange(new StateChange.PutIndex(createMetadata(add)));
           } else if (!existing.metadata().uuid().equals(add.uuid())) {
-            throw WulanException.illegalArgument("index " + add.name() + " exists");
+            throw WulanException.createIllegalArgument("index " + add.name() + " exists");
           }
         }
         case PutRouting put ->
-            builder.apply(new StateChange.PutShard(put.shardId(), put.routing()));
-        case ApplyChanges apply -> apply.changes().forEach(builder::apply);
+            builder.applyChange(new StateChange.PutShard(put.shardId(), put.routing()));
+        case ApplyChanges apply -> apply.changes().forEach(builder::applyChange);
         case ReportUnreachable report -> context.reportUnreachablePeer(sender.id(), report.peer());
         default -> {
           return false;
@@ -223,7 +224,7 @@ final class ControlPlaneCluster {
     }
 
     @Override
-    public void reconcile(StateBuilder builder) {
+    public void reconcileState(StateBuilder builder) {
       indexCount.set(builder.getState().indices().size());
     }
   }
@@ -258,9 +259,9 @@ final class ControlPlaneCluster {
   }
 
   /** Starts dedicated masters and data nodes, and waits until all have joined. */
-  static ControlPlaneCluster start(long seed, int masterCount, int dataNodeCount) {
+  static ControlPlaneCluster startCluster(long seed, int masterCount, int dataNodeCount) {
     ControlPlaneCluster cluster = new ControlPlaneCluster(seed, masterCount, dataNodeCount, false);
-    cluster.nodes.forEach(Node::start);
+    cluster.nodes.forEach(Node::startNode);
     cluster.awaitConvergence();
     cluster.runSeconds(1);
     return cluster;
@@ -311,9 +312,9 @@ final class ControlPlaneCluster {
         node -> assertThat(node.getState().indexNames().keySet()).containsAll(committedNames));
   }
 
-  void isolate(Node... isolated) {
+  void isolateNode(Node... isolated) {
     List<NodeAddress> side = Stream.of(isolated).map(Node::getAddress).toList();
-    network.partition(
+    network.partitionNetwork(
         side,
         nodes.stream().map(Node::getAddress).filter(address -> !side.contains(address)).toList());
   }

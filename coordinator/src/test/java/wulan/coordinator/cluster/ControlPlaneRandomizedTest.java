@@ -25,34 +25,34 @@ class ControlPlaneRandomizedTest {
         new ControlPlaneCluster(seed, seed % 7 == 0 ? 1 : 3, 1 + seed % 5, seed % 3 == 0);
     SplittableRandom random = cluster.simulation.getRandom();
     cluster.nodes.forEach(node -> node.machine.setClockRate(random.nextDouble(0.955, 1.05)));
-    cluster.nodes.subList(0, cluster.masters.size() + 1).forEach(Node::start);
+    cluster.nodes.subList(0, cluster.masters.size() + 1).forEach(Node::startNode);
     cluster.awaitConvergence();
     Node unreliable =
         cluster.masters.size() == 1 || random.nextBoolean()
             ? cluster.dataNodes.getFirst()
             : cluster.masters.getFirst();
-    SimulatedDisk backup = unreliable.machine.getDisk().copy();
+    SimulatedDisk backup = unreliable.machine.getDisk().copyDisk();
     cluster.network.setConditions(
         new SimulatedNetwork.Conditions(
             Nanos.ofMillis(1 + random.nextInt(20)), random.nextDouble(0.05), 0.05, 0.05));
     for (int step = 0; step < 60; step++) {
       Node node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
       switch (random.nextInt(16)) {
-        case 0 -> node.machine.kill();
+        case 0 -> node.machine.killProcess();
         case 1 -> node.machine.losePower();
         case 2 -> node.machine.setPaused(true);
         case 3, 4 ->
-            cluster.isolate(
+            cluster.isolateNode(
                 cluster.nodes.stream().filter(_ -> random.nextInt(3) == 0).toArray(Node[]::new));
         case 5 ->
             cluster.network.blockOneWay(
                 node.getAddress(),
                 cluster.nodes.get(random.nextInt(cluster.nodes.size())).getAddress());
         case 6 -> node.machine.setDiskStalled(true);
-        case 7 -> backup = unreliable.machine.getDisk().copy();
-        case 8 -> unreliable.restartWithDisk(backup.copy());
+        case 7 -> backup = unreliable.machine.getDisk().copyDisk();
+        case 8 -> unreliable.restartWithDisk(backup.copyDisk());
         case 9 -> repairNode(node);
-        case 10 -> cluster.network.heal();
+        case 10 -> cluster.network.healPartitions();
         case 11, 12 -> repairAll(cluster);
         default -> {}
       }
@@ -74,12 +74,12 @@ class ControlPlaneRandomizedTest {
     node.machine.setDiskStalled(false);
     node.machine.setPaused(false);
     if (!node.machine.isRunning()) {
-      node.start();
+      node.startNode();
     }
   }
 
   private static void repairAll(ControlPlaneCluster cluster) {
-    cluster.network.heal();
+    cluster.network.healPartitions();
     cluster.nodes.forEach(ControlPlaneRandomizedTest::repairNode);
   }
 }

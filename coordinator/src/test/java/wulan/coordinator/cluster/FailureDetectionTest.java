@@ -15,7 +15,7 @@ import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
 
 class FailureDetectionTest {
-  private final ControlPlaneCluster cluster = ControlPlaneCluster.start(1, 3, 6);
+  private final ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 6);
   private final Node observer = cluster.dataNodes.getFirst();
   private final Node target = cluster.dataNodes.getLast();
 
@@ -43,7 +43,7 @@ class FailureDetectionTest {
 
   @Test
   void killedNodeIsMarkedOfflineAtOnce() {
-    target.machine.kill();
+    target.machine.killProcess();
     assertThat(runUntilOffline()).isLessThan(100);
   }
 
@@ -109,7 +109,7 @@ class FailureDetectionTest {
         .subList(0, 3)
         .forEach(
             peer ->
-                target.submit(
+                target.submitRequest(
                     new ControlPlaneCluster.ReportUnreachable(peer.getId()),
                     MasterClient.Completion.APPLIED_LOCALLY));
     runUntilOffline();
@@ -118,12 +118,12 @@ class FailureDetectionTest {
   }
 
   @Test
-  void nodeWhosePeersHaveFailedIsNotBlamed() {
+  void nodeWhosePeersHaveFailedIsNotSuspected() {
     List<Node> peers = cluster.dataNodes.subList(1, 4);
     peers.forEach(peer -> peer.machine.setPaused(true));
     peers.forEach(
         peer ->
-            target.submit(
+            target.submitRequest(
                 new ControlPlaneCluster.ReportUnreachable(peer.getId()),
                 MasterClient.Completion.APPLIED_LOCALLY));
     cluster.simulation.addInvariant(() -> assertThat(observer.seesOnline(target)).isTrue());
@@ -140,7 +140,7 @@ class FailureDetectionTest {
                 .subList(0, 3)
                 .forEach(
                     peer ->
-                        peer.submit(
+                        peer.submitRequest(
                             new ControlPlaneCluster.ReportUnreachable(target.getId()),
                             MasterClient.Completion.APPLIED_LOCALLY)));
   }
@@ -149,9 +149,9 @@ class FailureDetectionTest {
   @Test
   void nodeThatRejoinsDuringItsRemovalStaysOnline() {
     for (int delayMillis = 0; delayMillis < 30; delayMillis++) {
-      target.machine.kill();
+      target.machine.killProcess();
       cluster.simulation.runFor(Nanos.ofMillis(delayMillis));
-      target.start();
+      target.startNode();
       cluster.awaitConvergence();
       assertNoNewVersion(() -> {});
     }
@@ -160,24 +160,24 @@ class FailureDetectionTest {
   @Test
   void delayedJoinOfAnEarlierProcessIsRefused() {
     NodeInfo earlier = observer.getState().getNode(target.getId());
-    target.restart();
+    target.restartNode();
     cluster.awaitConvergence();
     JoinRequest join =
         new JoinRequest(
             earlier, observer.getState().clusterUuid(), earlier.identity().bootId(), true, 0);
-    assertThatThrownBy(() -> observer.submit(join, MasterClient.Completion.APPLIED_LOCALLY))
+    assertThatThrownBy(() -> observer.submitRequest(join, MasterClient.Completion.APPLIED_LOCALLY))
         .hasMessageContaining("another process");
   }
 
   @Test
   void diskFromBeforeTheRegisteredBootIsOld() {
-    SimulatedDisk backup = target.machine.getDisk().copy();
-    target.restart();
+    SimulatedDisk backup = target.machine.getDisk().copyDisk();
+    target.restartNode();
     assertThat(hasOldDisk(target)).isFalse();
     // Restarts without a master raise the boot count past the one on record.
     target.restartWithDisk(backup);
-    target.restart();
-    target.restart();
+    target.restartNode();
+    target.restartNode();
     assertThat(hasOldDisk(target)).isTrue();
   }
 
@@ -188,7 +188,7 @@ class FailureDetectionTest {
     cluster.runSeconds(2);
     cluster.nodes.forEach(node -> node.machine.losePower());
     target.walPosition = 4096;
-    cluster.nodes.forEach(Node::start);
+    cluster.nodes.forEach(Node::startNode);
     assertThat(hasOldDisk(target)).isTrue();
     assertThat(hasOldDisk(observer)).isFalse();
   }

@@ -23,9 +23,9 @@ class MasterFailoverTest {
   @Test
   void killedMasterIsReplacedWithinOneSecond() {
     for (int seed = 0; seed < 50; seed++) {
-      ControlPlaneCluster cluster = ControlPlaneCluster.start(seed, 3, 3);
+      ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(seed, 3, 3);
       Node leader = cluster.awaitLeader();
-      leader.machine.kill();
+      leader.machine.killProcess();
       assertThat(runUntilReplaced(cluster, leader)).isLessThan(1000);
     }
   }
@@ -33,7 +33,7 @@ class MasterFailoverTest {
   @Test
   void frozenMasterIsReplacedWithinThreeSecondsAndNoLeaseLapses() {
     for (int seed = 0; seed < 50; seed++) {
-      ControlPlaneCluster cluster = ControlPlaneCluster.start(seed, 3, 3);
+      ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(seed, 3, 3);
       cluster.simulation.addInvariant(
           () -> assertThat(cluster.dataNodes.stream().allMatch(Node::hasLease)).isTrue());
       Node leader = cluster.awaitLeader();
@@ -53,22 +53,22 @@ class MasterFailoverTest {
 
   @Test
   void handoverElectsASuccessorBeforeTheCallback() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(1, 3, 2);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 2);
     Node leader = cluster.awaitLeader();
     AtomicBoolean done = new AtomicBoolean();
-    leader.master.handOverLeadership(() -> done.set(true));
+    leader.master.transferMastership(() -> done.set(true));
     assertThat(cluster.runUntil(done::get) + runUntilReplaced(cluster, leader)).isLessThan(200);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void leasesLastWhileAllMastersAreDown(int dataNodeCount) {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(2, 3, dataNodeCount);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(2, 3, dataNodeCount);
     cluster.simulation.addInvariant(
         () -> assertThat(cluster.dataNodes.stream().allMatch(Node::hasLease)).isTrue());
-    cluster.masters.forEach(node -> node.machine.kill());
+    cluster.masters.forEach(node -> node.machine.killProcess());
     cluster.runSeconds(60);
-    cluster.masters.forEach(Node::start);
+    cluster.masters.forEach(Node::startNode);
     cluster.awaitConvergence();
   }
 }

@@ -39,7 +39,7 @@ class PublicationScaleTest {
   /** Scenarios 36 and 37. */
   @Test
   void joinsChangesAndAnUnreadSocketCauseNoElectionAndNoFullState() throws IOException {
-    cluster.masters.forEach(Node::start);
+    cluster.masters.forEach(Node::startNode);
     Node leader = cluster.awaitLeader();
     long term = cluster.getTerm();
     ShardId shardId = createIndices(leader);
@@ -47,7 +47,7 @@ class PublicationScaleTest {
     assertThat(fullStateBytes).isLessThan(1_000_000);
 
     long versionBeforeJoins = leader.getState().version();
-    cluster.dataNodes.forEach(Node::start);
+    cluster.dataNodes.forEach(Node::startNode);
     long joinMillis = cluster.runUntil(() -> leader.getState().nodes().size() == 403);
     cluster.awaitConvergence();
     cluster.runSeconds(2);
@@ -59,12 +59,12 @@ class PublicationScaleTest {
     cluster.network.addFilter(
         (source, _, message) -> {
           if (source.equals(leader.getAddress()) && message instanceof Publication) {
-            masterBytes += MessageTypes.CODEC.encode(message).length;
+            masterBytes += MessageTypes.CODEC.encodeValue(message).length;
           }
           return true;
         });
     long startNanos = cluster.simulation.getNanos();
-    leader.submit(
+    leader.submitRequest(
         new ControlPlaneCluster.PutRouting(shardId, createRouting(0)),
         MasterClient.Completion.ACKNOWLEDGED);
     long changeMillis = Nanos.toMillis(cluster.simulation.getNanos() - startNanos);
@@ -76,7 +76,7 @@ class PublicationScaleTest {
     assertThat(cluster.getTerm()).isEqualTo(term);
 
     long snapshotCount = countSnapshots();
-    leader.machine.kill();
+    leader.machine.killProcess();
     cluster.awaitConvergence();
     assertThat(countSnapshots()).as("snapshots after an election").isEqualTo(snapshotCount);
     assertLeasesLastWithoutMasters();
@@ -106,16 +106,16 @@ class PublicationScaleTest {
           .get(i)
           .service
           .getMasterClient()
-          .submit(
+          .submitRequest(
               new ControlPlaneCluster.PutRouting(shardId, createRouting(i)),
               MasterClient.Completion.APPLIED_LOCALLY,
               Nanos.ofSeconds(1),
-              Callback.of(_ -> completedCount.incrementAndGet(), _ -> {}));
+              Callback.createCallback(_ -> completedCount.incrementAndGet(), _ -> {}));
       cluster.simulation.runFor(Nanos.ofMillis(10));
       assertThat(leader.master.getStats().queuedRequestCount()).isLessThan(20);
     }
     cluster.runSeconds(1);
-    filter.cancel();
+    filter.cancelTask();
     assertThat(completedCount).hasValue(300);
     assertThat(unreadCount).hasValueLessThan(20);
     frozen.machine.setPaused(false);
@@ -123,7 +123,7 @@ class PublicationScaleTest {
   }
 
   private void assertLeasesLastWithoutMasters() {
-    cluster.masters.forEach(node -> node.machine.kill());
+    cluster.masters.forEach(node -> node.machine.killProcess());
     for (int step = 0; step < 60; step++) {
       cluster.simulation.runFor(Nanos.ofMillis(100));
       assertThat(cluster.dataNodes).allMatch(Node::hasLease);
@@ -148,7 +148,7 @@ class PublicationScaleTest {
         changes.add(
             new StateChange.PutShard(shardId, createRouting(random.nextInt(DATA_NODE_COUNT))));
       }
-      leader.submit(
+      leader.submitRequest(
           new ControlPlaneCluster.ApplyChanges(changes), MasterClient.Completion.APPLIED_LOCALLY);
     }
     cluster.runSeconds(1);

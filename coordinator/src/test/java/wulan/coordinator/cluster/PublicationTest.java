@@ -25,7 +25,7 @@ class PublicationTest {
     for (int seed = 0; seed < 3; seed++) {
       boolean acknowledgedFirst = false;
       for (int step = 1; !acknowledgedFirst; step++) {
-        ControlPlaneCluster cluster = ControlPlaneCluster.start(seed, 3, 6);
+        ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(seed, 3, 6);
         Node leader = cluster.awaitLeader();
         AtomicInteger remainingSteps = new AtomicInteger(step);
         cluster.network.addFilter(
@@ -56,7 +56,7 @@ class PublicationTest {
   /** Scenario 9. */
   @Test
   void appliesInOrderDespiteLostRepeatedAndReorderedDeltas() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(1, 3, 4);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 4);
     cluster.network.setConditions(
         new SimulatedNetwork.Conditions(Nanos.ofMillis(5), 0.1, 0.2, 0.2));
     for (int i = 0; i < 100; i++) {
@@ -69,26 +69,26 @@ class PublicationTest {
   /** Scenario 9. */
   @Test
   void nodeBehindTheHistoryFetchesASnapshotFromAFollower() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(2, 3, 3);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(2, 3, 3);
     Node lagging = cluster.dataNodes.getLast();
     Node laggingMaster = cluster.listFollowers().getFirst();
-    cluster.isolate(lagging, laggingMaster);
+    cluster.isolateNode(lagging, laggingMaster);
     for (int i = 0; i < 4200; i++) {
       cluster.dataNodes.getFirst().addIndex("index-" + i, MasterClient.Completion.APPLIED_LOCALLY);
     }
-    cluster.network.heal();
+    cluster.network.healPartitions();
     cluster.awaitConvergence();
     cluster.runSeconds(1);
     assertThat(lagging.service.getStats().snapshotCount()).isEqualTo(1);
     assertThat(cluster.awaitLeader().master.getStats().snapshotBytes()).isZero();
     cluster.nodes.forEach(node -> node.machine.losePower());
-    cluster.nodes.forEach(Node::start);
+    cluster.nodes.forEach(Node::startNode);
     cluster.awaitConvergence();
   }
 
   @Test
   void nodeStopsOnADeltaOfAnotherHashChain() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(3, 3, 1);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(3, 3, 1);
     Node node = cluster.dataNodes.getFirst();
     ClusterState state = node.getState();
     byte[] delta =
@@ -99,7 +99,7 @@ class PublicationTest {
         .runtime
         .getLane(Lane.Kind.STATE)
         .network()
-        .send(
+        .sendMessage(
             node.getAddress(),
             new Publication.Deltas(state.clusterUuid(), state.version() + 1, List.of(delta)));
     cluster.runSeconds(1);

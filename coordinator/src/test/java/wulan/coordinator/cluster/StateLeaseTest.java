@@ -15,9 +15,9 @@ class StateLeaseTest {
   /** The † rule for when a metadata change is acknowledged. */
   @Test
   void minorityIslandStopsServingBeforeAChangeIsAcknowledged() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(1, 3, 5);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 5);
     Node isolated = cluster.dataNodes.getLast();
-    cluster.isolate(cluster.awaitLeader(), cluster.dataNodes.get(3), isolated);
+    cluster.isolateNode(cluster.awaitLeader(), cluster.dataNodes.get(3), isolated);
     cluster.dataNodes.getFirst().addIndex("listings");
     assertThatThrownBy(
             () ->
@@ -26,16 +26,16 @@ class StateLeaseTest {
                         isolated.service.getClusterView().awaitLease(Nanos.ofSeconds(1), callback),
                     Nanos.ofSeconds(2)))
         .hasMessageContaining("cluster_block_exception");
-    cluster.network.heal();
+    cluster.network.healPartitions();
     cluster.awaitConvergence();
   }
 
   @Test
   void deposedMasterThatWakesUpGrantsNoFreshLease() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(8, 3, 3);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(8, 3, 3);
     Node leader = cluster.awaitLeader();
     Node isolated = cluster.dataNodes.getLast();
-    cluster.isolate(leader, isolated);
+    cluster.isolateNode(leader, isolated);
     leader.machine.setPaused(true);
     cluster.dataNodes.getFirst().addIndex("listings");
     leader.machine.setPaused(false);
@@ -45,15 +45,15 @@ class StateLeaseTest {
 
   @Test
   void changeIsNotAcknowledgedWhileAMajorityIslandServesWithoutIt() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(2, 3, 5);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(2, 3, 5);
     List<Node> island = cluster.dataNodes.subList(2, 5);
-    cluster.isolate(island.toArray(Node[]::new));
+    cluster.isolateNode(island.toArray(Node[]::new));
     assertThatThrownBy(
             () ->
                 cluster
                     .dataNodes
                     .getFirst()
-                    .submit(
+                    .submitRequest(
                         cluster.createAddIndex("listings"), MasterClient.Completion.ACKNOWLEDGED))
         .hasMessageContaining(MasterClient.NOT_ACKNOWLEDGED);
     assertThat(island).allMatch(node -> node.hasLease() && !node.hasIndex("listings"));
@@ -62,32 +62,32 @@ class StateLeaseTest {
   @Test
   void newDataNodesDoNotOutvoteAnIslandThatPollsTheOldSet() {
     ControlPlaneCluster cluster = new ControlPlaneCluster(3, 3, 7, false);
-    cluster.nodes.subList(0, 6).forEach(Node::start);
+    cluster.nodes.subList(0, 6).forEach(Node::startNode);
     cluster.awaitConvergence();
     cluster.runSeconds(1);
     List<Node> island = cluster.dataNodes.subList(0, 2);
-    cluster.isolate(island.toArray(Node[]::new));
-    cluster.dataNodes.subList(3, 7).forEach(Node::start);
+    cluster.isolateNode(island.toArray(Node[]::new));
+    cluster.dataNodes.subList(3, 7).forEach(Node::startNode);
     cluster.runSeconds(3);
     List<ClusterState> results =
         cluster.dataNodes.getLast().addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
     cluster.runSeconds(10);
-    cluster.awaitLeader().restart();
+    cluster.awaitLeader().restartNode();
     cluster.runSeconds(10);
     assertThat(results).isEmpty();
     assertThat(island).allMatch(Node::hasLease);
-    cluster.network.heal();
+    cluster.network.healPartitions();
     cluster.runUntil(() -> !results.isEmpty());
   }
 
   @Test
   void acknowledgedOfflineMarkEndsTheWaitEvenForTheNextMaster() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(4, 3, 3);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(4, 3, 3);
     Node client = cluster.dataNodes.getFirst();
-    cluster.dataNodes.getLast().machine.kill();
+    cluster.dataNodes.getLast().machine.killProcess();
     client.addIndex("first");
     cluster.runSeconds(2);
-    cluster.awaitLeader().master.handOverLeadership(() -> {});
+    cluster.awaitLeader().master.transferMastership(() -> {});
     cluster.runSeconds(1);
     List<ClusterState> results =
         client.addIndexAsync("second", MasterClient.Completion.ACKNOWLEDGED);
@@ -96,9 +96,9 @@ class StateLeaseTest {
 
   @Test
   void nodeMarkedOfflineCannotRenewThroughWitnesses() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(5, 3, 3);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(5, 3, 3);
     Node node = cluster.dataNodes.getLast();
-    cluster.network.partition(
+    cluster.network.partitionNetwork(
         List.of(node.getAddress()), cluster.masters.stream().map(Node::getAddress).toList());
     cluster.dataNodes.getFirst().addIndex("listings");
     cluster.runSeconds(10);
@@ -107,11 +107,11 @@ class StateLeaseTest {
 
   @Test
   void witnessSuppliesTheDeltasThatALostMasterDidNotDeliver() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(6, 3, 3);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(6, 3, 3);
     Node node = cluster.dataNodes.getLast();
     cluster.network.blockOneWay(cluster.awaitLeader().getAddress(), node.getAddress());
     cluster.dataNodes.getFirst().addIndex("listings", MasterClient.Completion.APPLIED_LOCALLY);
-    cluster.masters.forEach(master -> master.machine.kill());
+    cluster.masters.forEach(master -> master.machine.killProcess());
     cluster.simulation.addInvariant(() -> assertThat(node.hasLease()).isTrue());
     cluster.runSeconds(10);
     assertThat(node.hasIndex("listings")).isTrue();
@@ -119,9 +119,9 @@ class StateLeaseTest {
 
   @Test
   void restartedNodeIsNoWitnessUntilAMasterHasUpdatedIt() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.start(7, 3, 3);
-    cluster.masters.forEach(master -> master.machine.kill());
-    cluster.dataNodes.subList(1, 3).forEach(Node::restart);
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(7, 3, 3);
+    cluster.masters.forEach(master -> master.machine.killProcess());
+    cluster.dataNodes.subList(1, 3).forEach(Node::restartNode);
     cluster.runSeconds(10);
     assertThat(cluster.dataNodes).noneMatch(Node::hasLease);
   }

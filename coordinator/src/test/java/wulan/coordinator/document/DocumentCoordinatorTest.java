@@ -56,7 +56,7 @@ class DocumentCoordinatorTest {
       return request.shards().getFirst();
     }
 
-    void answer(WriteResponse.Outcome outcome) {
+    void sendReply(WriteResponse.Outcome outcome) {
       reply.onSuccess(new WriteResponse(List.of(outcome)));
     }
   }
@@ -88,7 +88,7 @@ class DocumentCoordinatorTest {
 
     void applyChange(StateChange change) {
       ClusterState previous = getState();
-      builder.apply(change);
+      builder.applyChange(change);
       listeners.forEach(listener -> listener.onStateApplied(previous, getState(), List.of(change)));
     }
   }
@@ -99,7 +99,7 @@ class DocumentCoordinatorTest {
     boolean holdsAcknowledgements;
 
     @Override
-    public void submit(
+    public void submitRequest(
         MasterRequest request,
         Completion completion,
         long timeoutNanos,
@@ -118,7 +118,7 @@ class DocumentCoordinatorTest {
     }
 
     @Override
-    public <R extends Message> void query(
+    public <R extends Message> void queryMaster(
         Request<R> request, long timeoutNanos, Callback<R> callback) {
       throw new UnsupportedOperationException();
     }
@@ -137,7 +137,7 @@ class DocumentCoordinatorTest {
   void startNodes() {
     for (int i = 0; i < 2; i++) {
       int nodeIndex = i;
-      NodeRuntime runtime = simulation.addMachine("data-" + i).start();
+      NodeRuntime runtime = simulation.addMachine("data-" + i).startProcess();
       NodeIdentity identity = runtime.getIdentity();
       runtime
           .getLane(Lane.Kind.DATA)
@@ -162,7 +162,8 @@ class DocumentCoordinatorTest {
                 Mapping.EMPTY,
                 new TreeMap<>())));
     coordinator =
-        new DocumentCoordinator(simulation.addMachine("coordinator").start(), view, master, 1000);
+        new DocumentCoordinator(
+            simulation.addMachine("coordinator").startProcess(), view, master, 1000);
   }
 
   private void promoteCopy(int nodeIndex, long term) {
@@ -183,7 +184,7 @@ class DocumentCoordinatorTest {
     coordinator.writeDocuments(
         List.of(write),
         OPTIONS,
-        Callback.of(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
+        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
     simulation.runFor(Nanos.ofMillis(5));
   }
 
@@ -219,8 +220,10 @@ class DocumentCoordinatorTest {
 
     attempts
         .get(0)
-        .answer(new WriteResponse.NotExecuted(WulanException.rejected("late answer").getFailure()));
-    attempts.get(1).answer(new WriteResponse.Completed(List.of(CREATED)));
+        .sendReply(
+            new WriteResponse.NotExecuted(
+                WulanException.createRejection("late answer").getFailure()));
+    attempts.get(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
@@ -230,7 +233,7 @@ class DocumentCoordinatorTest {
     assertThat(attempts).isEmpty();
     promoteCopy(0, 1);
     awaitAttempt(0)
-        .answer(
+        .sendReply(
             new WriteResponse.NotExecuted(ShardFailures.createNotPrimary(SHARD_ID, "starting")));
     assertThat(awaitAttempt(1).getShard().retry()).isFalse();
   }
@@ -248,8 +251,9 @@ class DocumentCoordinatorTest {
     promoteCopy(1, 2);
     attempts
         .getLast()
-        .answer(
-            new WriteResponse.NotExecuted(WulanException.rejected("queue is full").getFailure()));
+        .sendReply(
+            new WriteResponse.NotExecuted(
+                WulanException.createRejection("queue is full").getFailure()));
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
   }
 
@@ -258,9 +262,9 @@ class DocumentCoordinatorTest {
     promoteCopy(0, 1);
     submitWrite();
     promoteCopy(1, 2);
-    awaitAttempt(1).answer(new WriteResponse.RetryUnverified(40, Nanos.ofSeconds(60)));
+    awaitAttempt(1).sendReply(new WriteResponse.RetryUnverified(40, Nanos.ofSeconds(60)));
     assertThat(awaitAttempt(2).getShard().knownCommitPoint()).isEqualTo(40);
-    awaitAttempt(2).answer(new WriteResponse.RetryUnverified(41, Nanos.ofMillis(1)));
+    awaitAttempt(2).sendReply(new WriteResponse.RetryUnverified(41, Nanos.ofMillis(1)));
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
     assertThat(attempts).hasSize(3);
   }
@@ -276,7 +280,7 @@ class DocumentCoordinatorTest {
     simulation.runFor(Nanos.ofSeconds(1));
     assertThat(attempts).isEmpty();
     master.callbacks.getFirst().onSuccess(view.getState());
-    awaitAttempt(0).answer(new WriteResponse.Completed(List.of(CREATED)));
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
@@ -286,7 +290,7 @@ class DocumentCoordinatorTest {
     submitWrite();
     submitWrite();
     assertThat(refusals).extracting(Failure::status).containsExactly(429);
-    awaitAttempt(0).answer(new WriteResponse.Completed(List.of(CREATED)));
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);
     submitWrite();
     assertThat(attempts).hasSize(2);

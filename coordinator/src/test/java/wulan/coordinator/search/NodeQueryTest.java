@@ -34,11 +34,11 @@ class NodeQueryTest {
             .map(id -> new Shard(id.number(), id, index, null, node.acquireReader(id)))
             .toList();
     SearchBody body =
-        SearchBody.of(
+        SearchBody.createBody(
             new Query.MatchAll(), new HitsRequest(0, 20, List.of(), false, FetchOptions.DEFAULT));
     SearchMessages.RunQuery query =
         new SearchMessages.RunQuery(
-            SharedJob.of(new SearchJob(body, 0, null)), new HitQuota(20, 0, 20));
+            SharedJob.wrapJob(new SearchJob(body, 0, null)), new HitQuota(20, 0, 20));
     List<String> expectedIds =
         cluster.listExpectedIds(
             List.of(new ShardFailure("listings", 4, null, SearchFailures.createTimeout())), 0, 20);
@@ -46,7 +46,8 @@ class NodeQueryTest {
       ShardsWork work = new ShardsWork(scheduler, Long.MAX_VALUE);
       NodeQuery.Outcome outcome =
           cluster.simulation.awaitResult(
-              callback -> new NodeQuery(node, query, shards, work).run(queue, taskCount, callback),
+              callback ->
+                  new NodeQuery(node, query, shards, work).runQuery(queue, taskCount, callback),
               Nanos.ofSeconds(1));
       assertThat(outcome.result().hits().hits())
           .extracting(hit -> hit.content().id())

@@ -12,7 +12,7 @@ class SearchAdmissionTest {
   private final Simulation simulation = new Simulation(1);
   private final SearchAdmission admission =
       new SearchAdmission(
-          simulation.addMachine("node").start().getLane(Lane.Kind.DATA).scheduler());
+          simulation.addMachine("node").startProcess().getLane(Lane.Kind.DATA).scheduler());
 
   /** Completes ten rounds in each window, of which {@code delayedCount} waited 200 ms. */
   private void runWindows(int windowCount, int nodeCount, int delayedCount) {
@@ -29,7 +29,7 @@ class SearchAdmissionTest {
     while (admission.tryAdmit() == null) {
       admittedCount++;
     }
-    IntStream.range(0, admittedCount).forEach(_ -> admission.release());
+    IntStream.range(0, admittedCount).forEach(_ -> admission.releasePermit());
     return admittedCount;
   }
 

@@ -39,8 +39,11 @@ class SearchCoordinatorTest {
   private SearchRequest createRequest(int from, int size, @Nullable String preference) {
     return new SearchRequest(
         new SearchScope(
-            List.of("listings"), IndexOptions.DEFAULT, List.of(), Preference.parse(preference)),
-        SearchBody.of(
+            List.of("listings"),
+            IndexOptions.DEFAULT,
+            List.of(),
+            Preference.parsePreference(preference)),
+        SearchBody.createBody(
             new Query.MatchAll(),
             new HitsRequest(
                 from,
@@ -69,7 +72,7 @@ class SearchCoordinatorTest {
 
   /** Searches, and checks that the answer is exactly that of the shards not reported as failed. */
   private SearchResponse searchAndCheck(Node node, int from, int size) {
-    SearchResponse response = node.search(createRequest(from, size, null));
+    SearchResponse response = node.searchShards(createRequest(from, size, null));
     assertThat(response.shardCount()).isEqualTo(SHARD_COUNT);
     assertThat(response.failures().stream().map(ShardFailure::shard)).doesNotHaveDuplicates();
     assertThat(response.hits().totalCount())
@@ -122,8 +125,9 @@ class SearchCoordinatorTest {
             () ->
                 cluster
                     .getClientNode()
-                    .search(
-                        SearchRequest.of(List.of("listings"), createRequest(0, 1, null).body())))
+                    .searchShards(
+                        SearchRequest.createRequest(
+                            List.of("listings"), createRequest(0, 1, null).body())))
         .hasMessageContaining("2 of 12 shards failed");
   }
 
@@ -165,7 +169,7 @@ class SearchCoordinatorTest {
     Node promotedNode = cluster.listHolders(0).getLast();
     cluster.listHolders(0).getFirst().machine.setPaused(true);
     promotedNode.unleasedShards.add(0);
-    cluster.simulation.schedule(Nanos.ofMillis(300), promotedNode.unleasedShards::clear);
+    cluster.simulation.scheduleEvent(Nanos.ofMillis(300), promotedNode.unleasedShards::clear);
     SearchResponse response = searchAndCheck();
     assertThat(response.failures()).isEmpty();
     assertThat(response.tookMillis()).isLessThan(450);
@@ -174,7 +178,7 @@ class SearchCoordinatorTest {
   @Test
   void stopsWaitingForFrozenNodesOnceTheyAreMarkedOffline() {
     cluster.listHolders(0).forEach(node -> node.machine.setPaused(true));
-    cluster.simulation.schedule(
+    cluster.simulation.scheduleEvent(
         Nanos.ofMillis(1_500), () -> cluster.listHolders(0).forEach(cluster::markOffline));
     SearchResponse response = searchAndCheck();
     assertThat(response.failures()).extracting(ShardFailure::shard).contains(0);
@@ -197,7 +201,7 @@ class SearchCoordinatorTest {
 
   @Test
   void reportsAShardThatIsLostBetweenQueryAndFetch() {
-    cluster.listHolders(0).getLast().machine.kill();
+    cluster.listHolders(0).getLast().machine.killProcess();
     assertThat(searchWhileKillingTheFetchedNode().failures())
         .extracting(ShardFailure::shard)
         .contains(0);
@@ -216,7 +220,8 @@ class SearchCoordinatorTest {
                   && message instanceof Rpc.Call call
                   && call.request() instanceof SearchMessages.FetchRequest) {
                 killedNodes.add(destination);
-                cluster.simulation.schedule(0, cluster.simulation.findMachine(destination)::kill);
+                cluster.simulation.scheduleEvent(
+                    0, cluster.simulation.findMachine(destination)::killProcess);
                 return false;
               }
               return true;
@@ -243,9 +248,9 @@ class SearchCoordinatorTest {
         Node node = cluster.nodes.get(random.nextInt(SimulatedSearchCluster.DATA_NODE_COUNT));
         (random.nextBoolean() ? node.failingShards : node.unleasedShards)
             .add(random.nextInt(SHARD_COUNT));
-        cluster.simulation.schedule(
+        cluster.simulation.scheduleEvent(
             Nanos.ofMillis(random.nextInt(100)), () -> node.machine.setPaused(true));
-        cluster.simulation.schedule(
+        cluster.simulation.scheduleEvent(
             Nanos.ofMillis(random.nextInt(100, 2_000)), () -> node.machine.setPaused(false));
         searchAndCheck(cluster.getClientNode(), random.nextInt(50), random.nextInt(1, 40));
       }
@@ -255,7 +260,7 @@ class SearchCoordinatorTest {
 
   @Test
   void sendsAPreferenceStringToTheSameCopiesFromEveryCoordinator() {
-    cluster.nodes.forEach(node -> node.search(createRequest(0, 5, "session-17")));
+    cluster.nodes.forEach(node -> node.searchShards(createRequest(0, 5, "session-17")));
     assertThat(cluster.nodes)
         .allSatisfy(node -> assertThat(node.searchCount).isIn(0, cluster.nodes.size()));
   }
@@ -263,7 +268,9 @@ class SearchCoordinatorTest {
   @Test
   void restrictsShardsAndNodesByPreference() {
     SearchResponse response =
-        cluster.getClientNode().search(createRequest(0, 5, "_shards:0,1,2|_only_nodes:node-1"));
+        cluster
+            .getClientNode()
+            .searchShards(createRequest(0, 5, "_shards:0,1,2|_only_nodes:node-1"));
     assertThat(response.shardCount()).isEqualTo(3);
     assertThat(response.failures()).extracting(ShardFailure::shard).containsExactly(2);
     assertThat(cluster.nodes).extracting(node -> node.searchCount).containsExactly(0, 1, 0, 0, 0);
@@ -276,12 +283,12 @@ class SearchCoordinatorTest {
       node.runtime
           .getLane(Lane.Kind.DATA)
           .scheduler()
-          .execute(
+          .executeTask(
               () -> {
                 for (int i = 0; i < 2_100; i++) {
-                  node.coordinator.search(
+                  node.coordinator.executeSearch(
                       createRequest(0, 1, null),
-                      Callback.of(
+                      Callback.createCallback(
                           response -> statuses.add(response.failures().isEmpty() ? 200 : 206),
                           failure -> statuses.add(failure.getFailure().status())));
                 }
@@ -296,7 +303,7 @@ class SearchCoordinatorTest {
   @Test
   void scrollsThroughEveryHitOnceFromAnyNode() {
     SearchResponse page = openScroll();
-    ContextId id = ContextId.parse(page.contextId());
+    ContextId id = ContextId.parseId(page.contextId());
     List<String> ids = new ArrayList<>();
     for (int i = 0; !page.hits().hits().isEmpty(); i++) {
       assertThat(page.hits().totalCount()).isEqualTo(SHARD_COUNT * DOCUMENTS_PER_SHARD);
@@ -313,13 +320,13 @@ class SearchCoordinatorTest {
 
   @Test
   void failsAScrollThatLosesAShard() {
-    ContextId id = ContextId.parse(openScroll().contextId());
+    ContextId id = ContextId.parseId(openScroll().contextId());
     cluster.nodes.stream()
         .filter(node -> node.searchCount > 0)
         .findFirst()
         .orElseThrow()
         .machine
-        .kill();
+        .killProcess();
     assertThatThrownBy(() -> continueScroll(cluster.getClientNode(), id))
         .hasMessageContaining("Partial shards failure");
   }
@@ -332,10 +339,10 @@ class SearchCoordinatorTest {
             () ->
                 cluster
                     .getClientNode()
-                    .<ContextMessages.ContextInfo>call(
+                    .<ContextMessages.ContextInfo>callCoordinator(
                         (coordinator, callback) ->
                             coordinator.openPointInTime(
-                                SearchScope.of(List.of()), KEEP_ALIVE_NANOS, callback)))
+                                SearchScope.createScope(List.of()), KEEP_ALIVE_NANOS, callback)))
         .hasMessageContaining("1 of 12 shards failed");
     assertAllReadersReleased();
   }
@@ -343,13 +350,13 @@ class SearchCoordinatorTest {
   private SearchResponse openScroll() {
     return cluster
         .getClientNode()
-        .call(
+        .callCoordinator(
             (coordinator, callback) ->
                 coordinator.openScroll(createRequest(0, 25, null), KEEP_ALIVE_NANOS, callback));
   }
 
   private static SearchResponse continueScroll(Node node, ContextId id) {
-    return node.call(
+    return node.callCoordinator(
         (coordinator, callback) -> coordinator.continueScroll(id, KEEP_ALIVE_NANOS, callback));
   }
 }

@@ -77,7 +77,7 @@ final class SimulatedSearchCluster {
 
     Node(String name) {
       machine = simulation.addMachine(name);
-      runtime = machine.start();
+      runtime = machine.startProcess();
       coordinator = new SearchCoordinator(runtime, this, _ -> new Query.MatchAll(), _ -> {});
       new ShardSearchService(runtime, this, this, this, new ShardSearchCounter(), _ -> {});
     }
@@ -87,19 +87,19 @@ final class SimulatedSearchCluster {
       readerReferenceCount++;
       return new ShardReader() {
         @Override
-        public void retain() {
+        public void retainReference() {
           readerReferenceCount++;
         }
 
         @Override
-        public void release() {
+        public void releaseReference() {
           assertThat(--readerReferenceCount).isNotNegative();
         }
       };
     }
 
     @Override
-    public PartialResult search(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+    public PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
         throws IOException {
       searchCount++;
       List<Hits> parts = new ArrayList<>();
@@ -133,7 +133,7 @@ final class SimulatedSearchCluster {
     }
 
     @Override
-    public List<Hit> fetch(SearchJob job, List<Shard> shards, List<Hit> hits) {
+    public List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits) {
       fetchedCount += hits.size();
       return hits.stream()
           .map(
@@ -158,7 +158,7 @@ final class SimulatedSearchCluster {
       runtime
           .getLane(Lane.Kind.DATA)
           .scheduler()
-          .schedule(
+          .scheduleTask(
               timeoutNanos,
               () -> {
                 if (isReadable(shardId)) {
@@ -189,18 +189,18 @@ final class SimulatedSearchCluster {
       callback.onSuccess(state);
     }
 
-    <T> T call(BiConsumer<SearchCoordinator, Callback<T>> action) {
+    <T> T callCoordinator(BiConsumer<SearchCoordinator, Callback<T>> action) {
       return simulation.awaitResult(
           callback ->
               runtime
                   .getLane(Lane.Kind.DATA)
                   .scheduler()
-                  .execute(() -> action.accept(coordinator, callback)),
+                  .executeTask(() -> action.accept(coordinator, callback)),
           Nanos.ofSeconds(300));
     }
 
-    SearchResponse search(SearchRequest request) {
-      return call((target, callback) -> target.search(request, callback));
+    SearchResponse searchShards(SearchRequest request) {
+      return callCoordinator((target, callback) -> target.executeSearch(request, callback));
     }
   }
 
@@ -210,7 +210,7 @@ final class SimulatedSearchCluster {
     for (int i = 0; i <= DATA_NODE_COUNT; i++) {
       Node node = new Node("node-" + i);
       nodes.add(node);
-      apply(
+      applyChange(
           new StateChange.PutNode(
               new NodeInfo(
                   node.runtime.getIdentity(),
@@ -222,7 +222,7 @@ final class SimulatedSearchCluster {
                   true,
                   false)));
     }
-    apply(
+    applyChange(
         new StateChange.PutIndex(
             new IndexMetadata(
                 INDEX,
@@ -242,7 +242,8 @@ final class SimulatedSearchCluster {
                 node.runtime.getIdentity().bootId(),
                 0));
       }
-      apply(new StateChange.PutShard(new ShardId(INDEX, shard), new ShardRouting(1, 1, 1, copies)));
+      applyChange(
+          new StateChange.PutShard(new ShardId(INDEX, shard), new ShardRouting(1, 1, 1, copies)));
     }
   }
 
@@ -256,7 +257,7 @@ final class SimulatedSearchCluster {
 
   void moveShardToClientNode(int shard) {
     NodeIdentity identity = getClientNode().runtime.getIdentity();
-    apply(
+    applyChange(
         new StateChange.PutShard(
             new ShardId(INDEX, shard),
             new ShardRouting(
@@ -264,13 +265,13 @@ final class SimulatedSearchCluster {
   }
 
   void markOffline(Node node) {
-    apply(
+    applyChange(
         new StateChange.PutNode(
             state.getNode(node.runtime.getIdentity().id()).withStatus(false, 1)));
   }
 
   void unassignShard(int shard) {
-    apply(new StateChange.PutShard(new ShardId(INDEX, shard), ShardRouting.UNASSIGNED));
+    applyChange(new StateChange.PutShard(new ShardId(INDEX, shard), ShardRouting.UNASSIGNED));
   }
 
   /** Returns the IDs of a page of the ranking of all shards but {@code failures}. */
@@ -299,9 +300,9 @@ final class SimulatedSearchCluster {
     return hit.shardOrdinal() + "/" + hit.seqNo();
   }
 
-  private void apply(StateChange change) {
+  private void applyChange(StateChange change) {
     StateBuilder builder = new StateBuilder(state);
-    builder.apply(change);
+    builder.applyChange(change);
     state = builder.getState();
   }
 }

@@ -63,8 +63,8 @@ public final class Aggregator implements AutoCloseable {
   }
 
   /** Adds all matches of the current segment, which has columns, as a set without scores. */
-  public void collect(SearchSegment segment, long[] docs) throws IOException {
-    collectors.collectSet(segment, docs, DocBits.count(docs, segment.getWordCount()));
+  public void collectSegment(SearchSegment segment, long[] docs) throws IOException {
+    collectors.collectSet(segment, docs, DocBits.countDocs(docs, segment.getWordCount()));
   }
 
   /** Returns a collector that feeds this aggregator from a search of one shard. */
@@ -84,7 +84,7 @@ public final class Aggregator implements AutoCloseable {
     };
   }
 
-  /** Returns one partial result for each aggregation, for {@link AggregationReducer#merge}. */
+  /** Returns one partial result for each aggregation, for {@link AggregationReducer#mergeParts}. */
   public List<AggregationResult> buildResults() throws IOException {
     flushBatch();
     return collectors.buildResults(0);
@@ -96,7 +96,7 @@ public final class Aggregator implements AutoCloseable {
   }
 
   private void flushBatch() throws IOException {
-    collectors.collect(batch);
+    collectors.collectBatch(batch);
     batch.size = 0;
   }
 
@@ -110,7 +110,7 @@ public final class Aggregator implements AutoCloseable {
 
     @Override
     public void collect(int doc) throws IOException {
-      batch.add(context, doc, 0, scorer == null ? 0 : scorer.score());
+      batch.addDocument(context, doc, 0, scorer == null ? 0 : scorer.score());
       if (batch.size == DocumentBatch.TARGET_SIZE) {
         flushBatch();
       }

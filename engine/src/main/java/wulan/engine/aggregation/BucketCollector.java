@@ -15,7 +15,7 @@ interface BucketCollector {
   void beginSegment(Segment segment) throws IOException;
 
   /** Takes a non-empty batch, which it does not change. */
-  void collect(DocumentBatch batch) throws IOException;
+  void collectBatch(DocumentBatch batch) throws IOException;
 
   /**
    * Takes all matches of the current segment for parent bucket 0, or returns false to get them in

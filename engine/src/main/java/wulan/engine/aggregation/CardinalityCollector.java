@@ -27,7 +27,7 @@ final class CardinalityCollector implements BucketCollector {
   }
 
   @Override
-  public void collect(DocumentBatch batch) throws IOException {
+  public void collectBatch(DocumentBatch batch) throws IOException {
     if (counters.length < batch.bucketCount) {
       counters =
           Arrays.copyOf(

@@ -44,20 +44,20 @@ final class CollectorGroup {
 
   void addDocument(int doc, int bucket, float score) {
     if (!collectors.isEmpty()) {
-      pending.add(context, doc, bucket, score);
+      pending.addDocument(context, doc, bucket, score);
     }
   }
 
   /** Passes the queued documents to the collectors. */
   void flushEntries() throws IOException {
-    collect(pending);
+    collectBatch(pending);
     pending.size = 0;
   }
 
-  void collect(DocumentBatch batch) throws IOException {
+  void collectBatch(DocumentBatch batch) throws IOException {
     if (batch.size > 0) {
       for (BucketCollector collector : collectors) {
-        collector.collect(batch);
+        collector.collectBatch(batch);
       }
     }
   }
@@ -83,7 +83,7 @@ final class CollectorGroup {
       pending.size = size;
       if (size > DocumentBatch.TARGET_SIZE - Long.SIZE || (size > 0 && i == wordCount - 1)) {
         for (BucketCollector collector : remaining) {
-          collector.collect(pending);
+          collector.collectBatch(pending);
         }
         pending.size = 0;
       }

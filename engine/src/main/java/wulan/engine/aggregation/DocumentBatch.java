@@ -25,7 +25,7 @@ final class DocumentBatch {
     }
   }
 
-  void add(AggregationContext context, int doc, int bucket, float score) {
+  void addDocument(AggregationContext context, int doc, int bucket, float score) {
     if (size == docs.length) {
       ensureCapacity(context.reserveCapacity(size, 2L * size + 64, 3 * Integer.BYTES));
     }

@@ -38,7 +38,8 @@ final class FiltersCollector extends FixedBucketsCollector {
       CollectorGroup children) {
     super(context, requests.size() + (hasOtherBucket ? 1 : 0), children);
     context.reserveBytes(requests.size() * 8192L);
-    queries = requests.stream().map(query -> context.compiler.compile(query, nestedPath)).toList();
+    queries =
+        requests.stream().map(query -> context.compiler.compileQuery(query, nestedPath)).toList();
     weights = new Weight[queries.size()];
     filters = new DocumentFilter[queries.size()];
   }
@@ -61,7 +62,7 @@ final class FiltersCollector extends FixedBucketsCollector {
     for (int i = 0; i < plans.size(); i++) {
       System.arraycopy(docs, 0, filteredDocs, 0, wordCount);
       plans.get(i).findMatches(segment.getLeaf().ord, filteredDocs);
-      int count = DocBits.count(filteredDocs, wordCount);
+      int count = DocBits.countDocs(filteredDocs, wordCount);
       counts[i] += count;
       children.collectSet(segment, filteredDocs, count);
     }
@@ -95,7 +96,7 @@ final class FiltersCollector extends FixedBucketsCollector {
       int doc = batch.docs[entry];
       boolean matched = false;
       for (int i = 0; i < filters.length; i++) {
-        if (filters[i].matches(doc)) {
+        if (filters[i].matchesDocument(doc)) {
           matched = true;
           addToBucket(batch, entry, i, doc);
         }

@@ -25,7 +25,7 @@ abstract class FixedBucketsCollector implements BucketCollector {
   abstract void assignBuckets(DocumentBatch batch) throws IOException;
 
   @Override
-  public final void collect(DocumentBatch batch) throws IOException {
+  public final void collectBatch(DocumentBatch batch) throws IOException {
     counts = context.growArray(counts, (long) batch.bucketCount * bucketsPerParent);
     assignBuckets(batch);
     children.flushEntries();

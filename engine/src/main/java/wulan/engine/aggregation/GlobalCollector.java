@@ -55,7 +55,7 @@ final class GlobalCollector implements BucketCollector {
   }
 
   @Override
-  public void collect(DocumentBatch batch) {
+  public void collectBatch(DocumentBatch batch) {
     // The matches of the query do not matter.
   }
 

@@ -53,10 +53,10 @@ final class HistogramCollector implements BucketCollector {
     double hardMin = reader.parseNumber(type.hardBounds().min(), Double.NEGATIVE_INFINITY);
     double hardMax = reader.parseNumber(type.hardBounds().max(), Double.POSITIVE_INFINITY);
     if (hardMin > hardMax || (Double.isFinite(min + max) && min > max)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the [min] of a histogram's bounds must not exceed their [max]");
     } else if (min < hardMin || max > hardMax) {
-      throw WulanException.illegalArgument("[extended_bounds] must be inside [hard_bounds]");
+      throw WulanException.createIllegalArgument("[extended_bounds] must be inside [hard_bounds]");
     }
     // OpenSearch rounds the hard bounds of dates, and excludes the upper one.
     minKey = isDate && Double.isFinite(hardMin) ? rounding.getKey(hardMin) : hardMin;
@@ -70,7 +70,7 @@ final class HistogramCollector implements BucketCollector {
   }
 
   @Override
-  public void collect(DocumentBatch batch) throws IOException {
+  public void collectBatch(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
     double previousKey = Double.NaN;
     for (int i = 0; i < valueCount; i++) {

@@ -46,7 +46,7 @@ record KeywordColumn(
     }
 
     @Override
-    protected KeywordColumn load(SearchSegment segment) throws IOException {
+    protected KeywordColumn loadValue(SearchSegment segment) throws IOException {
       SortedSetDocValues values = DocValues.getSortedSet(segment.getLeaf().reader(), field);
       if (values.getValueCount() > Vocabulary.MAX_SEGMENT_TERM_COUNT) {
         return UNSUITABLE;
@@ -127,7 +127,7 @@ record KeywordColumn(
         int ordinal = (int) values.nextOrd();
         ids[length + i] = (char) termIds[ordinal];
         if (hasSets) {
-          DocBits.add(docSets[ordinal], doc);
+          DocBits.addDoc(docSets[ordinal], doc);
         }
       }
       length += Math.max(1, count);

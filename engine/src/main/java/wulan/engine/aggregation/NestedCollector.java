@@ -30,7 +30,7 @@ final class NestedCollector extends FixedBucketsCollector {
   static void checkNestedPath(AggregationContext context, String path) {
     SchemaField field = context.compiler.getSchema().findField(path);
     if (field != null && field.getType() == FieldType.OBJECT) {
-      throw WulanException.illegalArgument("nested path [" + path + "] is not nested");
+      throw WulanException.createIllegalArgument("nested path [" + path + "] is not nested");
     }
   }
 

@@ -63,7 +63,7 @@ final class RangeCounter {
       if (min[range] <= max[range]) {
         System.arraycopy(docs, 0, rangeDocs, 0, wordCount);
         sorted.retainRange(rangeDocs, wordCount, min[range], max[range]);
-        counts[range] += DocBits.count(rangeDocs, wordCount);
+        counts[range] += DocBits.countDocs(rangeDocs, wordCount);
       }
     }
     return true;

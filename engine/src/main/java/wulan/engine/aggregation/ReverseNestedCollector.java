@@ -26,7 +26,7 @@ final class ReverseNestedCollector extends FixedBucketsCollector {
     super(context, 1, children);
     this.path = path;
     if (nestedPath == null || (path != null && !(nestedPath + ".").startsWith(path + "."))) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "a [reverse_nested] aggregation can only be used inside a [nested] aggregation below its path");
     } else if (path != null) {
       NestedCollector.checkNestedPath(context, path);

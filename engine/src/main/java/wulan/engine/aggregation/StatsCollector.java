@@ -40,7 +40,7 @@ final class StatsCollector implements BucketCollector {
   }
 
   @Override
-  public void collect(DocumentBatch batch) throws IOException {
+  public void collectBatch(DocumentBatch batch) throws IOException {
     long minLength = (long) batch.bucketCount * STRIDE;
     if (state.length < minLength) {
       state = Arrays.copyOf(state, context.reserveCapacity(state.length, minLength, Double.BYTES));

@@ -72,9 +72,9 @@ final class TermPredicate implements LongPredicate {
     if (pattern != null
         && format.kind() != ValueFormat.Kind.STRING
         && format.kind() != ValueFormat.Kind.UNMAPPED) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[include] and [exclude] take regular expressions only on string fields; use an array of values");
     }
-    return pattern == null ? null : Regexps.compile(pattern);
+    return pattern == null ? null : Regexps.compilePattern(pattern);
   }
 }

@@ -63,7 +63,7 @@ final class TermsCollector implements BucketCollector {
   }
 
   @Override
-  public void collect(DocumentBatch batch) throws IOException {
+  public void collectBatch(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
     for (int i = 0; i < valueCount; i++) {
       int entry = reader.entries[i];
@@ -95,14 +95,14 @@ final class TermsCollector implements BucketCollector {
     }
     Selection selection = new Selection();
     for (int ordinal : table.listOrdinals(parent)) {
-      selection.offer(
+      selection.offerCandidate(
           new Candidate(reader.toKey(table.getKey(ordinal)), table.getCount(ordinal), ordinal));
     }
     if (allValues != null && parent != GAP_BUCKET) {
       for (int ordinal : allValues.listOrdinals(0)) {
         long value = allValues.getKey(ordinal);
         if (!table.containsBucket(parent, value) && (filter == null || filter.test(value))) {
-          selection.offer(new Candidate(reader.toKey(value), 0, EMPTY_BUCKET));
+          selection.offerCandidate(new Candidate(reader.toKey(value), 0, EMPTY_BUCKET));
         }
       }
     }
@@ -117,7 +117,7 @@ final class TermsCollector implements BucketCollector {
     private long otherDocCount;
     private long countError;
 
-    void offer(Candidate candidate) {
+    void offerCandidate(Candidate candidate) {
       if (type.requiredKeys().contains(candidate.key())) {
         required.put(candidate.key(), candidate);
       } else if (selected.size() < type.nodeSize()) {

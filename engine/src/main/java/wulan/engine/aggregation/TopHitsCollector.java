@@ -70,7 +70,7 @@ final class TopHitsCollector implements BucketCollector {
   }
 
   @Override
-  public void collect(DocumentBatch batch) throws IOException {
+  public void collectBatch(DocumentBatch batch) throws IOException {
     if (buckets.length < batch.bucketCount) {
       buckets =
           Arrays.copyOf(buckets, context.reserveCapacity(buckets.length, batch.bucketCount, 48));
@@ -118,7 +118,7 @@ final class TopHitsCollector implements BucketCollector {
       }
       parts.add(collector.toHits());
     }
-    bucket.ranked = Hits.merge(parts, request.sort(), request.getLimit());
+    bucket.ranked = Hits.mergeHits(parts, request.sort(), request.getLimit());
     bucket.length = 0;
   }
 

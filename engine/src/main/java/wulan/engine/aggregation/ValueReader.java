@@ -113,7 +113,7 @@ final class ValueReader {
           pattern != null
               ? pattern
               : field == null ? DateFormat.DEFAULT_PATTERN : field.getDateFormat().getPattern();
-      DateFormat.of(pattern);
+      DateFormat.compilePattern(pattern);
       DateMath.parseZone(Objects.requireNonNullElse(source.timeZone(), "Z"));
     } else if (pattern != null && kind != Kind.UNMAPPED) {
       ValueSources.checkDecimalPattern(source.field(), kind, pattern);
@@ -337,7 +337,7 @@ final class ValueReader {
     if (value == null || value instanceof Number) {
       return value == null ? defaultValue : ((Number) value).doubleValue();
     } else if (format.kind() == Kind.DATE) {
-      DateFormat dateFormat = DateFormat.of(requireNonNull(format.pattern()));
+      DateFormat dateFormat = DateFormat.compilePattern(requireNonNull(format.pattern()));
       return (double) context.compiler.parseDate(value, dateFormat, format.timeZone(), false);
     }
     try {
@@ -348,7 +348,7 @@ final class ValueReader {
     } catch (NumberFormatException _) {
       // Reported below.
     }
-    throw WulanException.illegalArgument("failed to parse [" + value + "] as a number");
+    throw WulanException.createIllegalArgument("failed to parse [" + value + "] as a number");
   }
 
   private long convertNumber(long value) {

@@ -34,14 +34,14 @@ final class ValueSources {
     if (field == null
         && (path.matches("_(routing|seq_no|version|source)")
             || (needsNumbers && path.matches("_(id|index)")))) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "aggregations are not supported on field [" + path + "]");
     } else if (field == null || field.getType().isContainer()) {
       return null;
     }
     FieldType type = field.getType();
     if (!field.hasDocValues()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           type == FieldType.TEXT
               ? "Text fields are not optimised for operations that require per-document field data like"
                   + " aggregations and sorting. Use a keyword field instead of ["
@@ -57,7 +57,7 @@ final class ValueSources {
           case HASHES, PRESENCE -> type != FieldType.BINARY;
         };
     if (!isSupported) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Field ["
               + path
               + "] of type ["
@@ -71,12 +71,13 @@ final class ValueSources {
 
   static void checkDecimalPattern(String path, Kind kind, String pattern) {
     if (kind != Kind.LONG && kind != Kind.DOUBLE) {
-      throw WulanException.illegalArgument("Field [" + path + "] does not support custom formats");
+      throw WulanException.createIllegalArgument(
+          "Field [" + path + "] does not support custom formats");
     }
     try {
       new DecimalFormat().applyPattern(pattern);
     } catch (IllegalArgumentException exception) {
-      throw WulanException.illegalArgument("invalid [format]: " + exception.getMessage());
+      throw WulanException.createIllegalArgument("invalid [format]: " + exception.getMessage());
     }
   }
 }

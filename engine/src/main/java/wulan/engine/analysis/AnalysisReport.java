@@ -91,7 +91,7 @@ public final class AnalysisReport {
         | IllegalStateException
         | IndexOutOfBoundsException
         | StackOverflowError exception) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "analyzer [" + analyzer.name() + "] failed: " + exception);
     }
     return response;
@@ -141,7 +141,7 @@ public final class AnalysisReport {
         stream.reset();
         while (stream.incrementToken()) {
           if (tokens.size() == maxTokenCount) {
-            throw WulanException.illegalArgument(
+            throw WulanException.createIllegalArgument(
                 "The number of tokens produced by calling _analyze has exceeded the allowed maximum of ["
                     + maxTokenCount
                     + "]. This limit can be set by changing the ["

@@ -18,7 +18,7 @@ public record AnalysisSettings(
   private static final List<String> KINDS =
       List.of("analyzer", "normalizer", "tokenizer", "filter", "char_filter");
 
-  public static AnalysisSettings of(Settings settings) {
+  public static AnalysisSettings parseSettings(Settings settings) {
     String prefix = IndexSettings.ANALYSIS.key();
     ObjectNode definitions = Json.createObject();
     settings
@@ -28,7 +28,7 @@ public record AnalysisSettings(
               if (key.startsWith(prefix)) {
                 String[] segments = key.substring(prefix.length()).split("\\.", 3);
                 if (segments.length < 3 || !KINDS.contains(segments[0])) {
-                  throw WulanException.illegalArgument(
+                  throw WulanException.createIllegalArgument(
                       "unknown setting ["
                           + key
                           + "]: expected "
@@ -44,8 +44,8 @@ public record AnalysisSettings(
             });
     return new AnalysisSettings(
         definitions,
-        IndexSettings.MAX_NGRAM_DIFFERENCE.get(settings),
-        IndexSettings.MAX_SHINGLE_DIFFERENCE.get(settings));
+        IndexSettings.MAX_NGRAM_DIFFERENCE.getValue(settings),
+        IndexSettings.MAX_SHINGLE_DIFFERENCE.getValue(settings));
   }
 
   /** Returns the definition of a component given inline, by a configured name or by a type name. */

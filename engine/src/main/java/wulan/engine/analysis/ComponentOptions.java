@@ -159,6 +159,6 @@ final class ComponentOptions {
   }
 
   WulanException createError(String problem) {
-    return WulanException.illegalArgument(description + ": " + problem);
+    return WulanException.createIllegalArgument(description + ": " + problem);
   }
 }

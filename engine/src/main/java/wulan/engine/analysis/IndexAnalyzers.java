@@ -120,7 +120,7 @@ public final class IndexAnalyzers {
           default -> {
             Language language = Language.findByName(type);
             if (language == null) {
-              throw WulanException.illegalArgument(
+              throw WulanException.createIllegalArgument(
                   isConfigured(name)
                       ? "Unknown analyzer type [" + type + "] for [" + name + "]"
                       : "failed to find analyzer [" + name + "]");
@@ -176,7 +176,7 @@ public final class IndexAnalyzers {
     JsonNode definition = settings.definitions().path("normalizer").path(name);
     if (definition.isMissingNode()) {
       if (!name.equals("lowercase")) {
-        throw WulanException.illegalArgument("normalizer [" + name + "] not found");
+        throw WulanException.createIllegalArgument("normalizer [" + name + "] not found");
       }
       return createNormalizerChain(
           name, List.of(), List.of(Json.createObject().put("type", "lowercase")));
@@ -203,7 +203,7 @@ public final class IndexAnalyzers {
         .filter(stage -> !stage.normalizing())
         .forEach(
             stage -> {
-              throw WulanException.illegalArgument(
+              throw WulanException.createIllegalArgument(
                   "Custom normalizer [" + name + "] may not use filter [" + stage.name() + "]");
             });
     return normalizer;
@@ -273,7 +273,7 @@ public final class IndexAnalyzers {
           alwaysIndexable ? text -> containsNone(text, triggerCharacters) : _ -> false,
           DEFAULT_POSITION_INCREMENT_GAP);
     } catch (IllegalArgumentException | IOException exception) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "failed to build [" + name + "]: " + exception.getMessage());
     }
   }

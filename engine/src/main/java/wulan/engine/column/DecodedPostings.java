@@ -41,7 +41,7 @@ final class DecodedPostings extends TermPostings {
     }
 
     @Override
-    protected byte[] load(SearchSegment segment) throws IOException {
+    protected byte[] loadValue(SearchSegment segment) throws IOException {
       NumericDocValues norms = segment.getLeaf().reader().getNormValues(field);
       byte[] normByDoc = new byte[segment.getMaxDoc()];
       for (int doc = 0; doc < normByDoc.length; doc++) {
@@ -67,7 +67,7 @@ final class DecodedPostings extends TermPostings {
     }
     docSet = new long[wordCount];
     for (int doc : docs) {
-      DocBits.add(docSet, doc);
+      DocBits.addDoc(docSet, doc);
     }
     positions = impacts.length == 0 ? NO_INTS : new int[wordCount];
     for (int i = 1; i < positions.length; i++) {
@@ -125,7 +125,7 @@ final class DecodedPostings extends TermPostings {
   @Override
   public void retainIn(long[] docs, int wordCount) {
     if (docSet != null) {
-      DocBits.intersect(docs, docSet, wordCount);
+      DocBits.intersectSets(docs, docSet, wordCount);
     } else {
       retainListed(docs, wordCount, positions, 0, docFreq, 1);
     }
@@ -134,11 +134,11 @@ final class DecodedPostings extends TermPostings {
   @Override
   public void addTo(long[] docs, int wordCount) {
     if (docSet != null) {
-      DocBits.unite(docs, docSet, wordCount);
+      DocBits.unionSets(docs, docSet, wordCount);
       return;
     }
     for (int doc : positions) {
-      DocBits.add(docs, doc);
+      DocBits.addDoc(docs, doc);
     }
   }
 
@@ -186,13 +186,13 @@ final class DecodedPostings extends TermPostings {
     int bestCount = 0;
     for (int impact : impacts) {
       int index = 0;
-      while (index < bestCount && !dominates(best[index], impact)) {
+      while (index < bestCount && !dominatesImpact(best[index], impact)) {
         index++;
       }
       if (index == bestCount) {
         int keptCount = 0;
         for (int i = 0; i < bestCount; i++) {
-          if (!dominates(impact, best[i])) {
+          if (!dominatesImpact(impact, best[i])) {
             best[keptCount++] = best[i];
           }
         }
@@ -204,7 +204,7 @@ final class DecodedPostings extends TermPostings {
     return Arrays.copyOf(best, bestCount);
   }
 
-  private static boolean dominates(int impact, int other) {
+  private static boolean dominatesImpact(int impact, int other) {
     return impact >>> 8 >= other >>> 8 && (impact & 0xFF) <= (other & 0xFF);
   }
 }

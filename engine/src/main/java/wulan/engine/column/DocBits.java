@@ -6,19 +6,19 @@ import org.apache.lucene.search.DocIdSetIterator;
 public final class DocBits {
   private DocBits() {}
 
-  public static boolean contains(long[] words, int doc) {
+  public static boolean containsDoc(long[] words, int doc) {
     return (words[doc >> 6] & (1L << doc)) != 0;
   }
 
-  public static void add(long[] words, int doc) {
+  public static void addDoc(long[] words, int doc) {
     words[doc >> 6] |= 1L << doc;
   }
 
-  public static void remove(long[] words, int doc) {
+  public static void removeDoc(long[] words, int doc) {
     words[doc >> 6] &= ~(1L << doc);
   }
 
-  public static int count(long[] words, int wordCount) {
+  public static int countDocs(long[] words, int wordCount) {
     int count = 0;
     for (int i = 0; i < wordCount; i++) {
       count += Long.bitCount(words[i]);
@@ -35,19 +35,19 @@ public final class DocBits {
     return true;
   }
 
-  public static void intersect(long[] target, long[] other, int wordCount) {
+  public static void intersectSets(long[] target, long[] other, int wordCount) {
     for (int i = 0; i < wordCount; i++) {
       target[i] &= other[i];
     }
   }
 
-  public static void unite(long[] target, long[] other, int wordCount) {
+  public static void unionSets(long[] target, long[] other, int wordCount) {
     for (int i = 0; i < wordCount; i++) {
       target[i] |= other[i];
     }
   }
 
-  public static void subtract(long[] target, long[] other, int wordCount) {
+  public static void subtractSet(long[] target, long[] other, int wordCount) {
     for (int i = 0; i < wordCount; i++) {
       target[i] &= ~other[i];
     }

@@ -21,7 +21,7 @@ public final class DocCursor {
   /**
    * With {@code backwards}, the words are read from the last to the first, so IDs do not ascend.
    */
-  public DocCursor reset(long[] newWords, int wordCount, boolean backwards) {
+  public DocCursor resetCursor(long[] newWords, int wordCount, boolean backwards) {
     words = newWords;
     remainingWordCount = wordCount;
     wordIndex = backwards ? wordCount - 1 : 0;

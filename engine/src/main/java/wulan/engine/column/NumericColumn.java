@@ -33,12 +33,13 @@ public record NumericColumn(long[] values, long @Nullable [] presentDocs) {
       if (numbers != null) {
         return new NumericColumn(numbers.valueByDoc(), numbers.presentBits());
       }
-      NumericColumn column = arrays != null ? load(segment) : segment.findValue(this, Long.BYTES);
+      NumericColumn column =
+          arrays != null ? loadValue(segment) : segment.findValue(this, Long.BYTES);
       return column == MULTI_VALUED ? null : column;
     }
 
     @Override
-    protected NumericColumn load(SearchSegment segment) throws IOException {
+    protected NumericColumn loadValue(SearchSegment segment) throws IOException {
       SortedNumericDocValues docValues =
           DocValues.getSortedNumeric(segment.getLeaf().reader(), field);
       long[] values = new long[segment.getMaxDoc()];
@@ -51,7 +52,7 @@ public record NumericColumn(long[] values, long @Nullable [] presentDocs) {
           return MULTI_VALUED;
         }
         values[doc] = docValues.nextValue();
-        DocBits.add(presentDocs, doc);
+        DocBits.addDoc(presentDocs, doc);
         presentCount++;
       }
       return new NumericColumn(values, presentCount == values.length ? null : presentDocs);
@@ -64,13 +65,13 @@ public record NumericColumn(long[] values, long @Nullable [] presentDocs) {
   }
 
   public boolean hasValue(int doc) {
-    return presentDocs == null || DocBits.contains(presentDocs, doc);
+    return presentDocs == null || DocBits.containsDoc(presentDocs, doc);
   }
 
   /** Removes from {@code docs} the documents without a value. */
   public void retainPresent(long[] docs, int wordCount) {
     if (presentDocs != null) {
-      DocBits.intersect(docs, presentDocs, wordCount);
+      DocBits.intersectSets(docs, presentDocs, wordCount);
     }
   }
 }

@@ -64,7 +64,7 @@ public final class SearchSegment {
       System.arraycopy(liveDocs, 0, docs, 0, wordCount);
     }
     if (rootDocs != null) {
-      DocBits.intersect(docs, rootDocs, wordCount);
+      DocBits.intersectSets(docs, rootDocs, wordCount);
     }
     if (wordCount > 0) {
       docs[wordCount - 1] &= -1L >>> -maxDoc;
@@ -74,7 +74,7 @@ public final class SearchSegment {
   /** Returns the value of {@code key}, which is loaded on every call if it cannot be cached. */
   public <T> T getValue(SegmentKey<T> key) throws IOException {
     T value = findValue(key, 0);
-    return value != null ? value : key.load(this);
+    return value != null ? value : key.loadValue(this);
   }
 
   /**
@@ -85,10 +85,10 @@ public final class SearchSegment {
     if (cache == null) {
       return null;
     }
-    T value = cache.find(key);
-    if (value == null && caches.hasRoom((long) bytesPerDoc * maxDoc)) {
-      value = key.load(this);
-      cache.add(key, value);
+    T value = cache.findValue(key);
+    if (value == null && caches.hasCapacity((long) bytesPerDoc * maxDoc)) {
+      value = key.loadValue(this);
+      cache.addValue(key, value);
     }
     return value;
   }

@@ -43,7 +43,7 @@ final class SegmentCache {
   }
 
   @SuppressWarnings("unchecked")
-  <T> @Nullable T find(SegmentKey<T> key) {
+  <T> @Nullable T findValue(SegmentKey<T> key) {
     @Nullable Entry[] entries = table;
     int mask = entries.length - 1;
     for (int slot = key.hash & mask; ; slot = (slot + 1) & mask) {
@@ -59,8 +59,8 @@ final class SegmentCache {
     }
   }
 
-  synchronized <T> void add(SegmentKey<T> key, T value) {
-    if (closed || find(key) != null) {
+  synchronized <T> void addValue(SegmentKey<T> key, T value) {
+    if (closed || findValue(key) != null) {
       return;
     }
     if (2 * ++entryCount > table.length) {

@@ -59,7 +59,7 @@ public final class SegmentCaches {
   /**
    * Returns whether a value of about {@code byteCount} can be added, evicting first if it is time.
    */
-  boolean hasRoom(long byteCount) {
+  boolean hasCapacity(long byteCount) {
     // Sweeps start early, so that the columns of a newly merged segment usually find room.
     if (usedBytes.get() + byteCount < budgetBytes - budgetBytes / 4) {
       return true;

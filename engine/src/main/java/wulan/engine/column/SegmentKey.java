@@ -32,7 +32,7 @@ public abstract class SegmentKey<T> {
   }
 
   /** Returns the value, which is immutable, and shared by all threads if it is cached. */
-  protected abstract T load(SearchSegment segment) throws IOException;
+  protected abstract T loadValue(SearchSegment segment) throws IOException;
 
   protected abstract long computeByteCount(T value);
 }

@@ -33,7 +33,7 @@ final class SharedPostings extends TermPostings {
           docs, wordCount, postings.entries(), postings.start(), postings.end(), postings.stride());
     } else {
       int length = Math.min(wordCount, docSet.length);
-      DocBits.intersect(docs, docSet, length);
+      DocBits.intersectSets(docs, docSet, length);
       Arrays.fill(docs, length, wordCount, 0);
     }
   }
@@ -41,12 +41,12 @@ final class SharedPostings extends TermPostings {
   @Override
   public void addTo(long[] docs, int wordCount) {
     if (postings.docSet() != null) {
-      DocBits.unite(docs, postings.docSet(), Math.min(wordCount, postings.docSet().length));
+      DocBits.unionSets(docs, postings.docSet(), Math.min(wordCount, postings.docSet().length));
       return;
     }
     int[] entries = postings.entries();
     for (int index = postings.start(); index < postings.end(); index += postings.stride()) {
-      DocBits.add(docs, entries[index]);
+      DocBits.addDoc(docs, entries[index]);
     }
   }
 

@@ -45,7 +45,7 @@ public final class SortedColumn {
     }
 
     @Override
-    protected SortedColumn load(SearchSegment segment) throws IOException {
+    protected SortedColumn loadValue(SearchSegment segment) throws IOException {
       return new SortedColumn(
           segment.getValue(columnKey), segment.getMaxDoc(), segment.getWordCount());
     }
@@ -67,7 +67,7 @@ public final class SortedColumn {
       bucketValues[bucket] = values[docs[bucket * bucketSize]];
       long[] prefixSet = prefixSets[bucket].clone();
       for (int rank = bucket * bucketSize; rank < getBucketStart(bucket + 1); rank++) {
-        DocBits.add(prefixSet, docs[rank]);
+        DocBits.addDoc(prefixSet, docs[rank]);
       }
       prefixSets[bucket + 1] = prefixSet;
     }
@@ -118,10 +118,10 @@ public final class SortedColumn {
     int endBucket = Math.ceilDiv(end, bucketSize);
     retainBucketRange(candidates, wordCount, startBucket, endBucket);
     for (int rank = getBucketStart(startBucket); rank < start; rank++) {
-      DocBits.remove(candidates, docs[rank]);
+      DocBits.removeDoc(candidates, docs[rank]);
     }
     for (int rank = getBucketStart(endBucket) - 1; rank >= end; rank--) {
-      DocBits.remove(candidates, docs[rank]);
+      DocBits.removeDoc(candidates, docs[rank]);
     }
   }
 

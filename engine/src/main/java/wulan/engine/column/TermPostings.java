@@ -26,7 +26,7 @@ public abstract sealed class TermPostings permits DecodedPostings, SharedPosting
     }
 
     @Override
-    protected TermPostings load(SearchSegment segment) throws IOException {
+    protected TermPostings loadValue(SearchSegment segment) throws IOException {
       ArrayLeaf arrays = segment.getArrays();
       if (arrays == null) {
         return DecodedPostings.decodeTerm(segment, term, scored);

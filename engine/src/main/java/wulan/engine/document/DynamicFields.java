@@ -27,7 +27,9 @@ import wulan.state.mapping.Mapping;
  */
 final class DynamicFields {
   private static final List<DateFormat> DEFAULT_DATE_FORMATS =
-      List.of(DateFormat.DEFAULT, DateFormat.of("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"));
+      List.of(
+          DateFormat.DEFAULT,
+          DateFormat.compilePattern("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"));
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,18}");
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
@@ -89,7 +91,7 @@ final class DynamicFields {
     }
     ObjectNode patch = Json.createObject();
     patch.putObject("properties").setAll(definitions);
-    MappingLimits.checkLimits(schema.getMapping().merge(patch), schema.getSettings());
+    MappingLimits.checkLimits(schema.getMapping().mergePatch(patch), schema.getSettings());
     return patch;
   }
 
@@ -108,8 +110,10 @@ final class DynamicFields {
       for (DateFormat format :
           root.findParameter("dynamic_date_formats") == null
               ? DEFAULT_DATE_FORMATS
-              : root.getList("dynamic_date_formats").stream().map(DateFormat::of).toList()) {
-        if (format.matches(text)) {
+              : root.getList("dynamic_date_formats").stream()
+                  .map(DateFormat::compilePattern)
+                  .toList()) {
+        if (format.matchesText(text)) {
           return addField(
               parent,
               name,
@@ -141,7 +145,8 @@ final class DynamicFields {
     }
     ObjectNode patch = Json.createObject();
     patch.putObject("properties").set(path, definition);
-    SortedMap<String, FieldMapping> compiled = Mapping.EMPTY.merge(patch).fields().tailMap(path);
+    SortedMap<String, FieldMapping> compiled =
+        Mapping.EMPTY.mergePatch(patch).fields().tailMap(path);
     addedFieldCount += compiled.size();
     MappingLimits.checkFieldCount(
         schema.getMapping().fields().size() + addedFieldCount, schema.getSettings());

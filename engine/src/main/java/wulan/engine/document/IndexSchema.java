@@ -57,7 +57,7 @@ public final class IndexSchema {
       fields.put(definition.path(), field);
     }
     nestedFields = mapping.hasNestedFields();
-    maxNestedObjectCount = IndexSettings.MAX_NESTED_OBJECT_COUNT.get(settings);
+    maxNestedObjectCount = IndexSettings.MAX_NESTED_OBJECT_COUNT.getValue(settings);
     indexSort = IndexSorts.createSort(mapping, settings);
   }
 
@@ -86,7 +86,7 @@ public final class IndexSchema {
    */
   public List<SchemaField> findFields(String pattern) {
     return mapping.fields().keySet().stream()
-        .filter(path -> Wildcards.matches(pattern, path))
+        .filter(path -> Wildcards.matchesPattern(pattern, path))
         .map(path -> requireNonNull(findField(path)))
         .filter(field -> !field.getType().isContainer())
         .distinct()

@@ -24,7 +24,7 @@ public final class IndexSchemas {
   }
 
   IndexAnalyzers getAnalyzers(Settings settings) {
-    return analyzers.get(AnalysisSettings.of(settings));
+    return analyzers.get(AnalysisSettings.parseSettings(settings));
   }
 
   private IndexSchema createSchema(IndexMetadata index) {

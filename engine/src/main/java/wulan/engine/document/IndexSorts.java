@@ -24,7 +24,7 @@ final class IndexSorts {
 
   /** Returns null if the index is unsorted; throws a 400 if the settings are invalid. */
   static @Nullable Sort createSort(Mapping mapping, Settings settings) {
-    List<String> paths = IndexSettings.SORT_FIELDS.get(settings);
+    List<String> paths = IndexSettings.SORT_FIELDS.getValue(settings);
     List<String> orders =
         getChoices(IndexSettings.SORT_ORDERS, settings, paths.size(), "asc", "desc");
     List<String> modes = getChoices(IndexSettings.SORT_MODES, settings, paths.size(), "min", "max");
@@ -34,14 +34,15 @@ final class IndexSorts {
       return null;
     }
     if (mapping.hasNestedFields()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "cannot have nested fields when index sort is activated");
     }
     SortField[] sortFields = new SortField[paths.size()];
     for (int i = 0; i < sortFields.length; i++) {
       FieldMapping field = mapping.getField(paths.get(i));
       if (field == null) {
-        throw WulanException.illegalArgument("unknown index sort field:[" + paths.get(i) + "]");
+        throw WulanException.createIllegalArgument(
+            "unknown index sort field:[" + paths.get(i) + "]");
       }
       boolean descending = !orders.isEmpty() && orders.get(i).equals("desc");
       boolean missingFirst = !missingValues.isEmpty() && missingValues.get(i).equals("_first");
@@ -60,7 +61,7 @@ final class IndexSorts {
     if (!field.hasDocValues()
         || field.type() == FieldType.TEXT
         || field.type() == FieldType.GEO_POINT) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "docvalues not found for index sort field:[" + field.path() + "]");
     }
     SortedNumericSelector.Type selector =
@@ -106,10 +107,10 @@ final class IndexSorts {
   private static List<String> getChoices(
       Setting<List<String>> setting, Settings settings, int fieldCount, String... choices) {
     List<String> values =
-        setting.get(settings).stream().map(value -> value.toLowerCase(Locale.ROOT)).toList();
+        setting.getValue(settings).stream().map(value -> value.toLowerCase(Locale.ROOT)).toList();
     if (!values.isEmpty()
         && (values.size() != fieldCount || !List.of(choices).containsAll(values))) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "["
               + setting.key()
               + "] must have one of "

@@ -35,9 +35,9 @@ final class MappingLimits {
 
   private static void checkLimit(
       String quantity, long value, Setting<Integer> setting, Settings settings) {
-    int limit = setting.get(settings);
+    int limit = setting.getValue(settings);
     if (value > limit) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Limit of "
               + quantity
               + " ["

@@ -15,7 +15,7 @@ final class Numbers {
   static long parseSortableLong(FieldType type, String text, boolean truncate) {
     try {
       if (text.length() > MAX_TEXT_LENGTH) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "a number must have at most "
                 + MAX_TEXT_LENGTH
                 + " characters, but had "
@@ -27,7 +27,7 @@ final class Numbers {
         default -> checkRange(type, parseIntegral(type, text, truncate));
       };
     } catch (NumberFormatException _) {
-      throw WulanException.illegalArgument("For input string: \"" + text + "\"");
+      throw WulanException.createIllegalArgument("For input string: \"" + text + "\"");
     }
   }
 
@@ -53,7 +53,7 @@ final class Numbers {
           default -> value;
         };
     if (!Double.isFinite(rounded)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[" + type.getTypeName() + "] supports only finite values, but got [" + value + "]");
     }
     return type == FieldType.DOUBLE
@@ -69,13 +69,13 @@ final class Numbers {
       throw createRangeError(type, text);
     }
     if (!truncate && value.stripTrailingZeros().scale() > 0) {
-      throw WulanException.illegalArgument("Value [" + text + "] has a decimal part");
+      throw WulanException.createIllegalArgument("Value [" + text + "] has a decimal part");
     }
     return integerDigits <= 0 ? 0 : value.longValue();
   }
 
   private static WulanException createRangeError(FieldType type, String text) {
-    return WulanException.illegalArgument(
+    return WulanException.createIllegalArgument(
         "Value [" + text + "] is out of range for type [" + type.getTypeName() + "]");
   }
 }

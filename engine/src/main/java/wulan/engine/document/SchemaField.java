@@ -81,12 +81,12 @@ public final class SchemaField {
         Objects.requireNonNullElse(
             mapping.findString("dynamic"), parent == null ? "true" : parent.dynamic);
     enabled = mapping.getBoolean("enabled", true);
-    coerce = mapping.getBoolean("coerce", IndexSettings.COERCE.get(settings));
+    coerce = mapping.getBoolean("coerce", IndexSettings.COERCE.getValue(settings));
     boolean text = getType() == FieldType.TEXT;
     ignoreMalformed =
         mapping.getBoolean(
             "ignore_malformed",
-            IndexSettings.IGNORE_MALFORMED.get(settings)
+            IndexSettings.IGNORE_MALFORMED.getValue(settings)
                 && (getType().isNumeric()
                     || getType() == FieldType.DATE
                     || getType() == FieldType.IP
@@ -232,7 +232,7 @@ public final class SchemaField {
             case "true" -> 1;
             case "false" -> 0;
             default ->
-                throw WulanException.illegalArgument(
+                throw WulanException.createIllegalArgument(
                     "Failed to parse value [" + text + "] as only [true] or [false] are allowed.");
           };
       default -> Numbers.parseSortableLong(getType(), text, true);
@@ -277,7 +277,7 @@ public final class SchemaField {
     } catch (IllegalArgumentException _) {
       // Reported below.
     }
-    throw WulanException.illegalArgument("'" + text + "' is not an IP string literal.");
+    throw WulanException.createIllegalArgument("'" + text + "' is not an IP string literal.");
   }
 
   /** Returns the form of RFC 5952, in which the first longest run of zero groups is {@code ::}. */

@@ -26,12 +26,13 @@ public final class SchemaTextAnalyzer implements TextAnalyzer {
         new AnalysisReport(
             schemas.getAnalyzers(settings),
             request,
-            IndexSettings.MAX_ANALYZED_TOKEN_COUNT.get(settings));
+            IndexSettings.MAX_ANALYZED_TOKEN_COUNT.getValue(settings));
     if (request.field() == null) {
       return report.analyzeWithComponents();
     }
     if (index == null) {
-      throw WulanException.illegalArgument("analysis based on a specific field requires an index");
+      throw WulanException.createIllegalArgument(
+          "analysis based on a specific field requires an index");
     }
     SchemaField field = schemas.getSchema(index).findField(request.field());
     if (field == null
@@ -41,7 +42,7 @@ public final class SchemaTextAnalyzer implements TextAnalyzer {
       return report.analyzeWithComponents();
     }
     if (field.getType() != FieldType.TEXT && field.getType() != FieldType.KEYWORD) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Can't process field ["
               + request.field()
               + "], Analysis requests are only supported on tokenized fields");

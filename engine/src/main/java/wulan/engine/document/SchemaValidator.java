@@ -21,7 +21,7 @@ public final class SchemaValidator implements IndexValidator {
   public void validateIndex(IndexMetadata index) {
     int routingShardCount = DocumentRouting.getRoutingShardCount(index);
     if (routingShardCount % index.shardCount() != 0) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[index.number_of_routing_shards] must be a multiple of the "
               + index.shardCount()
               + " shards, but was ["

@@ -20,7 +20,7 @@ public final class SourceFieldReader {
   /** A {@code format} on a field that is not a date is a 400. */
   public SourceFieldReader(IndexSchema schema, SchemaField field, @Nullable String format) {
     if (format != null && field.getType() != FieldType.DATE) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Field ["
               + field.getPath()
               + "] of type ["
@@ -29,7 +29,7 @@ public final class SourceFieldReader {
     }
     this.field = field;
     this.sourcePaths = schema.listSourcePaths(field);
-    this.dateFormat = format == null ? field.getDateFormat() : DateFormat.of(format);
+    this.dateFormat = format == null ? field.getDateFormat() : DateFormat.compilePattern(format);
   }
 
   /** Returns the values in source order, without those that the field did not index. */
@@ -64,7 +64,7 @@ public final class SourceFieldReader {
       case FLOAT, HALF_FLOAT -> values.add((float) field.toDouble(field.toSortableLong(text)));
       case DOUBLE -> values.add(field.toDouble(field.toSortableLong(text)));
       case GEO_POINT -> {
-        GeoPoint point = GeoPoint.parse(value);
+        GeoPoint point = GeoPoint.parsePoint(value);
         values
             .addObject()
             .put("type", "Point")

@@ -39,31 +39,31 @@ final class SourceMerger {
 
   private void mergeObjects(int sourceOffset, int partialOffset) {
     Map<String, Member> updates = new LinkedHashMap<>();
-    for (JsonCursor cursor = new JsonCursor(partial, partialOffset); cursor.advance(); ) {
+    for (JsonCursor cursor = new JsonCursor(partial, partialOffset); cursor.advanceToken(); ) {
       updates.put(
           cursor.getKey(),
           new Member(cursor.getMemberStart(), cursor.getValueStart(), cursor.getValueEnd()));
     }
-    output.append('{');
-    for (JsonCursor cursor = new JsonCursor(source, sourceOffset); cursor.advance(); ) {
+    output.appendJson('{');
+    for (JsonCursor cursor = new JsonCursor(source, sourceOffset); cursor.advanceToken(); ) {
       Member update = updates.isEmpty() ? null : updates.remove(cursor.getKey());
       output.startMember();
       if (update == null) {
-        output.append(source, cursor.getMemberStart(), cursor.getValueEnd());
+        output.appendJson(source, cursor.getMemberStart(), cursor.getValueEnd());
       } else if (cursor.isObjectValue() && partial[update.valueStart()] == '{') {
-        output.append(source, cursor.getMemberStart(), cursor.getValueStart());
+        output.appendJson(source, cursor.getMemberStart(), cursor.getValueStart());
         mergeObjects(cursor.getValueStart(), update.valueStart());
       } else {
         changed = changed || !isEqualValue(cursor.getValueStart(), cursor.getValueEnd(), update);
-        output.append(partial, update.start(), update.end());
+        output.appendJson(partial, update.start(), update.end());
       }
     }
     for (Member addition : updates.values()) {
       changed = true;
       output.startMember();
-      output.append(partial, addition.start(), addition.end());
+      output.appendJson(partial, addition.start(), addition.end());
     }
-    output.append('}');
+    output.appendJson('}');
   }
 
   private boolean isEqualValue(int start, int end, Member update) {
@@ -74,8 +74,8 @@ final class SourceMerger {
         && hasOneSpelling(partial, update.valueStart(), update.end())) {
       return false;
     }
-    return Json.parse(source, start, end - start)
-        .equals(Json.parse(partial, update.valueStart(), update.end() - update.valueStart()));
+    return Json.parseJson(source, start, end - start)
+        .equals(Json.parseJson(partial, update.valueStart(), update.end() - update.valueStart()));
   }
 
   /** Returns true for a literal, an integer, or a string without escapes. */

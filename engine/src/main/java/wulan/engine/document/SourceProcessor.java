@@ -71,7 +71,7 @@ public final class SourceProcessor implements DocumentProcessor {
 
   private static @Nullable Mapping tryMerge(Mapping mapping, JsonNode patch, Settings settings) {
     try {
-      Mapping merged = mapping.merge(patch);
+      Mapping merged = mapping.mergePatch(patch);
       MappingLimits.checkLimits(merged, settings);
       return merged;
     } catch (WulanException _) {

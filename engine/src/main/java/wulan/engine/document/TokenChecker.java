@@ -18,7 +18,7 @@ final class TokenChecker {
 
   static void checkTermLength(SchemaField field, BytesRef term) {
     if (term.length > IndexWriter.MAX_TERM_LENGTH) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Document contains at least one immense term in field=\""
               + field.getPath()
               + "\": a term can have at most "
@@ -41,7 +41,7 @@ final class TokenChecker {
       while (tokens.incrementToken()) {
         positionCount += increment.getPositionIncrement();
         if (positionCount == 0 || offsets.startOffset() < lastStartOffset) {
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "the first position increment must be > 0 and offsets must not go backwards, but startOffset="
                   + offsets.startOffset()
                   + ", lastStartOffset="
@@ -57,7 +57,7 @@ final class TokenChecker {
       tokens.end();
       // The next value of the field starts at the final offset.
       if (offsets.endOffset() < lastStartOffset) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "the final offset " + offsets.endOffset() + " precedes startOffset=" + lastStartOffset);
       }
       return positionCount + increment.getPositionIncrement();
@@ -66,7 +66,7 @@ final class TokenChecker {
         | IllegalStateException
         | IndexOutOfBoundsException
         | StackOverflowError exception) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "analyzer [" + field.getIndexAnalyzer().name() + "] failed: " + exception);
     }
   }

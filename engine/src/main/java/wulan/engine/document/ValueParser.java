@@ -43,7 +43,7 @@ final class ValueParser {
       return;
     }
     if (!token.isScalarValue()) {
-      throw WulanException.illegalArgument("expected a value, but found an object");
+      throw WulanException.createIllegalArgument("expected a value, but found an object");
     }
     switch (field.getType()) {
       case TEXT -> parseText(parser.getText(), field, document);
@@ -70,7 +70,7 @@ final class ValueParser {
       try (JsonParser substitute = Json.MAPPER.createParser(Json.toBytes(field.nullValue))) {
         substitute.nextToken();
         if (field.getType() != FieldType.KEYWORD && substitute.getTextLength() == 0) {
-          throw WulanException.illegalArgument("[null_value] must not be empty");
+          throw WulanException.createIllegalArgument("[null_value] must not be empty");
         }
         parseValue(substitute, field, document);
       }
@@ -88,7 +88,7 @@ final class ValueParser {
                 ? text.length()
                 : TokenChecker.checkTokens(field, text, _ -> {}));
     if (positionCount > IndexWriter.MAX_POSITION) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the text of a document can have at most "
               + IndexWriter.MAX_POSITION
               + " positions, including [position_increment_gap]");
@@ -115,7 +115,7 @@ final class ValueParser {
     try {
       Base64.getDecoder().decode(text.replace("\n", "").replace("\r", ""));
     } catch (IllegalArgumentException exception) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the value is not valid Base64: " + exception.getMessage());
     }
   }
@@ -135,7 +135,7 @@ final class ValueParser {
       return Numbers.checkRange(type, parser.getLongValue());
     }
     if (token == JsonToken.VALUE_STRING && !field.coerce) {
-      throw WulanException.illegalArgument(type.getTypeName() + " value passed as String");
+      throw WulanException.createIllegalArgument(type.getTypeName() + " value passed as String");
     }
     // The text is converted because Jackson's cached number depends on which getter ran first.
     return Numbers.parseSortableLong(type, parser.getText(), field.coerce);
@@ -149,7 +149,7 @@ final class ValueParser {
           parser.currentToken().isScalarValue()
               ? parser.currentToken() == JsonToken.VALUE_STRING
                   ? TextNode.valueOf(parser.getText())
-                  : Json.parse(parser.getText())
+                  : Json.parseJson(parser.getText())
               : SourceJson.readTree(parser);
       parsePointTree(json, field, document);
       return;
@@ -186,7 +186,7 @@ final class ValueParser {
       throws IOException {
     if (json.isNull()) {
       if (field.nullValue != null) {
-        addPoint(GeoPoint.parse(field.nullValue), field, document);
+        addPoint(GeoPoint.parsePoint(field.nullValue), field, document);
       }
     } else if (json.isArray() && !json.path(0).isNumber()) {
       for (JsonNode element : json) {
@@ -194,16 +194,17 @@ final class ValueParser {
       }
     } else {
       addPoint(
-          GeoPoint.parse(json, field.getMapping().getBoolean("ignore_z_value", true)),
+          GeoPoint.parsePoint(json, field.getMapping().getBoolean("ignore_z_value", true)),
           field,
           document);
     }
   }
 
   private static void addPoint(GeoPoint point, SchemaField field, @Nullable Document document) {
-    GeoPoint indexedPoint = field.ignoreMalformed && !point.isInRange() ? point.normalize() : point;
+    GeoPoint indexedPoint =
+        field.ignoreMalformed && !point.isInRange() ? point.normalizePoint() : point;
     if (!indexedPoint.isInRange()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           (Math.abs(point.lat()) <= 90
                   ? "illegal longitude value [" + point.lon()
                   : "illegal latitude value [" + point.lat())

@@ -32,10 +32,10 @@ public final class Highlighter {
       QueryCompiler compiler,
       @Nullable String nestedPath) {
     IndexSchema schema = compiler.getSchema();
-    Query compiled = compiler.compile(query, nestedPath);
+    Query compiled = compiler.compileQuery(query, nestedPath);
     for (Highlight.Field options : highlight.fields()) {
       Query fieldQuery =
-          options.query() == null ? compiled : compiler.compile(options.query(), nestedPath);
+          options.query() == null ? compiled : compiler.compileQuery(options.query(), nestedPath);
       for (SchemaField field : schema.findFields(options.pattern())) {
         if (field.getType() == FieldType.TEXT || field.getType() == FieldType.KEYWORD) {
           String name =
@@ -47,7 +47,7 @@ public final class Highlighter {
   }
 
   /** Returns the fragments of each field that has any. */
-  public Map<String, List<String>> highlight(JsonNode source) {
+  public Map<String, List<String>> highlightFields(JsonNode source) {
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
     highlightersByField.forEach(
         (name, highlighter) -> {
@@ -78,7 +78,7 @@ public final class Highlighter {
         }
       }
       if (options.maxAnalyzerOffset() == null && length > MAX_ANALYZED_LENGTH) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "The length of field ["
                 + field.getPath()
                 + "] exceeds ["

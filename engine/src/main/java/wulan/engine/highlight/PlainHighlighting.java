@@ -89,7 +89,7 @@ final class PlainHighlighting {
           .map(TextFragment::toString)
           .toList();
     } catch (InvalidTokenOffsetsException exception) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the [plain] highlighter cannot use the token offsets of field ["
               + path
               + "]: "

@@ -67,7 +67,7 @@ final class BooleanFilter extends Matcher {
     }
     if (prohibited.length > 0) {
       long[] excluded = findUnion(prohibited, context, docs);
-      DocBits.subtract(docs, excluded, wordCount);
+      DocBits.subtractSet(docs, excluded, wordCount);
       context.workspace.returnDocSet(excluded);
     }
     if (minimumMatchCount > 1) {
@@ -75,7 +75,7 @@ final class BooleanFilter extends Matcher {
     } else if (minimumMatchCount == 1 || optional.length > 0) {
       long[] union = findUnion(optional, context, docs);
       if (minimumMatchCount == 1) {
-        DocBits.intersect(docs, union, wordCount);
+        DocBits.intersectSets(docs, union, wordCount);
       }
       context.workspace.returnDocSet(union);
     }
@@ -98,9 +98,9 @@ final class BooleanFilter extends Matcher {
     int wordCount = context.wordCount;
     // At index k, the documents that have matched more than k clauses.
     long[][] levels = new long[minimumMatchCount][];
-    Arrays.setAll(levels, _ -> workspace.borrowEmptyDocSet(wordCount));
+    Arrays.setAll(levels, _ -> workspace.acquireEmptyDocSet(wordCount));
     for (Matcher matcher : optional) {
-      long[] matches = workspace.borrowCopy(docs, wordCount);
+      long[] matches = workspace.acquireCopy(docs, wordCount);
       matcher.retainMatches(context, matches);
       for (int k = minimumMatchCount - 1; k > 0; k--) {
         long[] level = levels[k];
@@ -109,16 +109,16 @@ final class BooleanFilter extends Matcher {
           level[i] |= previousLevel[i] & matches[i];
         }
       }
-      DocBits.unite(levels[0], matches, wordCount);
+      DocBits.unionSets(levels[0], matches, wordCount);
       workspace.returnDocSet(matches);
     }
-    DocBits.intersect(docs, levels[minimumMatchCount - 1], wordCount);
+    DocBits.intersectSets(docs, levels[minimumMatchCount - 1], wordCount);
     Arrays.stream(levels).forEach(workspace::returnDocSet);
   }
 
   private static long[] findUnion(Matcher[] matchers, PlanContext context, long[] candidates)
       throws IOException {
-    long[] union = context.workspace.borrowEmptyDocSet(context.wordCount);
+    long[] union = context.workspace.acquireEmptyDocSet(context.wordCount);
     for (Matcher matcher : matchers) {
       matcher.addMatches(context, candidates, union);
     }

@@ -28,8 +28,8 @@ final class BooleanScorer extends CompositeScorer {
       List<Matcher> prohibited) {
     super(
         new BooleanFilter(
-            concatenate(required, filters), optional, minimumMatchCount, prohibited, true),
-        concatenate(required, optional));
+            concatenateLists(required, filters), optional, minimumMatchCount, prohibited, true),
+        concatenateLists(required, optional));
     this.required = required;
     this.optional = optional;
     this.minimumMatchCount = minimumMatchCount;
@@ -75,7 +75,7 @@ final class BooleanScorer extends CompositeScorer {
 
   @Override
   void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
-    Workspace.ScoreBuffers buffers = context.workspace.borrowScoreBuffers();
+    Workspace.ScoreBuffers buffers = context.workspace.acquireScoreBuffers();
     double[] sums = buffers.sums;
     if (pureDisjunction) {
       // The sign bit of the sum tells whether any clause has matched, since -0 + 0 is 0.
@@ -90,7 +90,7 @@ final class BooleanScorer extends CompositeScorer {
       }
       sumScores(optional, context, docs, count, buffers);
       for (int i = 0; i < count; i++) {
-        scores[i] = DocBits.contains(matches, docs[i]) ? scores[i] + (float) sums[i] : NO_MATCH;
+        scores[i] = DocBits.containsDoc(matches, docs[i]) ? scores[i] + (float) sums[i] : NO_MATCH;
       }
     }
     context.workspace.returnScoreBuffers(buffers);
@@ -116,7 +116,7 @@ final class BooleanScorer extends CompositeScorer {
     }
   }
 
-  private static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
+  private static <T> List<T> concatenateLists(List<? extends T> first, List<? extends T> second) {
     List<T> all = new ArrayList<>(first);
     all.addAll(second);
     return all;

@@ -47,7 +47,7 @@ final class BoxFilter extends ColumnFilter {
             || latitude > maxLatitude
             || longitude < minLongitude
             || longitude > maxLongitude) {
-          DocBits.remove(docs, cursor.docs[i]);
+          DocBits.removeDoc(docs, cursor.docs[i]);
         }
       }
     }

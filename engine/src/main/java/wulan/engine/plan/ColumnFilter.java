@@ -45,7 +45,7 @@ abstract class ColumnFilter extends Matcher {
     boolean paysOff =
         context.segment.getMaxDoc() >= SortedColumn.MIN_DOC_COUNT
             && SortedColumn.isFasterThanScan(
-                DocBits.count(docs, context.wordCount), context.wordCount);
+                DocBits.countDocs(docs, context.wordCount), context.wordCount);
     return paysOff ? sortedKey.findColumn(context.segment) : null;
   }
 }

@@ -42,7 +42,7 @@ final class ConstantScorer extends ScoringMatcher.Leaf {
 
   @Override
   void retainKnownMatches(PlanContext context, long[] docs) {
-    DocBits.intersect(docs, matches, context.wordCount);
+    DocBits.intersectSets(docs, matches, context.wordCount);
   }
 
   @Override
@@ -53,7 +53,7 @@ final class ConstantScorer extends ScoringMatcher.Leaf {
   @Override
   void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
     for (int i = 0; i < count; i++) {
-      scores[i] = DocBits.contains(matches, docs[i]) ? score : NO_MATCH;
+      scores[i] = DocBits.containsDoc(matches, docs[i]) ? score : NO_MATCH;
     }
   }
 }

@@ -36,7 +36,7 @@ final class DisjunctionMaxScorer extends CompositeScorer {
 
   @Override
   void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
-    Workspace.ScoreBuffers buffers = context.workspace.borrowScoreBuffers();
+    Workspace.ScoreBuffers buffers = context.workspace.acquireScoreBuffers();
     float[] clauseScores = buffers.scores;
     double[] otherSums = buffers.sums;
     Arrays.fill(scores, 0, count, NO_MATCH);

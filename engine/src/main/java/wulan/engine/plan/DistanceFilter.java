@@ -49,7 +49,7 @@ final class DistanceFilter extends ColumnFilter {
         long point = cursor.values[i];
         if (bounds.computeLowerBound(point) > outerLimit
             || (bounds.computeUpperBound(point) >= innerLimit && !isWithinCircle(point))) {
-          DocBits.remove(docs, cursor.docs[i]);
+          DocBits.removeDoc(docs, cursor.docs[i]);
         }
       }
     }

@@ -21,7 +21,7 @@ final class ExistsFilter extends Matcher {
     key =
         new SegmentKey<>('e', query.getField()) {
           @Override
-          protected long[] load(SearchSegment segment) throws IOException {
+          protected long[] loadValue(SearchSegment segment) throws IOException {
             LeafReader reader = segment.getLeaf().reader();
             FixedBitSet docs = new FixedBitSet(segment.getMaxDoc());
             // Not rewritten: a rewrite could use the deletions, and the set outlives them.
@@ -58,7 +58,7 @@ final class ExistsFilter extends Matcher {
     if (presentDocs == null) {
       fallback.retainMatches(context, docs);
     } else {
-      DocBits.intersect(docs, presentDocs, context.wordCount);
+      DocBits.intersectSets(docs, presentDocs, context.wordCount);
     }
   }
 }

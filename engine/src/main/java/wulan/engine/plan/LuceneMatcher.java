@@ -44,7 +44,7 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
   @Override
   void retainMatches(PlanContext context, long[] docs) throws IOException {
     matchCount = 0;
-    int candidateCount = DocBits.count(docs, context.wordCount);
+    int candidateCount = DocBits.countDocs(docs, context.wordCount);
     if (candidateCount == 0) {
       return;
     }
@@ -57,7 +57,7 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
               : searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1);
     }
     ScorerSupplier supplier = weight.scorerSupplier(context.segment.getLeaf());
-    long[] matches = context.workspace.borrowEmptyDocSet(context.wordCount);
+    long[] matches = context.workspace.acquireEmptyDocSet(context.wordCount);
     if (supplier != null) {
       findMatches(supplier.get(candidateCount), docs, context.wordCount, matches);
     }
@@ -76,7 +76,7 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
       if (found == DocIdSetIterator.NO_MORE_DOCS) {
         return;
       } else if (found == doc && (twoPhase == null || twoPhase.matches())) {
-        DocBits.add(matches, doc);
+        DocBits.addDoc(matches, doc);
         if (scored) {
           matchedDocs = ArrayUtil.grow(matchedDocs, matchCount + 1);
           matchedScores = ArrayUtil.grow(matchedScores, matchCount + 1);
@@ -90,11 +90,11 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
 
   @Override
   void retainKnownMatches(PlanContext context, long[] docs) {
-    long[] matches = context.workspace.borrowEmptyDocSet(context.wordCount);
+    long[] matches = context.workspace.acquireEmptyDocSet(context.wordCount);
     for (int i = 0; i < matchCount; i++) {
-      DocBits.add(matches, matchedDocs[i]);
+      DocBits.addDoc(matches, matchedDocs[i]);
     }
-    DocBits.intersect(docs, matches, context.wordCount);
+    DocBits.intersectSets(docs, matches, context.wordCount);
     context.workspace.returnDocSet(matches);
   }
 

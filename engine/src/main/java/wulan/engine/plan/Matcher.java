@@ -27,9 +27,9 @@ abstract class Matcher {
 
   /** Adds to {@code result} the matches among {@code candidates}, and possibly other matches. */
   void addMatches(PlanContext context, long[] candidates, long[] result) throws IOException {
-    long[] matches = context.workspace.borrowCopy(candidates, context.wordCount);
+    long[] matches = context.workspace.acquireCopy(candidates, context.wordCount);
     retainMatches(context, matches);
-    DocBits.unite(result, matches, context.wordCount);
+    DocBits.unionSets(result, matches, context.wordCount);
     context.workspace.returnDocSet(matches);
   }
 

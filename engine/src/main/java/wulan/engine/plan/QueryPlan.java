@@ -112,10 +112,10 @@ public final class QueryPlan {
         scoreAll(rootScorer, docs, collector);
         return;
       }
-      long[] leafDocs = context.workspace.borrowCopy(docs, context.wordCount);
+      long[] leafDocs = context.workspace.acquireCopy(docs, context.wordCount);
       leaf.retainKnownMatches(context, leafDocs);
       remainingCount -= scoreAll(rootScorer, leafDocs, collector);
-      DocBits.subtract(docs, leafDocs, context.wordCount);
+      DocBits.subtractSet(docs, leafDocs, context.wordCount);
       context.workspace.returnDocSet(leafDocs);
       leaf.maxScore = ScoringMatcher.NO_MATCH;
     }
@@ -135,7 +135,7 @@ public final class QueryPlan {
   private int scoreAll(ScoringMatcher rootScorer, long[] docs, ScoreCollector collector)
       throws IOException {
     DocCursor cursor = context.workspace.openCursor(docs, context.wordCount, false);
-    Workspace.ScoreBuffers buffers = context.workspace.borrowScoreBuffers();
+    Workspace.ScoreBuffers buffers = context.workspace.acquireScoreBuffers();
     int totalCount = 0;
     for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
       rootScorer.computeScores(context, cursor.docs, count, buffers.scores);

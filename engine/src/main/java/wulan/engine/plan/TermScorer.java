@@ -56,7 +56,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
             : global
                 .terms()
                 .get(
-                    ScoreStatistics.FieldTerm.of(
+                    ScoreStatistics.FieldTerm.createTerm(
                         term.field(),
                         term.bytes().bytes,
                         term.bytes().offset,

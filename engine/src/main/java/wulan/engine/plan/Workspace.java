@@ -29,21 +29,21 @@ public final class Workspace {
   /**
    * Returns at least {@code wordCount} words with arbitrary content. Returning them is optional.
    */
-  public long[] borrowDocSet(int wordCount) {
+  public long[] acquireDocSet(int wordCount) {
     long[] words = freeDocSets.poll();
     return words != null && words.length >= wordCount
         ? words
         : new long[ArrayUtil.oversize(wordCount, Long.BYTES)];
   }
 
-  public long[] borrowCopy(long[] docs, int wordCount) {
-    long[] words = borrowDocSet(wordCount);
+  public long[] acquireCopy(long[] docs, int wordCount) {
+    long[] words = acquireDocSet(wordCount);
     System.arraycopy(docs, 0, words, 0, wordCount);
     return words;
   }
 
-  long[] borrowEmptyDocSet(int wordCount) {
-    long[] words = borrowDocSet(wordCount);
+  long[] acquireEmptyDocSet(int wordCount) {
+    long[] words = acquireDocSet(wordCount);
     Arrays.fill(words, 0, wordCount, 0);
     return words;
   }
@@ -52,7 +52,7 @@ public final class Workspace {
     freeDocSets.push(words);
   }
 
-  ScoreBuffers borrowScoreBuffers() {
+  ScoreBuffers acquireScoreBuffers() {
     ScoreBuffers buffers = freeScoreBuffers.poll();
     return buffers != null ? buffers : new ScoreBuffers();
   }
@@ -63,6 +63,6 @@ public final class Workspace {
 
   /** Returns the thread's one cursor, which the next call resets. */
   public DocCursor openCursor(long[] docs, int wordCount, boolean backwards) {
-    return cursor.reset(docs, wordCount, backwards);
+    return cursor.resetCursor(docs, wordCount, backwards);
   }
 }

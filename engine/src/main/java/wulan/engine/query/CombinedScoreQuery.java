@@ -186,7 +186,7 @@ public final class CombinedScoreQuery extends Query {
         score =
             values.length == 0 ? scorer.score() : combineScores(scorer.score(), computeFactor(doc));
         if (!(score >= 0) || Float.isInfinite(score)) {
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "function score query returned an invalid score: " + score);
         }
       }
@@ -213,7 +213,7 @@ public final class CombinedScoreQuery extends Query {
       for (int i = 0;
           i < values.length && (isFirst || scoreMode != ScoreFunction.ScoreMode.FIRST);
           i++) {
-        if (filters[i] == null || filters[i].matches(doc)) {
+        if (filters[i] == null || filters[i].matchesDocument(doc)) {
           float weight = functions.get(i).weight();
           double value = values[i].computeValue(doc) * weight;
           weightSum += weight;

@@ -102,26 +102,28 @@ final class Compilation {
     }
   }
 
-  Query compile(wulan.api.query.Query query) {
+  Query compileQuery(wulan.api.query.Query query) {
     return switch (query) {
       case MatchAll _ -> MATCH_ALL;
       case MatchNone _ -> MATCH_NONE;
-      case Boosted boosted -> applyBoost(compile(boosted.query()), boosted.boost());
+      case Boosted boosted -> applyBoost(compileQuery(boosted.query()), boosted.boost());
       case Named named -> {
-        Query compiled = compile(named.query());
+        Query compiled = compileQuery(named.query());
         namedQueries.put(named.name(), compiled);
         yield compiled;
       }
       case Bool bool -> compileBool(bool);
-      case ConstantScore constant -> new ConstantScoreQuery(compile(constant.filter()));
+      case ConstantScore constant -> new ConstantScoreQuery(compileQuery(constant.filter()));
       case DisMax disMax ->
           new DisjunctionMaxQuery(
-              disMax.queries().stream().map(this::compile).toList(), disMax.tieBreaker());
+              disMax.queries().stream().map(this::compileQuery).toList(), disMax.tieBreaker());
       case Boosting boosting ->
           FunctionScoreQuery.boostByQuery(
-              compile(boosting.positive()), compile(boosting.negative()), boosting.negativeBoost());
+              compileQuery(boosting.positive()),
+              compileQuery(boosting.negative()),
+              boosting.negativeBoost());
       case Nested nested -> compileNested(nested);
-      case FunctionScore functionScore -> ScoreFunctions.compile(this, functionScore);
+      case FunctionScore functionScore -> ScoreFunctions.compileQuery(this, functionScore);
       case Term term -> compileTerm(term);
       case Terms terms -> compileTerms(terms.field(), terms.values());
       case Ids ids -> compileTerms(MetaFields.ID, ids.ids());
@@ -146,9 +148,9 @@ final class Compilation {
               fuzzy.field(),
               field -> patterns.createFuzzyQuery(field, fuzzy.value(), fuzzy.fuzziness()));
       case Match match -> compileMatch(match);
-      case MultiMatch match -> new MultiFieldMatch(this, match).compile();
-      case QueryString queryString -> new QueryStringCompiler(this, queryString).compile();
-      case SimpleQueryString simple -> new SimpleQueryStringCompiler(this, simple).compile();
+      case MultiMatch match -> new MultiFieldMatch(this, match).compileQuery();
+      case QueryString queryString -> new QueryStringCompiler(this, queryString).compileQuery();
+      case SimpleQueryString simple -> new SimpleQueryStringCompiler(this, simple).compileQuery();
       case GeoDistance geo -> compileDistance(geo);
       case GeoBoundingBox box -> compileBox(box);
     };
@@ -158,7 +160,8 @@ final class Compilation {
   @Nullable SchemaField findLeafField(String path) {
     SchemaField field = schema.findField(path);
     if (field == null && MetaFieldQueries.isMetaField(path)) {
-      throw WulanException.illegalArgument("this query is not supported on field [" + path + "]");
+      throw WulanException.createIllegalArgument(
+          "this query is not supported on field [" + path + "]");
     }
     return field == null || field.getType().isContainer() ? null : field;
   }
@@ -197,9 +200,9 @@ final class Compilation {
   }
 
   Query compileTerms(String path, List<?> terms) {
-    int maxTermCount = IndexSettings.MAX_TERMS_COUNT.get(schema.getSettings());
+    int maxTermCount = IndexSettings.MAX_TERMS_COUNT.getValue(schema.getSettings());
     if (terms.size() > maxTermCount) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "The number of terms ["
               + terms.size()
               + "] used in the Terms Query request has exceeded the allowed maximum of ["
@@ -229,19 +232,19 @@ final class Compilation {
     if (query == null) {
       return options.matchesAllWithoutTerms() ? MATCH_ALL : MATCH_NONE;
     }
-    return MinimumShouldMatch.apply(query, options.minimumShouldMatch());
+    return MinimumShouldMatch.applyMinimum(query, options.minimumShouldMatch());
   }
 
   private Query compileBool(Bool bool) {
     BooleanQuery.Builder builder = new BooleanQuery.Builder();
-    bool.must().forEach(clause -> builder.add(compile(clause), Occur.MUST));
-    bool.mustNot().forEach(clause -> builder.add(compile(clause), Occur.MUST_NOT));
-    bool.should().forEach(clause -> builder.add(compile(clause), Occur.SHOULD));
-    bool.filter().forEach(clause -> builder.add(compile(clause), Occur.FILTER));
+    bool.must().forEach(clause -> builder.add(compileQuery(clause), Occur.MUST));
+    bool.mustNot().forEach(clause -> builder.add(compileQuery(clause), Occur.MUST_NOT));
+    bool.should().forEach(clause -> builder.add(compileQuery(clause), Occur.SHOULD));
+    bool.filter().forEach(clause -> builder.add(compileQuery(clause), Occur.FILTER));
     BooleanQuery query = builder.build();
     return query.clauses().isEmpty()
         ? MATCH_ALL
-        : fixPureNegative(MinimumShouldMatch.apply(query, bool.minimumShouldMatch()));
+        : fixPureNegative(MinimumShouldMatch.applyMinimum(query, bool.minimumShouldMatch()));
   }
 
   private Query compileNested(Nested nested) {
@@ -250,7 +253,7 @@ final class Compilation {
     if (field == null && nested.ignoreUnmapped()) {
       return MATCH_NONE;
     } else if (field == null || field.getType() != FieldType.NESTED) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[nested] failed to find nested object under path [" + path + "]");
     }
     String parentPath = nestedPath;
@@ -261,7 +264,7 @@ final class Compilation {
       innerHitsQueries.add(nested);
     }
     nestedPath = path;
-    Query childQuery = NestedDocuments.restrictToLevel(compile(nested.query()), path);
+    Query childQuery = NestedDocuments.restrictToLevel(compileQuery(nested.query()), path);
     nestedPath = parentPath;
     ScoreMode scoreMode =
         switch (nested.scoreMode()) {
@@ -322,7 +325,7 @@ final class Compilation {
     if (field == null && ignoreUnmapped) {
       return MATCH_NONE;
     } else if (field == null || field.getType() != FieldType.GEO_POINT) {
-      throw WulanException.illegalArgument("failed to find geo_point field [" + path + "]");
+      throw WulanException.createIllegalArgument("failed to find geo_point field [" + path + "]");
     }
     ValueQueries.checkSearchable(field);
     String name = field.getPath();

@@ -31,7 +31,7 @@ public final class DocumentFilter {
     }
   }
 
-  public boolean matches(int doc) throws IOException {
+  public boolean matchesDocument(int doc) throws IOException {
     if (doc != lastDoc) {
       lastDoc = doc;
       int current =

@@ -81,7 +81,7 @@ class FieldMatch extends QueryBuilder {
     }
     lastPhraseTermIsPrefix = type == MatchType.PHRASE_PREFIX;
     if (lastPhraseTermIsPrefix && field.getType() != FieldType.TEXT) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Can only use phrase prefix queries on text fields - not on ["
               + path
               + "] which is of type ["

@@ -31,7 +31,7 @@ final class MetaFieldQueries {
       boolean matches = values.stream().map(Object::toString).anyMatch(compiler::matchesIndex);
       return matches ? Compilation.MATCH_ALL : Compilation.MATCH_NONE;
     } else if (!path.equals(MetaFields.ID) && !path.equals(MetaFields.ROUTING)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "term queries are not supported on field [" + path + "]");
     }
     return new TermInSetQuery(
@@ -41,7 +41,8 @@ final class MetaFieldQueries {
   static Query createExistsQuery(String path) {
     return switch (path) {
       case MetaFields.ROUTING -> new TermRangeQuery(path, null, null, true, true);
-      case "_source" -> throw WulanException.illegalArgument("The _source field is not searchable");
+      case "_source" ->
+          throw WulanException.createIllegalArgument("The _source field is not searchable");
       default -> Compilation.MATCH_ALL;
     };
   }

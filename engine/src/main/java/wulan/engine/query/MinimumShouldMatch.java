@@ -11,7 +11,7 @@ final class MinimumShouldMatch {
   private MinimumShouldMatch() {}
 
   /** Returns {@code query} with the requirement if it is a boolean query, and unchanged if not. */
-  static Query apply(Query query, @Nullable String specification) {
+  static Query applyMinimum(Query query, @Nullable String specification) {
     if (specification == null || !(query instanceof BooleanQuery bool)) {
       return query;
     }
@@ -21,7 +21,7 @@ final class MinimumShouldMatch {
     try {
       requiredCount = computeRequiredCount(specification.strip(), optionalCount);
     } catch (NumberFormatException _) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "failed to parse [minimum_should_match] with value [" + specification + "]");
     }
     return requiredCount <= 0

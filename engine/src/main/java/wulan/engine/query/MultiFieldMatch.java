@@ -36,7 +36,7 @@ final class MultiFieldMatch {
         Objects.requireNonNullElse(match.options().lenient(), defaultPatterns.containsKey("*"));
   }
 
-  Query compile() {
+  Query compileQuery() {
     MatchOptions options = match.options();
     List<BoostedField> fields = resolveFields(null, null);
     Query query =
@@ -95,7 +95,7 @@ final class MultiFieldMatch {
               : new CrossFieldMatch(compilation, group, options, lenient, tieBreaker);
       Query query = fieldMatch.findQuery(type.matchType, text, options.slop());
       if (query != null) {
-        query = MinimumShouldMatch.apply(query, minimumShouldMatch);
+        query = MinimumShouldMatch.applyMinimum(query, minimumShouldMatch);
         disjuncts.add(
             group.size() == 1 ? Compilation.applyBoost(query, group.getFirst().boost()) : query);
       } else if (options.matchesAllWithoutTerms()) {
@@ -159,7 +159,7 @@ final class MultiFieldMatch {
 
   private static Map<String, Float> readDefaultFields(IndexSchema schema) {
     Map<String, Float> boosts = new LinkedHashMap<>();
-    for (String entry : IndexSettings.DEFAULT_FIELD.get(schema.getSettings())) {
+    for (String entry : IndexSettings.DEFAULT_FIELD.getValue(schema.getSettings())) {
       String[] parts = entry.split("\\^", 2);
       boosts.put(parts[0], parts.length == 1 ? 1 : Float.parseFloat(parts[1]));
     }

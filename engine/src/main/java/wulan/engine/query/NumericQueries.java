@@ -142,7 +142,7 @@ public final class NumericQueries {
     long limit = type == FieldType.LONG ? Long.MAX_VALUE : Integer.MAX_VALUE;
     if (number.compareTo(BigDecimal.valueOf(limit)) > 0
         || number.compareTo(BigDecimal.valueOf(-limit - 1)) < 0) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Value [" + text + "] is out of range for type [" + type.getTypeName() + "]");
     } else if (number.abs().compareTo(BigDecimal.ONE) < 0) {
       // Rounding a number such as 1e-999999999 would compute a huge power of ten.
@@ -162,7 +162,7 @@ public final class NumericQueries {
     } catch (NumberFormatException _) {
       // Reported below.
     }
-    throw WulanException.illegalArgument("For input string: \"" + text + "\"");
+    throw WulanException.createIllegalArgument("For input string: \"" + text + "\"");
   }
 
   private static boolean hasLongPoints(SchemaField field) {

@@ -47,7 +47,7 @@ final class PatternQueries {
 
   static void checkLength(int length) {
     if (length > MAX_PATTERN_LENGTH) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "The length of the pattern ["
               + length
               + "] has exceeded the allowed maximum of ["
@@ -63,14 +63,14 @@ final class PatternQueries {
   Query createFuzzyQuery(SchemaField field, String value, Fuzziness fuzziness) {
     checkType(field, "fuzzy");
     if (value.length() > MAX_FUZZY_LENGTH) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "a fuzzy term must have at most "
               + MAX_FUZZY_LENGTH
               + " characters, but had "
               + value.length());
     }
     if (fuzzyCost.addAndGet((long) value.length() * value.length()) > MAX_FUZZY_COST) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the fuzzy terms are too complex: the squares of their lengths exceed "
               + MAX_FUZZY_COST
               + " in total");
@@ -139,7 +139,7 @@ final class PatternQueries {
     checkType(field, "regexp");
     String pattern = field.toTerm(regexp.pattern()).utf8ToString();
     Automaton automaton =
-        Regexps.compile(
+        Regexps.compilePattern(
             pattern, regexp.flags(), regexp.caseInsensitive(), regexp.maxDeterminizedStates());
     return createAutomatonQuery(field, pattern, automaton, regexp.rewrite());
   }
@@ -159,7 +159,7 @@ final class PatternQueries {
           });
     }
     Automaton automaton =
-        Regexps.determinize(
+        Regexps.determinizeAutomaton(
             Operations.concatenate(parts), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
     return createAutomatonQuery(field, pattern, automaton, rewrite);
   }
@@ -173,7 +173,7 @@ final class PatternQueries {
 
   private Query countBytes(AutomatonQuery query) {
     if (automatonBytes.addAndGet(query.ramBytesUsed()) > MAX_AUTOMATON_BYTES) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the query's patterns are too complex: they need more than "
               + MAX_AUTOMATON_BYTES
               + " bytes");
@@ -187,7 +187,7 @@ final class PatternQueries {
 
   private static void checkType(SchemaField field, String queryType) {
     if (!supportsPatterns(field)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Can only use "
               + queryType
               + " queries on keyword and text fields - not on ["
@@ -211,7 +211,8 @@ final class PatternQueries {
       default -> {
         Matcher topTerms = TOP_TERMS.matcher(name);
         if (!topTerms.matches()) {
-          throw WulanException.illegalArgument("Failed to parse rewrite_method [" + name + "]");
+          throw WulanException.createIllegalArgument(
+              "Failed to parse rewrite_method [" + name + "]");
         }
         int size =
             Math.clamp(Integer.parseInt(topTerms.group(2)), 1, IndexSearcher.getMaxClauseCount());

@@ -145,7 +145,7 @@ final class Phrases {
 
   private static void checkPositions(SchemaField field) {
     if (!field.getMapping().hasPositions()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "field:["
               + field.getPath()
               + "] was indexed without position data; cannot run PhraseQuery");

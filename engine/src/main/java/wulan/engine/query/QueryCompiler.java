@@ -42,14 +42,14 @@ public final class QueryCompiler {
   }
 
   /** Compiles a query on top-level documents; throws a 400 if it does not fit the mapping. */
-  public Query compile(wulan.api.query.Query query) {
-    return compile(query, null);
+  public Query compileQuery(wulan.api.query.Query query) {
+    return compileQuery(query, null);
   }
 
   /** Compiles a query on the documents of {@code nestedPath}; null is the top level. */
-  public Query compile(wulan.api.query.Query query, @Nullable String nestedPath) {
+  public Query compileQuery(wulan.api.query.Query query, @Nullable String nestedPath) {
     try {
-      return new Compilation(this, nestedPath).compile(query);
+      return new Compilation(this, nestedPath).compileQuery(query);
     } catch (WulanException | IllegalArgumentException exception) {
       String reason =
           exception instanceof WulanException expected
@@ -63,7 +63,7 @@ public final class QueryCompiler {
 
   /** Compiles a query on exactly the documents of {@code nestedPath}, and on no other level. */
   public Query compileOnLevel(wulan.api.query.Query query, String nestedPath) {
-    return NestedDocuments.restrictToLevel(compile(query, nestedPath), nestedPath);
+    return NestedDocuments.restrictToLevel(compileQuery(query, nestedPath), nestedPath);
   }
 
   /**
@@ -79,7 +79,7 @@ public final class QueryCompiler {
   public FetchClauses collectFetchClauses(
       wulan.api.query.Query query, @Nullable String nestedPath) {
     Compilation compilation = new Compilation(this, nestedPath);
-    compilation.compile(query);
+    compilation.compileQuery(query);
     return new FetchClauses(compilation.namedQueries, compilation.innerHitsQueries);
   }
 
@@ -119,8 +119,9 @@ public final class QueryCompiler {
 
   /** Returns whether {@code pattern} matches the name or an alias of the index. */
   boolean matchesIndex(String pattern) {
-    return Wildcards.matches(pattern, index.name())
-        || index.aliases().keySet().stream().anyMatch(alias -> Wildcards.matches(pattern, alias));
+    return Wildcards.matchesPattern(pattern, index.name())
+        || index.aliases().keySet().stream()
+            .anyMatch(alias -> Wildcards.matchesPattern(pattern, alias));
   }
 
   long getNowMillis() {

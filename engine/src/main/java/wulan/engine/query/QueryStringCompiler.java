@@ -49,21 +49,21 @@ final class QueryStringCompiler extends QueryParser {
     setPhraseSlop(options.slop());
   }
 
-  Query compile() {
+  Query compileQuery() {
     String text = query.match().text();
     QuerySyntax.checkSize(text);
     if (text.isBlank()) {
       return Compilation.MATCH_NONE;
     }
     try {
-      return MinimumShouldMatch.apply(
+      return MinimumShouldMatch.applyMinimum(
           Compilation.fixPureNegative(parse(text)), options.minimumShouldMatch());
     } catch (ParseException exception) {
       if (exception.getCause()
           instanceof org.apache.lucene.search.IndexSearcher.TooManyClauses cause) {
         throw cause;
       }
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Failed to parse query ["
               + text
               + "]: "
@@ -133,10 +133,10 @@ final class QueryStringCompiler extends QueryParser {
                     field,
                     lower == null
                         ? null
-                        : QuerySyntax.normalize(compilation, target, options, lower),
+                        : QuerySyntax.normalizeTerm(compilation, target, options, lower),
                     upper == null
                         ? null
-                        : QuerySyntax.normalize(compilation, target, options, upper),
+                        : QuerySyntax.normalizeTerm(compilation, target, options, upper),
                     includeLower,
                     includeUpper,
                     null,
@@ -158,7 +158,7 @@ final class QueryStringCompiler extends QueryParser {
         field,
         target ->
             compilation.patterns.createFuzzyQuery(
-                target, QuerySyntax.normalize(compilation, target, options, text), fuzziness));
+                target, QuerySyntax.normalizeTerm(compilation, target, options, text), fuzziness));
   }
 
   @Override
@@ -181,7 +181,7 @@ final class QueryStringCompiler extends QueryParser {
           : compilation.compileExists(field);
     } else if (!query.allowLeadingWildcard()
         && (pattern.startsWith("*") || pattern.startsWith("?"))) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "'*' or '?' not allowed as first character in [" + pattern + "]");
     }
     return createPerField(
@@ -206,7 +206,7 @@ final class QueryStringCompiler extends QueryParser {
                 target,
                 new Regexp(
                     field,
-                    QuerySyntax.normalize(compilation, target, options, pattern),
+                    QuerySyntax.normalizeTerm(compilation, target, options, pattern),
                     "ALL",
                     false,
                     query.maxDeterminizedStates(),

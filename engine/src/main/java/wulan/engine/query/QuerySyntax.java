@@ -29,7 +29,7 @@ final class QuerySyntax {
     }
     // A quoted or escaped ')' hides depth, so the number of '(' is limited as well.
     if (text.length() > MAX_LENGTH || maxDepth > Json.MAX_DEPTH || openCount > 5 * Json.MAX_DEPTH) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "a query string can have "
               + MAX_LENGTH
               + " characters and "
@@ -46,7 +46,7 @@ final class QuerySyntax {
   }
 
   /** Returns {@code text} with the character-level filters of the field's analyzer applied. */
-  static String normalize(
+  static String normalizeTerm(
       Compilation compilation, SchemaField field, MatchOptions options, String text) {
     Analyzer analyzer = FieldMatch.selectAnalyzer(compilation, field, options.analyzer(), false);
     return analyzer.normalize(field.getPath(), text).utf8ToString();
@@ -64,7 +64,7 @@ final class QuerySyntax {
       return new FieldMatch(compilation, field, options, false)
           .findQuery(MatchType.BOOL_PREFIX, text, 0);
     }
-    String prefix = normalize(compilation, field, options, text);
+    String prefix = normalizeTerm(compilation, field, options, text);
     return compilation.patterns.createPrefixQuery(
         field, new Prefix(field.getPath(), prefix, false, rewrite));
   }

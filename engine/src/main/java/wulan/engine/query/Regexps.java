@@ -20,26 +20,27 @@ public final class Regexps {
   private Regexps() {}
 
   /** Returns a deterministic automaton for {@code pattern} with all operators; else a 400. */
-  public static Automaton compile(String pattern) {
+  public static Automaton compilePattern(String pattern) {
     try {
-      return compile(pattern, "ALL", false, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+      return compilePattern(pattern, "ALL", false, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
     } catch (IllegalArgumentException exception) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "invalid regular expression [" + pattern + "]: " + exception.getMessage());
     } catch (RuntimeException exception) {
       throw QueryCompiler.translateFailure(exception);
     }
   }
 
-  static Automaton compile(String pattern, String flags, boolean caseInsensitive, int workLimit) {
+  static Automaton compilePattern(
+      String pattern, String flags, boolean caseInsensitive, int workLimit) {
     PatternQueries.checkLength(pattern.length());
     RegExp expression =
         new RegExp(pattern, parseFlags(flags), caseInsensitive ? RegExp.CASE_INSENSITIVE : 0);
     estimateStateCount(expression);
-    return determinize(expression.toAutomaton(), workLimit);
+    return determinizeAutomaton(expression.toAutomaton(), workLimit);
   }
 
-  static Automaton determinize(Automaton automaton, int workLimit) {
+  static Automaton determinizeAutomaton(Automaton automaton, int workLimit) {
     Automaton deterministic =
         Operations.determinize(automaton, Math.min(workLimit, MAX_WORK_LIMIT));
     checkStateCount(deterministic.getNumStates(), MAX_STATE_COUNT);
@@ -70,7 +71,7 @@ public final class Regexps {
 
   private static void checkStateCount(long stateCount, int limit) {
     if (stateCount > limit) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the pattern is too complex: it needs "
               + stateCount
               + " states, and the limit is "
@@ -91,7 +92,8 @@ public final class Regexps {
             case "INTERSECTION" -> RegExp.INTERSECTION;
             case "INTERVAL" -> RegExp.INTERVAL;
             case "NONE" -> RegExp.NONE;
-            default -> throw WulanException.illegalArgument("Unknown regexp flag [" + name + "]");
+            default ->
+                throw WulanException.createIllegalArgument("Unknown regexp flag [" + name + "]");
           };
     }
     return flags;

@@ -39,15 +39,15 @@ import wulan.state.mapping.GeoPoint;
 final class ScoreFunctions {
   private ScoreFunctions() {}
 
-  static Query compile(Compilation compilation, FunctionScore request) {
-    Query query = compilation.compile(request.query());
+  static Query compileQuery(Compilation compilation, FunctionScore request) {
+    Query query = compilation.compileQuery(request.query());
     List<CombinedScoreQuery.WeightedFunction> functions = new ArrayList<>();
     for (ScoreFunction function : request.functions()) {
       compilation.countLeaf();
       Query filter =
           function.filter() == null
               ? Compilation.MATCH_ALL
-              : compilation.compile(function.filter());
+              : compilation.compileQuery(function.filter());
       SegmentFunction values =
           switch (function.formula()) {
             case ScoreFunction.Constant _ -> _ -> _ -> 1;
@@ -74,7 +74,8 @@ final class ScoreFunctions {
         if (values.advanceExact(doc)) {
           return applyModifier(factor, field.toDouble(values.nextValue()));
         } else if (missing == null) {
-          throw WulanException.illegalArgument("Missing value for field [" + factor.field() + "]");
+          throw WulanException.createIllegalArgument(
+              "Missing value for field [" + factor.field() + "]");
         }
         return applyModifier(factor, missing);
       };
@@ -97,7 +98,7 @@ final class ScoreFunctions {
           case RECIPROCAL -> 1 / value;
         };
     if (result < 0) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "field value function must not produce negative scores, but got: ["
               + result
               + "] for field value: ["
@@ -117,7 +118,7 @@ final class ScoreFunctions {
     double scale = parseLength(field, "scale", decay.scale());
     double offset = decay.offset() == null ? 0 : parseLength(field, "offset", decay.offset());
     if (!(scale > 0) || !(offset >= 0)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[scale] must be positive and [offset] at least 0, but were " + scale + " and " + offset);
     }
     double logDecay = Math.log(decay.decay());
@@ -161,10 +162,10 @@ final class ScoreFunctions {
                   json == null ? "now" : json.asText(), field.getDateFormat(), null, false);
       return value -> Math.abs((double) value - origin);
     } else if (json == null) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[origin] must be set for field [" + decay.field() + "]");
     } else if (field.getType() == FieldType.GEO_POINT) {
-      GeoPoint origin = GeoPoint.parse(json);
+      GeoPoint origin = GeoPoint.parsePoint(json);
       return value ->
           SloppyMath.haversinMeters(
               origin.lat(),
@@ -223,7 +224,7 @@ final class ScoreFunctions {
         || !(field.getType().isNumeric()
             || field.getType() == FieldType.DATE
             || field.getType() == FieldType.BOOLEAN)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "a score function needs a mapped number or date field with doc values, but ["
               + path
               + "] is not one");

@@ -33,9 +33,10 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
     setDefaultOperator(options.requiresAllTerms() ? Occur.MUST : Occur.SHOULD);
   }
 
-  Query compile() {
+  Query compileQuery() {
     QuerySyntax.checkSize(query.match().text());
-    return MinimumShouldMatch.apply(parse(query.match().text()), options.minimumShouldMatch());
+    return MinimumShouldMatch.applyMinimum(
+        parse(query.match().text()), options.minimumShouldMatch());
   }
 
   @Override
@@ -61,7 +62,7 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
         1,
         field ->
             compilation.patterns.createFuzzyQuery(
-                field, QuerySyntax.normalize(compilation, field, options, text), fuzziness));
+                field, QuerySyntax.normalizeTerm(compilation, field, options, text), fuzziness));
   }
 
   @Override
@@ -92,7 +93,7 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
             case "FUZZY" -> FUZZY_OPERATOR;
             case "NEAR", "SLOP" -> NEAR_OPERATOR;
             default ->
-                throw WulanException.illegalArgument(
+                throw WulanException.createIllegalArgument(
                     "Unknown simple_query_string flag [" + name + "]");
           };
     }

@@ -32,7 +32,7 @@ final class ValueQueries {
 
   static void checkSearchable(SchemaField field) {
     if (!field.isIndexed() && (!field.hasDocValues() || field.getType() == FieldType.TEXT)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Cannot search on field ["
               + field.getPath()
               + "] since it is both not indexed, and does not have doc_values enabled.");
@@ -109,7 +109,7 @@ final class ValueQueries {
 
   private Query createDateRangeQuery(SchemaField field, Range range) {
     DateFormat format =
-        range.format() == null ? field.getDateFormat() : DateFormat.of(range.format());
+        range.format() == null ? field.getDateFormat() : DateFormat.compilePattern(range.format());
     long min = Long.MIN_VALUE;
     long max = Long.MAX_VALUE;
     if (range.lower() != null) {
@@ -162,7 +162,7 @@ final class ValueQueries {
     int addressBitCount = parts[0].contains(":") ? 128 : 32;
     int prefixLength = parts.length == 1 ? addressBitCount : Integer.parseInt(parts[1]);
     if (prefixLength < 0 || prefixLength > addressBitCount) {
-      throw WulanException.illegalArgument("illegal prefix length in [" + text + "]");
+      throw WulanException.createIllegalArgument("illegal prefix length in [" + text + "]");
     }
     for (int bit = 128 - addressBitCount + prefixLength; bit < 128; bit++) {
       lower.bytes[bit / 8] &= (byte) ~(0x80 >> (bit % 8));
@@ -172,7 +172,7 @@ final class ValueQueries {
   }
 
   private static WulanException createTypeFailure(SchemaField field, String queryType) {
-    return WulanException.illegalArgument(
+    return WulanException.createIllegalArgument(
         "Field ["
             + field.getPath()
             + "] of type ["

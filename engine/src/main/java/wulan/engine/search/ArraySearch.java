@@ -21,7 +21,7 @@ import wulan.engine.store.ShardSnapshot;
 
 /**
  * Searches shards of one index on bit sets and arrays: each segment's matches are found once, then
- * counted, aggregated and ranked. Used by one thread, for one call of {@link #search}.
+ * counted, aggregated and ranked. Used by one thread, for one call of {@link #searchShards}.
  */
 final class ArraySearch {
   private final SearchJob job;
@@ -33,7 +33,7 @@ final class ArraySearch {
   private final @Nullable ColumnRanker columnRanker;
   private long totalCount;
 
-  /** Ranks {@code limit} hits; {@link #supports} holds. */
+  /** Ranks {@code limit} hits; {@link #supportsRequest} holds. */
   ArraySearch(
       SearchJob job,
       SegmentCaches caches,
@@ -61,14 +61,15 @@ final class ArraySearch {
   }
 
   /** Returns whether the search is of a kind that this class runs. It can still give up later. */
-  static boolean supports(SearchBody body, HitRanker ranker, @Nullable Aggregator aggregator) {
+  static boolean supportsRequest(
+      SearchBody body, HitRanker ranker, @Nullable Aggregator aggregator) {
     return !MatchLimiter.isNeeded(body)
         && (aggregator == null || !aggregator.needsScores())
         && (body.hits().size() == 0 || TopHits.supportsSort(ranker));
   }
 
   /** Returns the hits with an exact count, or throws {@link UnsupportedPlanException}. */
-  Hits search(List<Shard> shards, Runnable checkDeadline) throws IOException {
+  Hits searchShards(List<Shard> shards, Runnable checkDeadline) throws IOException {
     for (Shard shard : shards) {
       checkDeadline.run();
       searchShard(shard.ordinal(), caches.getShard(LuceneNodeSearcher.getSnapshot(shard)));
@@ -91,7 +92,7 @@ final class ArraySearch {
     for (int step = 0; step < segments.length; step++) {
       int index = newestFirst ? segments.length - 1 - step : step;
       SearchSegment segment = segments[index];
-      long[] docs = workspace.borrowDocSet(segment.getWordCount());
+      long[] docs = workspace.acquireDocSet(segment.getWordCount());
       segment.copySearchableDocs(docs);
       plan.findMatches(index, docs);
       if (aggregator != null) {
@@ -102,12 +103,12 @@ final class ArraySearch {
                 () -> createSearcher(shard.getSnapshot()),
                 segment.getLeaf(),
                 shard));
-        aggregator.collect(segment, docs);
+        aggregator.collectSegment(segment, docs);
       }
       if (postFilter != null) {
         postFilter.findMatches(index, docs);
       }
-      int count = DocBits.count(docs, segment.getWordCount());
+      int count = DocBits.countDocs(docs, segment.getWordCount());
       totalCount += count;
       if (count > 0 && topHits != null) {
         topHits.bindSegment(ordinal, shard.getSnapshot(), segment.getLeaf());

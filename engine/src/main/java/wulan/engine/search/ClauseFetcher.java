@@ -46,7 +46,7 @@ final class ClauseFetcher {
       if (innerHitsFetchers.put(
               name, new InnerHitsFetcher(nested, compiler, nestedPath, includeScores))
           != null) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "[inner_hits] already contains an entry for key [" + name + "]");
       }
     }

@@ -46,10 +46,10 @@ final class Collapser {
   Collapser(Collapse collapse, IndexSchema schema) {
     SchemaField schemaField = schema.findField(collapse.field());
     if (schemaField == null) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "no mapping found for `" + collapse.field() + "` in order to collapse on");
     } else if (schemaField.getType() != FieldType.KEYWORD && !schemaField.getType().isNumeric()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "unknown type for collapse field `"
               + collapse.field()
               + "`, only keywords and numbers are accepted");
@@ -93,7 +93,7 @@ final class Collapser {
     LeafReaderContext leaf = HitFetcher.findLeaf(snapshot, doc);
     List<Object> values = valueReader.readValues(leaf.reader(), doc - leaf.docBase);
     if (values.size() > 1) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "failed to collapse on ["
               + field.getPath()
               + "]: the collapse field must be single valued");

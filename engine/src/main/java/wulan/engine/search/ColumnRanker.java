@@ -50,8 +50,8 @@ final class ColumnRanker {
     int wordCount = segment.getWordCount();
     long[] missingDocs = null;
     if (column.presentDocs() != null) {
-      missingDocs = Workspace.getCurrent().borrowCopy(docs, wordCount);
-      DocBits.subtract(missingDocs, column.presentDocs(), wordCount);
+      missingDocs = Workspace.getCurrent().acquireCopy(docs, wordCount);
+      DocBits.subtractSet(missingDocs, column.presentDocs(), wordCount);
       column.retainPresent(docs, wordCount);
     }
     if (sortColumn.reducer() != null) {
@@ -89,7 +89,7 @@ final class ColumnRanker {
     int direction = descending ? -1 : 1;
     for (int step = 0, rank = start; rank >= 0 && rank < order.length; step++, rank += direction) {
       int doc = order[rank];
-      boolean matches = DocBits.contains(docs, doc);
+      boolean matches = DocBits.containsDoc(docs, doc);
       if (matches || step % Long.SIZE == 0) {
         long rankKey = sortColumn.toRankKey(values[doc]);
         if (rankKey > topHits.getLastKey()) {
@@ -97,8 +97,8 @@ final class ColumnRanker {
         } else if (step > stepLimit) {
           return false;
         } else if (matches) {
-          DocBits.remove(docs, doc);
-          topHits.offer(doc, rankKey);
+          DocBits.removeDoc(docs, doc);
+          topHits.offerHit(doc, rankKey);
         }
       }
     }
@@ -109,11 +109,11 @@ final class ColumnRanker {
   private void scanBestBuckets(SortedColumn sorted, long[] values, long[] docs, int wordCount)
       throws IOException {
     retainCompetitiveBuckets(sorted, docs, wordCount);
-    if (DocBits.count(docs, wordCount) > 4L * topHits.getLimit() + wordCount / 4) {
-      long[] bestDocs = Workspace.getCurrent().borrowCopy(docs, wordCount);
+    if (DocBits.countDocs(docs, wordCount) > 4L * topHits.getLimit() + wordCount / 4) {
+      long[] bestDocs = Workspace.getCurrent().acquireCopy(docs, wordCount);
       sorted.retainExtremeBuckets(bestDocs, wordCount, topHits.getLimit(), sortColumn.descending());
       scanValues(values, bestDocs, wordCount);
-      DocBits.subtract(docs, bestDocs, wordCount);
+      DocBits.subtractSet(docs, bestDocs, wordCount);
       Workspace.getCurrent().returnDocSet(bestDocs);
       retainCompetitiveBuckets(sorted, docs, wordCount);
     }
@@ -136,7 +136,7 @@ final class ColumnRanker {
     for (int count = cursor.gatherValues(values); count > 0; count = cursor.gatherValues(values)) {
       for (int i = 0; i < count; i++) {
         long rankKey = cursor.values[i] ^ inversion;
-        if (rankKey <= lastKey && topHits.offer(cursor.docs[i], rankKey)) {
+        if (rankKey <= lastKey && topHits.offerHit(cursor.docs[i], rankKey)) {
           lastKey = topHits.getLastKey();
         }
       }
@@ -152,7 +152,7 @@ final class ColumnRanker {
       for (int i = 0; i < count; i++) {
         long value = cursor.values[i];
         if ((distanceBounds == null || distanceBounds.computeLowerBound(value) <= haversineLimit)
-            && topHits.offer(
+            && topHits.offerHit(
                 cursor.docs[i],
                 sortColumn.toRankKey(sortColumn.encoding().toKey(reducer.toNumber(value, 0))))) {
           haversineLimit = computeHaversineLimit();

@@ -29,18 +29,18 @@ final class DocValueReader {
     this.field = field;
     FieldType type = field.getType();
     if (type == FieldType.BINARY) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[docvalue_fields] does not support the binary field [" + field.getPath() + "]");
     } else if (format == null) {
       formatter = type == FieldType.GEO_POINT ? DocValueReader::formatPoint : field::formatValue;
     } else if (type == FieldType.DATE) {
-      formatter = DateFormat.of(format)::formatMillis;
+      formatter = DateFormat.compilePattern(format)::formatMillis;
     } else if (type.isNumeric()) {
       DecimalFormat decimalFormat =
           new DecimalFormat(format, DecimalFormatSymbols.getInstance(Locale.ROOT));
       formatter = value -> decimalFormat.format(field.formatValue(value));
     } else {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Field ["
               + field.getPath()
               + "] of type ["

@@ -71,7 +71,7 @@ public final class HitFetcher {
         && columns.stream()
             .anyMatch(
                 column -> column instanceof NestedSortColumn || column instanceof SortColumn.Id)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "nested documents cannot be sorted by [_id] or with the sort option [nested]");
     }
     for (FetchOptions.FormattedField requested : options.sourceFields()) {
@@ -85,7 +85,7 @@ public final class HitFetcher {
       addDocValueFields(schema, requested);
     }
     if (docValueReaders.size() > MAX_DOC_VALUE_FIELD_COUNT) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Trying to retrieve too many docvalue_fields. Must be less than or equal to: ["
               + MAX_DOC_VALUE_FIELD_COUNT
               + "] but was ["
@@ -152,20 +152,20 @@ public final class HitFetcher {
     byte[] source = null;
     if (nestedPath != null) {
       NestedObject object =
-          NestedObject.find(
-              mapping, nestedPath, leaf, doc, Json.parse(snapshot.getSource(leaf, rootDoc)));
+          NestedObject.findObject(
+              mapping, nestedPath, leaf, doc, Json.parseJson(snapshot.getSource(leaf, rootDoc)));
       extras.set("_nested", object.identity());
       addSourceExtras(object.source(), extras);
       if (options.source().enabled()) {
         JsonNode filtered =
-            Json.parse(options.source().filterSource(Json.toBytes(object.source())));
+            Json.parseJson(options.source().filterSource(Json.toBytes(object.source())));
         source = Json.toBytes(filtered.has(nestedPath) ? filtered.get(nestedPath) : filtered);
       }
     } else if (options.source().enabled() || parsesSource()) {
       byte[] storedSource = snapshot.getSource(leaf, doc);
       source = options.source().enabled() ? options.source().filterSource(storedSource) : null;
       if (parsesSource()) {
-        addSourceExtras(Json.parse(storedSource), extras);
+        addSourceExtras(Json.parseJson(storedSource), extras);
       }
     }
     return hit.withContent(
@@ -192,7 +192,7 @@ public final class HitFetcher {
           }
         });
     Map<String, List<String>> fragments =
-        highlighter == null ? Map.of() : highlighter.highlight(source);
+        highlighter == null ? Map.of() : highlighter.highlightFields(source);
     if (!fragments.isEmpty()) {
       extras.set("highlight", Json.MAPPER.valueToTree(fragments));
     }

@@ -17,7 +17,7 @@ public final class HitRanker {
     this.columns =
         request.sort().isEmpty()
             ? List.of(new SortColumn.Score(true))
-            : request.sort().stream().map(key -> SortColumn.compile(key, compiler)).toList();
+            : request.sort().stream().map(key -> SortColumn.compileColumn(key, compiler)).toList();
   }
 
   HitsRequest getRequest() {

@@ -55,9 +55,9 @@ final class IndexSearch {
     this.schema = schemas.getSchema(shard.index());
     this.compiler = new QueryCompiler(shard.index(), schema, job.nowMillis());
     this.ranker = new HitRanker(body.hits(), compiler);
-    this.aliasFilter = shard.filter() == null ? null : compiler.compile(shard.filter());
-    this.query = restrictToSearchable(compiler.compile(body.query()));
-    this.postFilter = body.postFilter() == null ? null : compiler.compile(body.postFilter());
+    this.aliasFilter = shard.filter() == null ? null : compiler.compileQuery(shard.filter());
+    this.query = restrictToSearchable(compiler.compileQuery(body.query()));
+    this.postFilter = body.postFilter() == null ? null : compiler.compileQuery(body.postFilter());
   }
 
   Query getQuery() {
@@ -68,7 +68,7 @@ final class IndexSearch {
   @Nullable PartialResult searchArrays(
       SegmentCaches caches, List<Shard> shards, Runnable checkDeadline) throws IOException {
     try (Aggregator aggregator = createAggregator()) {
-      if (!ArraySearch.supports(body, ranker, aggregator)) {
+      if (!ArraySearch.supportsRequest(body, ranker, aggregator)) {
         return null;
       }
       Collapser collapser = createCollapser();
@@ -76,11 +76,11 @@ final class IndexSearch {
         return toResult(
             new ArraySearch(
                     job, caches, query, postFilter, ranker, body.hits().getLimit(), aggregator)
-                .search(shards, checkDeadline),
+                .searchShards(shards, checkDeadline),
             aggregator);
       } else if (aggregator != null) {
         new ArraySearch(job, caches, query, null, ranker, 0, aggregator)
-            .search(shards, checkDeadline);
+            .searchShards(shards, checkDeadline);
       }
       return toResult(
           collapser.findGroups(
@@ -89,7 +89,7 @@ final class IndexSearch {
               body.hits().getLimit(),
               (passQuery, limit) ->
                   new ArraySearch(job, caches, passQuery, postFilter, ranker, limit, null)
-                      .search(shards, checkDeadline)),
+                      .searchShards(shards, checkDeadline)),
           aggregator);
     } catch (UnsupportedPlanException _) {
       return null;
@@ -181,7 +181,7 @@ final class IndexSearch {
       collectMatches(createSearcher(shard), matchQuery, collector);
       shardHits.add(collector.toHits());
     }
-    return Hits.merge(shardHits, body.hits().sort(), limit);
+    return Hits.mergeHits(shardHits, body.hits().sort(), limit);
   }
 
   private void collectMatches(IndexSearcher searcher, Query matchQuery, Collector collector)

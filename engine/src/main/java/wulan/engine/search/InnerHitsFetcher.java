@@ -55,7 +55,7 @@ final class InnerHitsFetcher {
   /** Returns the {@code hits} object for the nested documents of {@code parent}. */
   ObjectNode fetchInnerHits(ShardSnapshot snapshot, IndexSearcher searcher, Hit parent)
       throws IOException {
-    Hits hits = rankChildren(snapshot, searcher, parent).slice(request.from(), request.size());
+    Hits hits = rankChildren(snapshot, searcher, parent).sliceHits(request.from(), request.size());
     ObjectNode json = Json.createObject();
     json.putObject("total").put("value", hits.totalCount()).put("relation", "eq");
     ArrayNode hitArray = json.put("max_score", toNullableScore(hits.maxScore())).putArray("hits");
@@ -76,7 +76,7 @@ final class InnerHitsFetcher {
       }
       hitJson.put("_score", toNullableScore(hit.score()));
       if (content.source() != null) {
-        hitJson.set("_source", Json.parse(content.source()));
+        hitJson.set("_source", Json.parseJson(content.source()));
       }
       if (!hit.sortValues().isEmpty()) {
         hitJson.set("sort", Json.MAPPER.valueToTree(hit.sortValues()));

@@ -27,12 +27,12 @@ import wulan.runtime.WulanException;
 public final class LuceneNodeSearcher implements NodeSearcher {
   private record SnapshotReader(ShardSnapshot snapshot) implements ShardReader {
     @Override
-    public void retain() {
-      snapshot.retain();
+    public void retainReference() {
+      snapshot.retainReference();
     }
 
     @Override
-    public void release() {
+    public void releaseReference() {
       snapshot.close();
     }
   }
@@ -100,7 +100,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   @Override
-  public PartialResult search(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+  public PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
       throws IOException {
     return convertFailures(
         () -> {
@@ -115,12 +115,12 @@ public final class LuceneNodeSearcher implements NodeSearcher {
             results.add(
                 result != null ? result : search.searchWithLucene(indexShards, checkDeadline));
           }
-          return PartialResult.merge(job.body(), results);
+          return PartialResult.mergeResults(job.body(), results);
         });
   }
 
   @Override
-  public List<Hit> fetch(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
+  public List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
     return convertFailures(
         () -> {
           Map<IndexUuid, IndexFetch> fetches = new HashMap<>();
@@ -149,7 +149,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
               statistics.add(search.createSearcher(shard).collectStatistics(search.getQuery()));
             }
           }
-          return ScoreStatistics.sum(statistics);
+          return ScoreStatistics.sumStatistics(statistics);
         });
   }
 
@@ -169,9 +169,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   /** Turns the exceptions with which Lucene refuses a query into 400s. */
   private static <T> T convertFailures(BlockingExecutor.Task<T> task) throws IOException {
     try {
-      return task.run();
+      return task.runTask();
     } catch (IllegalArgumentException exception) {
-      throw WulanException.illegalArgument(String.valueOf(exception.getMessage()));
+      throw WulanException.createIllegalArgument(String.valueOf(exception.getMessage()));
     } catch (RuntimeException exception) {
       throw QueryCompiler.translateFailure(exception);
     }

@@ -20,7 +20,7 @@ import wulan.state.mapping.Mapping;
  */
 record NestedObject(ObjectNode identity, ObjectNode source) {
   /** Finds the object of {@code doc}, a leaf-relative document of the nested field {@code path}. */
-  static NestedObject find(
+  static NestedObject findObject(
       Mapping mapping, String path, LeafReaderContext leaf, int doc, JsonNode rootSource)
       throws IOException {
     String parentPath = mapping.findNestedParent(path);
@@ -37,7 +37,7 @@ record NestedObject(ObjectNode identity, ObjectNode source) {
     ObjectNode level = identity;
     JsonNode parentSource = rootSource;
     if (parentPath != null) {
-      NestedObject parent = find(mapping, parentPath, leaf, parentDoc, rootSource);
+      NestedObject parent = findObject(mapping, parentPath, leaf, parentDoc, rootSource);
       parentSource = parent.source();
       identity = parent.identity();
       level = identity;

@@ -24,8 +24,8 @@ import wulan.state.mapping.FieldType;
  * @param children the nested documents whose values count
  */
 record NestedSortColumn(NumericSortColumn column, BitSetProducer children) implements SortColumn {
-  static SortColumn compile(SortKey.Nested key, QueryCompiler compiler) {
-    SortColumn column = SortColumn.compile(key.key(), compiler);
+  static SortColumn compileColumn(SortKey.Nested key, QueryCompiler compiler) {
+    SortColumn column = SortColumn.compileColumn(key.key(), compiler);
     SchemaField object = compiler.getSchema().findField(key.path());
     if (object == null || object.getType() != FieldType.NESTED) {
       throw new WulanException(
@@ -34,7 +34,7 @@ record NestedSortColumn(NumericSortColumn column, BitSetProducer children) imple
           "[nested] failed to find nested object under path [" + key.path() + "]");
     }
     if (!(column instanceof NumericSortColumn numeric)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[nested] sorting is supported only on numeric, date, boolean and geo_point fields");
     }
     return new NestedSortColumn(

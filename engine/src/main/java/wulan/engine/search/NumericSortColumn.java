@@ -58,7 +58,7 @@ record NumericSortColumn(
     /** A sequence number, shown with the shard ordinal in the high bits. */
     SHARD_DOC;
 
-    static Encoding of(FieldType type) {
+    static Encoding getEncoding(FieldType type) {
       return switch (type) {
         case INTEGER, SHORT, BYTE, BOOLEAN -> INT;
         case FLOAT, HALF_FLOAT -> FLOAT;
@@ -164,7 +164,7 @@ record NumericSortColumn(
 
   /** {@code field} is null if the index does not map the key's field. */
   static NumericSortColumn ofField(SortKey.Field key, FieldType type, @Nullable SchemaField field) {
-    Encoding source = Encoding.of(type);
+    Encoding source = Encoding.getEncoding(type);
     Encoding encoding =
         switch (key.numericType()) {
           case null -> source;
@@ -199,7 +199,7 @@ record NumericSortColumn(
           ? number.doubleValue()
           : Double.parseDouble(String.valueOf(value));
     } catch (NumberFormatException _) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "a [search_after] or [missing] value of a numeric sort key must be a number, but was ["
               + value
               + "]");

@@ -28,10 +28,10 @@ sealed interface SortColumn
   @Nullable Object toLuceneValue(@Nullable Object value, int shardOrdinal);
 
   /** Compiles {@code key}; a field that cannot be sorted on is a 400. */
-  static SortColumn compile(SortKey key, QueryCompiler compiler) {
+  static SortColumn compileColumn(SortKey key, QueryCompiler compiler) {
     IndexSchema schema = compiler.getSchema();
     return switch (key) {
-      case SortKey.Nested nested -> NestedSortColumn.compile(nested, compiler);
+      case SortKey.Nested nested -> NestedSortColumn.compileColumn(nested, compiler);
       case SortKey.Score(boolean descending) -> new Score(descending);
       case SortKey.Doc(boolean descending) -> NumericSortColumn.ofSeqNo(descending, false);
       case SortKey.ShardDoc(boolean descending) -> NumericSortColumn.ofSeqNo(descending, true);
@@ -49,7 +49,7 @@ sealed interface SortColumn
     if (field == null
         ? !key.ignoreUnmapped()
         : field.getType() != FieldType.GEO_POINT || !field.hasDocValues()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[_geo_distance] needs a geo_point field with doc values, which ["
               + key.field()
               + "] is not");
@@ -73,11 +73,11 @@ sealed interface SortColumn
     } else if (type.isNumeric() || type == FieldType.DATE || type == FieldType.BOOLEAN) {
       return NumericSortColumn.ofField(key, type, field);
     } else if (field != null && type != FieldType.KEYWORD && type != FieldType.IP) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "cannot sort on field [" + key.field() + "] of type [" + type.getTypeName() + "]");
     } else if (key.numericType() != null
         || (key.mode() != SortKey.Mode.MIN && key.mode() != SortKey.Mode.MAX)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[numeric_type] and the modes [sum], [avg] and [median] need a numeric field, which ["
               + key.field()
               + "] is not");
@@ -88,12 +88,12 @@ sealed interface SortColumn
   /** Throws a 400 unless {@code field} has doc values. */
   static void checkDocValues(SchemaField field) {
     if (field.getType() == FieldType.TEXT) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Text fields are not optimised for operations that require per-document field data like aggregations and sorting. Please use a keyword field instead of ["
               + field.getPath()
               + "].");
     } else if (field.getType().isContainer() || !field.hasDocValues()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Can't load fielddata on [" + field.getPath() + "] because it has no doc values");
     }
   }

@@ -73,6 +73,6 @@ final class StatisticsSearcher extends IndexSearcher {
 
   private static FieldTerm toKey(Term term) {
     BytesRef bytes = term.bytes();
-    return FieldTerm.of(term.field(), bytes.bytes, bytes.offset, bytes.length);
+    return FieldTerm.createTerm(term.field(), bytes.bytes, bytes.offset, bytes.length);
   }
 }

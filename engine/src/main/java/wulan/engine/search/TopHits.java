@@ -191,7 +191,7 @@ final class TopHits implements ScoreCollector {
   public void collectScores(int[] docs, float[] scores, int count) throws IOException {
     float minScore = getMinCompetitiveScore();
     for (int i = 0; i < count; i++) {
-      if (scores[i] >= minScore && offer(docs[i], toRankKey(scores[i]))) {
+      if (scores[i] >= minScore && offerHit(docs[i], toRankKey(scores[i]))) {
         minScore = getMinCompetitiveScore();
       }
     }
@@ -204,14 +204,14 @@ final class TopHits implements ScoreCollector {
     for (int doc = DocBits.findNext(docs, wordCount, 0);
         doc != DocIdSetIterator.NO_MORE_DOCS && rankKey >= firstKey && rankKey <= lastKey;
         doc = DocBits.findNext(docs, wordCount, doc + 1)) {
-      if (!offer(doc, rankKey) && ordered) {
+      if (!offerHit(doc, rankKey) && ordered) {
         return;
       }
     }
   }
 
   /** Returns whether {@code doc} is among the best hits so far. */
-  boolean offer(int doc, long rankKey) throws IOException {
+  boolean offerHit(int doc, long rankKey) throws IOException {
     if (rankKey < firstKey || rankKey > lastKey) {
       return false;
     }

@@ -63,7 +63,7 @@ final class CommitLog {
   private static final int FORMAT_VERSION = 1;
   private static final String FILE_PREFIX = "commit-";
   private static final String PENDING_PREFIX = "pending-";
-  private static final Codec<Manifest> CODEC = RecordCodec.of(Manifest.class);
+  private static final Codec<Manifest> CODEC = RecordCodec.getCodec(Manifest.class);
 
   private final SegmentFiles files;
   private final Directory directory;
@@ -108,7 +108,7 @@ final class CommitLog {
     String pendingName = PENDING_PREFIX + name;
     try (IndexOutput output = directory.createOutput(pendingName, IOContext.DEFAULT)) {
       CodecUtil.writeHeader(output, FORMAT_NAME, FORMAT_VERSION);
-      byte[] bytes = CODEC.encode(manifest);
+      byte[] bytes = CODEC.encodeValue(manifest);
       output.writeBytes(bytes, bytes.length);
       CodecUtil.writeFooter(output);
     }
@@ -165,7 +165,7 @@ final class CommitLog {
           new byte
               [Math.toIntExact(input.length() - input.getFilePointer() - CodecUtil.footerLength())];
       input.readBytes(bytes, 0, bytes.length);
-      return CODEC.decode(bytes);
+      return CODEC.decodeValue(bytes);
     }
   }
 

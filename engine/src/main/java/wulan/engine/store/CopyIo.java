@@ -33,19 +33,17 @@ final class CopyIo {
   private static final int BLOCK_BYTES = 4096;
   private static final @Nullable OpenOption DIRECT = findDirectOption();
 
-  private final BooleanSupplier isMemoryScarce;
+  private final BooleanSupplier isMemoryLow;
 
-  CopyIo(BooleanSupplier isMemoryScarce) {
-    this.isMemoryScarce = isMemoryScarce;
+  CopyIo(BooleanSupplier isMemoryLow) {
+    this.isMemoryLow = isMemoryLow;
   }
 
   /** Reads {@code length} bytes, or fewer at the end of the file. */
   byte[] readRange(Path path, long offset, int length) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       int count = Math.clamp(channel.size() - offset, 0, length);
-      if (count >= BLOCK_BYTES
-          && isMemoryScarce.getAsBoolean()
-          && !isCached(channel, offset, count)) {
+      if (count >= BLOCK_BYTES && isMemoryLow.getAsBoolean() && !isCached(channel, offset, count)) {
         byte[] bytes = tryReadDirect(path, offset, count);
         if (bytes != null) {
           return bytes;
@@ -60,7 +58,7 @@ final class CopyIo {
   /** Writes without fsync. {@code cached} keeps the bytes in the page cache, for searches. */
   void writeRange(Path path, long offset, byte[] bytes, boolean cached) throws IOException {
     boolean aligned = offset % BLOCK_BYTES == 0 && bytes.length % BLOCK_BYTES == 0;
-    if (DIRECT != null && !cached && aligned && isMemoryScarce.getAsBoolean()) {
+    if (DIRECT != null && !cached && aligned && isMemoryLow.getAsBoolean()) {
       try {
         writeFully(
             path, offset, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT);

@@ -150,12 +150,12 @@ final class DiskSegment extends Segment {
   }
 
   @Override
-  void retain() {
-    Invariants.check(referenceCount.getAndIncrement() > 0, "segment %s is closed", name);
+  void retainReference() {
+    Invariants.checkInvariant(referenceCount.getAndIncrement() > 0, "segment %s is closed", name);
   }
 
   @Override
-  void release() {
+  void releaseReference() {
     if (referenceCount.decrementAndGet() == 0) {
       files.closeLater(() -> IOUtils.close(reader, input, () -> files.releaseFile(name)));
     }

@@ -22,7 +22,7 @@ import wulan.state.IndexSettings;
 /**
  * A shard store of sealed segment files and a mutable tail segment. Operations are indexed into the
  * tail, so a refresh only publishes its length and the deletions. {@link StoreMaintenance} decides
- * when the tail is flushed and segments are merged; only {@link #commit} makes them durable.
+ * when the tail is flushed and segments are merged; only {@link #commitStore} makes them durable.
  */
 final class LuceneShardStore implements ShardStore {
   /** Bounds how far a tail overshoots its limits, and how long the state's monitor is held. */
@@ -71,7 +71,7 @@ final class LuceneShardStore implements ShardStore {
       IOUtils.closeWhileHandlingException(files);
       throw exception;
     } finally {
-      segments.forEach(Segment::release);
+      segments.forEach(Segment::releaseReference);
     }
     usage = nodeMaintenance.createUsage();
     compactor = new SegmentCompactor(state, files, usage, this::getRetentionMillis);
@@ -122,8 +122,8 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
-  public void refresh() throws IOException {
-    state.refresh();
+  public void refreshReader() throws IOException {
+    state.refreshSnapshot();
   }
 
   /** Never, because the store flushes its tail by itself. */
@@ -133,7 +133,7 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
-  public Commit commit(byte[] metadata) throws IOException {
+  public Commit commitStore(byte[] metadata) throws IOException {
     synchronized (commitLock) {
       commitIf(_ -> true, metadata);
       maintenance.scheduleMerge();
@@ -162,7 +162,7 @@ final class LuceneShardStore implements ShardStore {
       }
     } catch (IOException exception) {
       // A second fsync can succeed without writing anything, so the commit is never retried.
-      throw state.fail(exception);
+      throw state.failStore(exception);
     } finally {
       compactor.releaseFiles(flushed);
     }
@@ -221,7 +221,7 @@ final class LuceneShardStore implements ShardStore {
     state.close();
     compactor.awaitTermination();
     synchronized (commitLock) {
-      maintenance.unregister();
+      maintenance.unregisterShard();
       try {
         files.close();
       } finally {
@@ -231,6 +231,7 @@ final class LuceneShardStore implements ShardStore {
   }
 
   private long getRetentionMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(IndexSettings.TOMBSTONE_RETENTION.get(index.settings()));
+    return TimeUnit.NANOSECONDS.toMillis(
+        IndexSettings.TOMBSTONE_RETENTION.getValue(index.settings()));
   }
 }

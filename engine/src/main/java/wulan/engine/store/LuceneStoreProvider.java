@@ -141,7 +141,8 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   }
 
   private ShardDirectory resolveClosedShard(ShardId shardId) {
-    Invariants.check(!openStores.containsKey(shardId), "the store of shard %s is open", shardId);
+    Invariants.checkInvariant(
+        !openStores.containsKey(shardId), "the store of shard %s is open", shardId);
     String indexName = HexFormat.of().toHexDigits(shardId.index().value());
     return new ShardDirectory(directory.resolve(indexName + "-" + shardId.number()));
   }

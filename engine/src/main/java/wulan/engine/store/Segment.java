@@ -45,10 +45,10 @@ abstract sealed class Segment permits TailSegment, DiskSegment {
 
   abstract int getRecordCount();
 
-  /** Keeps the segment readable until a matching {@link #release}. */
-  abstract void retain();
+  /** Keeps the segment readable until a matching {@link #releaseReference}. */
+  abstract void retainReference();
 
-  abstract void release();
+  abstract void releaseReference();
 
   /** Returns the first document of the block that ends with {@code rootDoc}. */
   final int findBlockStart(int rootDoc) throws IOException {

@@ -95,7 +95,7 @@ final class SegmentCompactor {
       return new FlushedFiles(checkpoint.seqNo(), checkpoint.wallMillis(), entries);
     } catch (IOException exception) {
       // The sealed tail can be neither dropped nor committed.
-      throw state.fail(exception);
+      throw state.failStore(exception);
     } finally {
       usage.releaseSealed();
       flushLock.unlock();
@@ -212,13 +212,13 @@ final class SegmentCompactor {
           && !StoreState.isCorruption(ioException)) {
         throw ioException;
       }
-      throw state.fail(exception);
+      throw state.failStore(exception);
     }
   }
 
   private static void releaseSegment(@Nullable DiskSegment segment) {
     if (segment != null) {
-      segment.release();
+      segment.releaseReference();
     }
   }
 }

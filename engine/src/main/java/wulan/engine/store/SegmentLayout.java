@@ -49,7 +49,7 @@ record SegmentLayout(
   private static final String FORMAT_NAME = "WulanSegment";
   private static final int FORMAT_VERSION = 2;
   private static final int TRAILER_LENGTH = 3 * Long.BYTES;
-  private static final Codec<SegmentLayout> CODEC = RecordCodec.of(SegmentLayout.class);
+  private static final Codec<SegmentLayout> CODEC = RecordCodec.getCodec(SegmentLayout.class);
 
   static void writeHeader(IndexOutput output, long luceneBytes) throws IOException {
     CodecUtil.writeHeader(output, FORMAT_NAME, FORMAT_VERSION);
@@ -88,7 +88,7 @@ record SegmentLayout(
         new OutputStreamIndexOutput("tables", output.getName(), forwarder, 8192)) {
       tables.writeTables(section);
       layoutOffset = tablesOffset + section.getFilePointer();
-      byte[] layout = CODEC.encode(this);
+      byte[] layout = CODEC.encodeValue(this);
       section.writeBytes(layout, layout.length);
       checksum = section.getChecksum();
     }
@@ -122,7 +122,7 @@ record SegmentLayout(
     byte[] layout = new byte[Math.toIntExact(trailerOffset - layoutOffset)];
     input.seek(layoutOffset);
     input.readBytes(layout, 0, layout.length);
-    return new Located(CODEC.decode(layout), tablesOffset);
+    return new Located(CODEC.decodeValue(layout), tablesOffset);
   }
 
   int computeHash(String id) {

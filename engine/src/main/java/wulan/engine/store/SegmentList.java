@@ -16,7 +16,7 @@ final class SegmentList implements AutoCloseable {
 
   SegmentList(List<? extends Segment> segments) {
     this.segments = List.copyOf(segments);
-    segments.forEach(Segment::retain);
+    segments.forEach(Segment::retainReference);
   }
 
   List<Segment> getSegments() {
@@ -41,15 +41,15 @@ final class SegmentList implements AutoCloseable {
   }
 
   /** Adds a reference; the caller already holds one. */
-  SegmentList retain() {
-    Invariants.check(tryRetain(), "the segment list is closed");
+  SegmentList retainSegments() {
+    Invariants.checkInvariant(tryRetain(), "the segment list is closed");
     return this;
   }
 
   @Override
   public void close() {
     if (referenceCount.decrementAndGet() == 0) {
-      segments.forEach(Segment::release);
+      segments.forEach(Segment::releaseReference);
     }
   }
 }

@@ -64,7 +64,7 @@ public interface ShardSnapshot extends AutoCloseable {
   <T> T getAttachment(Class<T> type, Function<ShardSnapshot, T> factory);
 
   /** Adds a reference, to be released by one more {@link #close}. The caller already holds one. */
-  void retain();
+  void retainReference();
 
   /** Releases one reference. */
   @Override

@@ -202,7 +202,7 @@ final class StoreMaintenance implements Closeable {
     }
 
     /** Called when the store applies no more operations. */
-    void unregister() {
+    void unregisterShard() {
       shards.remove(this);
       usage.updateTail(0, 0);
     }

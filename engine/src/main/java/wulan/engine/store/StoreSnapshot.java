@@ -77,7 +77,8 @@ final class StoreSnapshot implements ShardSnapshot {
         throw new UncheckedIOException(exception);
       }
       // The context is created lazily and without a lock, so it is created before publication.
-      Invariants.check(result.leaves().size() == leaves.length, "each segment must be one leaf");
+      Invariants.checkInvariant(
+          result.leaves().size() == leaves.length, "each segment must be one leaf");
       reader = result;
     }
     return result;
@@ -150,8 +151,8 @@ final class StoreSnapshot implements ShardSnapshot {
   }
 
   @Override
-  public void retain() {
-    segments.retain();
+  public void retainReference() {
+    segments.retainSegments();
   }
 
   @Override

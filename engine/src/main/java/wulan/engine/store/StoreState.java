@@ -55,7 +55,8 @@ final class StoreState {
     List<Segment> initial = new ArrayList<>(committed);
     initial.add(tail);
     segments = new SegmentList(initial);
-    snapshot = new StoreSnapshot(segments.retain(), createViews(segments), seqNo, sort == null);
+    snapshot =
+        new StoreSnapshot(segments.retainSegments(), createViews(segments), seqNo, sort == null);
   }
 
   private static Sort appendSeqNo(Sort indexSort) {
@@ -121,12 +122,12 @@ final class StoreState {
         wallMillis = operation.wallMillis();
       }
     } catch (IOException | RuntimeException exception) {
-      throw fail(exception);
+      throw failStore(exception);
     }
     usage.updateTail(tail.getMemoryBytes(), tail.getDocCount());
   }
 
-  synchronized void refresh() throws IOException {
+  synchronized void refreshSnapshot() throws IOException {
     ensureOpen();
     if (snapshot.getVisibleSeqNo() != appliedSeqNo) {
       publishSnapshot();
@@ -136,7 +137,8 @@ final class StoreState {
   /** Returns the sealed segments, and the tail as the last view. */
   synchronized Checkpoint createCheckpoint() throws IOException {
     ensureOpen();
-    return new Checkpoint(segments.retain(), createViews(segments), appliedSeqNo, wallMillis);
+    return new Checkpoint(
+        segments.retainSegments(), createViews(segments), appliedSeqNo, wallMillis);
   }
 
   /** Like {@link #createCheckpoint}, but later operations go to a new tail if this one has any. */
@@ -209,7 +211,7 @@ final class StoreState {
   }
 
   /** Closes the state because of {@code cause}, and returns the exception that callers now get. */
-  synchronized IOException fail(Exception cause) {
+  synchronized IOException failStore(Exception cause) {
     if (!closed) {
       LOGGER.error("a shard store has failed", cause);
       failure = cause;
@@ -245,7 +247,8 @@ final class StoreState {
   private void publishSnapshot() {
     StoreSnapshot previous = snapshot;
     snapshot =
-        new StoreSnapshot(segments.retain(), createViews(segments), appliedSeqNo, sort == null);
+        new StoreSnapshot(
+            segments.retainSegments(), createViews(segments), appliedSeqNo, sort == null);
     previous.close();
   }
 

@@ -147,12 +147,12 @@ final class TailSegment extends Segment {
   }
 
   @Override
-  void retain() {
+  void retainReference() {
     referenceCount.incrementAndGet();
   }
 
   @Override
-  void release() {
+  void releaseReference() {
     if (referenceCount.decrementAndGet() == 0) {
       releaseListener.run();
     }

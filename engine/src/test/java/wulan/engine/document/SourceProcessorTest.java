@@ -108,7 +108,7 @@ class SourceProcessorTest {
   @Test
   void infersTheTypesOfNewFields() {
     Mapping mapping =
-        Mapping.EMPTY.merge(
+        Mapping.EMPTY.mergePatch(
             validateSource(
                 createIndex("{}", "{}"),
                 "{'a.b':[null,1],'c':{'d':0.5},'e':'2025-06-01','f':'2025','g':null,'h':true}"));
@@ -133,7 +133,7 @@ class SourceProcessorTest {
     JsonNode patch =
         PROCESSOR.combineMappingPatches(
             index, sources.stream().map(source -> validateSource(index, source)).toList());
-    IndexMetadata updated = index.withMapping(index.mapping().merge(patch));
+    IndexMetadata updated = index.withMapping(index.mapping().mergePatch(patch));
     assertThat(updated.mapping().fields()).containsOnlyKeys("a", "b", "f");
     assertThat(validateSource(updated, sources.get(3))).isNull();
     assertThatThrownBy(() -> validateSource(updated, sources.get(1)))
@@ -150,7 +150,7 @@ class SourceProcessorTest {
             first.withMapping(
                 first
                     .mapping()
-                    .merge(
+                    .mergePatch(
                         toJson(
                             "{'properties':{'a':{'type':'long','coerce':false},'b':{'type':'long'}}}"))));
     assertThat(
@@ -218,7 +218,7 @@ class SourceProcessorTest {
         patch == null
             ? INDEX
             : INDEX.withMapping(
-                INDEX.mapping().merge(PROCESSOR.combineMappingPatches(INDEX, List.of(patch))));
+                INDEX.mapping().mergePatch(PROCESSOR.combineMappingPatches(INDEX, List.of(patch))));
     assertThat(PROCESSOR.validateDocument(index, "1", source)).isNull();
     IndexSchema schema = SCHEMAS.getSchema(index);
     try (IndexWriter writer =
@@ -233,8 +233,8 @@ class SourceProcessorTest {
     assertThat(PROCESSOR.mergeSource(source, source)).isNull();
     byte[] filtered = new SourceFilter(true, List.of(), List.of("*.*")).filterSource(source);
     assertThat(
-            Json.parse(
+            Json.parseJson(
                 Objects.requireNonNullElse(PROCESSOR.mergeSource(filtered, source), filtered)))
-        .isEqualTo(Json.parse(source));
+        .isEqualTo(Json.parseJson(source));
   }
 }

@@ -20,7 +20,7 @@ final class TestSchemas {
   }
 
   static JsonNode toJson(String json) {
-    return Json.parse(toBytes(json));
+    return Json.parseJson(toBytes(json));
   }
 
   /** {@code settings} has flat keys without the prefix {@code index.}. */
@@ -33,7 +33,7 @@ final class TestSchemas {
         1,
         0,
         new Settings(values),
-        Mapping.EMPTY.merge(toJson(mapping)),
+        Mapping.EMPTY.mergePatch(toJson(mapping)),
         new TreeMap<>());
   }
 }

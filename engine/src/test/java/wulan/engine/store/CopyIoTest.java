@@ -13,7 +13,7 @@ class CopyIoTest {
   @TempDir Path directory;
 
   @Test
-  void copiesAlignedAndUnalignedRangesWhenMemoryIsScarce() throws IOException {
+  void copiesAlignedAndUnalignedRangesWhenMemoryIsLow() throws IOException {
     CopyIo io = new CopyIo(() -> true);
     byte[] content = new byte[3 * 65_536 + 777];
     new Random(1).nextBytes(content);

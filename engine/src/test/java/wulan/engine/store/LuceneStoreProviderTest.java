@@ -56,14 +56,14 @@ class LuceneStoreProviderTest {
 
   @Test
   void getsUnrefreshedWritesButSearchesOnlyRefreshedOnes() throws IOException {
-    write("a7", "{\"price\":1}");
+    writeDocument("a7", "{\"price\":1}");
     assertThat(store.getDocument("a7", true))
         .usingRecursiveComparison()
         .isEqualTo(
             new StoredDocument(2, 0, 10, false, "seller-a7", "{\"price\":1}".getBytes(UTF_8)));
-    store.commit(new byte[0]);
+    store.commitStore(new byte[0]);
     assertThat(listVisibleIds(provider)).isEmpty();
-    store.refresh();
+    store.refreshReader();
     assertThat(listVisibleIds(provider)).containsExactly("a7");
     assertThat(store.getDocument("a7", false))
         .isEqualTo(new StoredDocument(2, 0, 10, false, "seller-a7", null));
@@ -76,12 +76,12 @@ class LuceneStoreProviderTest {
     Random random = new Random(1);
     for (int step = 0; step < 300; step++) {
       String id = "id" + random.nextInt(80);
-      write(id, "{\"offers\":[{\"amount\":1},{\"amount\":2}]}");
+      writeDocument(id, "{\"offers\":[{\"amount\":1},{\"amount\":2}]}");
       expectedIds.remove(id);
       expectedIds.add(id);
-      store.refresh();
+      store.refreshReader();
       if (step % 50 == 0) {
-        store.commit(new byte[0]);
+        store.commitStore(new byte[0]);
       }
     }
     assertThat(listVisibleIds(provider)).containsExactlyElementsOf(expectedIds);
@@ -93,12 +93,12 @@ class LuceneStoreProviderTest {
 
   @Test
   void snapshotIsUnchangedByLaterWritesAndByDeletingTheStore() throws IOException {
-    write("a", "{\"price\":1}");
-    store.commit(new byte[0]);
-    store.refresh();
+    writeDocument("a", "{\"price\":1}");
+    store.commitStore(new byte[0]);
+    store.refreshReader();
     try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
-      write("a", null);
-      store.refresh();
+      writeDocument("a", null);
+      store.refreshReader();
       store.close();
       provider.deleteStore(SHARD_ID);
       assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
@@ -116,11 +116,11 @@ class LuceneStoreProviderTest {
 
   @Test
   void reopensAtTheLastCommit() throws IOException {
-    write("a", "{}");
-    store.commit(new byte[] {4, 2});
-    write("a", null);
-    write("b", "{}");
-    store.refresh();
+    writeDocument("a", "{}");
+    store.commitStore(new byte[] {4, 2});
+    writeDocument("a", null);
+    writeDocument("b", "{}");
+    store.refreshReader();
     reopenStore();
     assertThat(provider.listShards()).containsExactly(SHARD_ID);
     assertThat(store.getLastCommit().seqNo()).isZero();
@@ -130,11 +130,11 @@ class LuceneStoreProviderTest {
 
   @Test
   void keepsHiddenTombstonesThroughMergeAndRestart() throws IOException {
-    write("a", "{\"title\":\"motor\"}");
-    store.commit(new byte[0]);
-    write("a", null);
+    writeDocument("a", "{\"title\":\"motor\"}");
+    store.commitStore(new byte[0]);
+    writeDocument("a", null);
     store.forceMerge(1);
-    store.commit(new byte[0]);
+    store.commitStore(new byte[0]);
     reopenStore();
     assertThat(store.getDocument("a", true))
         .isEqualTo(new StoredDocument(2, 1, 11, true, null, null));
@@ -149,11 +149,11 @@ class LuceneStoreProviderTest {
   void dropsTombstonesAfterGcDeletes() throws IOException {
     index = TestIndices.createIndex(PROPERTIES, "index.gc_deletes", "2s");
     for (String id : List.of("a", "b", "c", "d")) {
-      write(id, null);
+      writeDocument(id, null);
     }
-    store.commit(new byte[0]);
+    store.commitStore(new byte[0]);
     store.forceMerge(1);
-    store.commit(new byte[0]);
+    store.commitStore(new byte[0]);
     reopenStore();
     assertThat(store.getDocument("a", false)).isNull();
     assertThat(store.getDocument("b", false).deleted()).isTrue();
@@ -161,13 +161,13 @@ class LuceneStoreProviderTest {
 
   @Test
   void copiesAPinnedCommitWithItsTombstonesAndResumes() throws IOException {
-    write("a", "{\"title\":\"motor\"}");
-    write("b", null);
-    store.commit(new byte[] {1});
+    writeDocument("a", "{\"title\":\"motor\"}");
+    writeDocument("b", null);
+    store.commitStore(new byte[] {1});
     try (PinnedCommit pinned = store.pinLastCommit()) {
-      write("a", null);
+      writeDocument("a", null);
       store.forceMerge(1);
-      store.commit(new byte[] {2});
+      store.commitStore(new byte[] {2});
       StoreFile first = pinned.listFiles().getFirst();
       try (FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
         receiver.writeChunk(first, 0, pinned.readFile(first.name(), 0, 10));
@@ -191,8 +191,8 @@ class LuceneStoreProviderTest {
 
   @Test
   void dropsACorruptReceivedFileAndRefusesToInstallWithoutIt() throws IOException {
-    write("a", "{}");
-    store.commit(new byte[0]);
+    writeDocument("a", "{}");
+    store.commitStore(new byte[0]);
     try (PinnedCommit pinned = store.pinLastCommit();
         FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
       StoreFile file = pinned.listFiles().getFirst();
@@ -216,7 +216,7 @@ class LuceneStoreProviderTest {
     }
   }
 
-  private void write(String id, String source) throws IOException {
+  private void writeDocument(String id, String source) throws IOException {
     store.applyOperations(
         index, List.of(TestIndices.createOperation(index, nextSeqNo++, id, source)));
   }

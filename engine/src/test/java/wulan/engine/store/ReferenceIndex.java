@@ -117,9 +117,9 @@ final class ReferenceIndex {
         Sort sort =
             new Sort(createSortField(), new SortField(MetaFields.SEQ_NO, SortField.Type.LONG));
         int size = random.nextBoolean() ? 3 : 1000;
-        assertThat(search(snapshot.getReader(), query, sort, size))
+        assertThat(searchReader(snapshot.getReader(), query, sort, size))
             .as("%s sorted by %s", query, sort)
-            .isEqualTo(search(reference, query, sort, size));
+            .isEqualTo(searchReader(reference, query, sort, size));
       }
     }
   }
@@ -176,7 +176,7 @@ final class ReferenceIndex {
         reader.getSumTotalTermFreq(term.field()));
   }
 
-  private static List<Object> search(IndexReader reader, Query query, Sort sort, int size)
+  private static List<Object> searchReader(IndexReader reader, Query query, Sort sort, int size)
       throws IOException {
     IndexSearcher searcher = new IndexSearcher(reader);
     searcher.setQueryCache(null);

@@ -66,7 +66,7 @@ class StoreEquivalenceTest {
     for (int step = 0; step < 40; step++) {
       applyRandomOperations(random.nextInt(8) == 0 ? 200 : 15, 600);
       switch (random.nextInt(16)) {
-        case 0, 1, 2 -> store.commit(new byte[0]);
+        case 0, 1, 2 -> store.commitStore(new byte[0]);
         case 3 -> store.forceMerge(1 + random.nextInt(2));
         case 4 -> {
           store.close();
@@ -78,10 +78,10 @@ class StoreEquivalenceTest {
                   .subList((int) store.getLastCommit().seqNo() + 1, history.size()));
         }
         case 5, 6 -> {
-          store.refresh();
+          store.refreshReader();
           snapshots.add(provider.acquireSnapshot(SHARD_ID));
         }
-        default -> store.refresh();
+        default -> store.refreshReader();
       }
       verifyLookups();
     }
@@ -109,7 +109,7 @@ class StoreEquivalenceTest {
                       new ReferenceIndex(schemas.getSchema(index), List.copyOf(history), round)
                           .verifySnapshot(snapshot);
                     }
-                    store.commit(new byte[0]);
+                    store.commitStore(new byte[0]);
                     if (round % 3 == 2) {
                       store.forceMerge(1);
                     }
@@ -132,7 +132,7 @@ class StoreEquivalenceTest {
               });
       while (!finished.get() && history.size() < 30_000) {
         applyRandomOperations(5, 900);
-        store.refresh();
+        store.refreshReader();
       }
       searches.get();
       lookups.get();

@@ -59,7 +59,7 @@ class StoreFaultTest {
         ShardStore store = provider.openStore(SHARD_ID, index);
         for (int endSeqNo : new int[] {400, 450, 700}) {
           applyOperations(store, durableSeqNo + 1, endSeqNo);
-          durableSeqNo = store.commit(new byte[0]).seqNo();
+          durableSeqNo = store.commitStore(new byte[0]).seqNo();
         }
       } catch (IOException exception) {
         assertThat(exception).hasMessageContaining("simulated crash");
@@ -121,7 +121,7 @@ class StoreFaultTest {
           .isInstanceOf(CorruptDataException.class);
       assertThatThrownBy(() -> store.forceMerge(1))
           .hasRootCauseInstanceOf(CorruptDataException.class);
-      assertThatThrownBy(store::refresh).hasMessageContaining("the store has failed");
+      assertThatThrownBy(store::refreshReader).hasMessageContaining("the store has failed");
       assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
     }
   }
@@ -152,11 +152,12 @@ class StoreFaultTest {
       assertThat(listFiles(findShard(root).getIndexPath())).hasSize(2);
       diskFull.set(false);
       applyOperations(store, 100, 200);
-      store.commit(new byte[0]);
+      store.commitStore(new byte[0]);
       diskFull.set(true);
       applyOperations(store, 200, 300);
-      assertThatThrownBy(() -> store.commit(new byte[0])).hasMessageContaining("No space left");
-      assertThatThrownBy(store::refresh).hasMessageContaining("the store has failed");
+      assertThatThrownBy(() -> store.commitStore(new byte[0]))
+          .hasMessageContaining("No space left");
+      assertThatThrownBy(store::refreshReader).hasMessageContaining("the store has failed");
     }
     assertThat(verifyStore(root)).isEqualTo(199);
   }
@@ -192,10 +193,10 @@ class StoreFaultTest {
       List<ShardSnapshot> snapshots = new ArrayList<>();
       for (int seqNo = 0; seqNo < 20_000; seqNo += 250) {
         applyOperations(store, seqNo, seqNo + 250);
-        store.refresh();
+        store.refreshReader();
         snapshots.add(provider.acquireLongLivedSnapshot(SHARD_ID));
       }
-      store.commit(new byte[0]);
+      store.commitStore(new byte[0]);
       assertThat(provider.getPinnedTailMemoryBytes()).isBetween(1L, 4 * budgetBytes);
       for (int position = 0; position < snapshots.size(); position++) {
         try (ShardSnapshot snapshot = snapshots.get(position)) {
@@ -213,13 +214,13 @@ class StoreFaultTest {
     try (LuceneStoreProvider provider = new LuceneStoreProvider(directory, schemas)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
       applyOperations(store, 0, ID_COUNT);
-      store.commit(new byte[0]);
+      store.commitStore(new byte[0]);
       applyOperations(store, ID_COUNT, ID_COUNT + 170);
-      store.commit(new byte[] {7});
+      store.commitStore(new byte[] {7});
       // A search switches the shard to the policy that merges these two segments.
       provider.acquireSnapshot(SHARD_ID).close();
       while (listFiles(findShard(directory).getIndexPath()).size() > 2) {
-        store.refresh();
+        store.refreshReader();
       }
       assertThat(store.getLastCommit().metadata()).containsExactly(7);
     }
@@ -234,8 +235,8 @@ class StoreFaultTest {
       ShardStore store = provider.openStore(SHARD_ID, index);
       PinnedCommit pinned = store.pinLastCommit();
       applyOperations(store, 100, 200);
-      store.commit(new byte[0]);
-      store.refresh();
+      store.commitStore(new byte[0]);
+      store.refreshReader();
       List<Path> pinnedFiles =
           pinned.listFiles().stream().map(StoreFile::name).map(indexPath::resolve).toList();
       assertThat(pinnedFiles).allMatch(Files::exists);
@@ -253,7 +254,7 @@ class StoreFaultTest {
     try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
       applyOperations(store, 0, operationCount);
-      store.commit(new byte[0]);
+      store.commitStore(new byte[0]);
     }
     return root;
   }

@@ -41,7 +41,7 @@ final class TestIndices {
           4,
           1,
           new Settings(values),
-          Mapping.EMPTY.merge(mapping),
+          Mapping.EMPTY.mergePatch(mapping),
           new TreeMap<>());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

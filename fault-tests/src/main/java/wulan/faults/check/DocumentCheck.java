@@ -45,9 +45,9 @@ final class DocumentCheck {
 
   void checkDocuments() {
     checkKeys();
-    history.select(CopyScan.class).forEach(this::locateKeys);
+    history.selectEvents(CopyScan.class).forEach(this::locateKeys);
     checkSequenceNumbers();
-    history.select(Refresh.class).stream()
+    history.selectEvents(Refresh.class).stream()
         .filter(Refresh::succeeded)
         .map(Refresh::call)
         .sorted(Comparator.comparingLong(Call::endMicros))
@@ -56,10 +56,10 @@ final class DocumentCheck {
                 refreshStartsByEnd.put(
                     call.endMicros(),
                     Math.max(call.startMicros(), getRefreshStart(Long.MAX_VALUE))));
-    history.select(Search.class).stream()
+    history.selectEvents(Search.class).stream()
         .filter(search -> search.call().status() == 200)
         .forEach(this::checkSearch);
-    history.select(CopyScan.class).forEach(this::checkScan);
+    history.selectEvents(CopyScan.class).forEach(this::checkScan);
     compareCopies();
   }
 
@@ -95,7 +95,7 @@ final class DocumentCheck {
       int shardNumber = shardsByKey.computeIfAbsent(document.key(), _ -> scan.shardNumber());
       if (shardNumber != scan.shardNumber()) {
         violations.add(
-            Violation.of(
+            Violation.createViolation(
                 Rule.WRONG_CONTENT,
                 "a document is in shards " + shardNumber + " and " + scan.shardNumber(),
                 document));
@@ -106,13 +106,13 @@ final class DocumentCheck {
   /** Two primaries that both acknowledge writes reuse sequence numbers, also on different keys. */
   private void checkSequenceNumbers() {
     Map<Map.Entry<Integer, Long>, Write> writesByPosition = new HashMap<>();
-    for (Write write : history.select(Write.class)) {
+    for (Write write : history.selectEvents(Write.class)) {
       Integer shardNumber = shardsByKey.get(write.key());
       if (shardNumber != null && write.revision() != null) {
         Write other = writesByPosition.put(Map.entry(shardNumber, write.revision().seqNo()), write);
         if (other != null) {
           violations.add(
-              Violation.of(
+              Violation.createViolation(
                   Rule.LOST_WRITE,
                   "two writes to shard " + shardNumber + " have one sequence number",
                   other,
@@ -137,14 +137,15 @@ final class DocumentCheck {
         || (search.timedOut() && shards.failed() == 0)
         || hasHitOfFailedShard) {
       violations.add(
-          Violation.of(Rule.SHARD_ACCOUNTING, "_shards does not account for every shard", search));
+          Violation.createViolation(
+              Rule.SHARD_ACCOUNTING, "_shards does not account for every shard", search));
     }
     Map<Key, Document> hits = indexByKey(search.hits());
     if (hits.size() != search.hits().size()
         || search.totalHits() != hits.size()
         || hits.keySet().stream().anyMatch(key -> key.group() != search.group())) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               Rule.WRONG_CONTENT,
               "a hit is repeated, does not match, or is missing from hits.total",
               search));
@@ -152,7 +153,8 @@ final class DocumentCheck {
     Facets hitFacets =
         new Facets(hits.size(), hits.values().stream().mapToLong(Document::writeId).sum());
     if (search.succeeded() && search.facets() != null && !search.facets().equals(hitFacets)) {
-      violations.add(Violation.of(Rule.WRONG_CONTENT, "the hits amount to " + hitFacets, search));
+      violations.add(
+          Violation.createViolation(Rule.WRONG_CONTENT, "the hits amount to " + hitFacets, search));
     }
     checkHits(
         search.call(),
@@ -184,7 +186,7 @@ final class DocumentCheck {
     Map<Key, Document> documents = indexByKey(scan.documents());
     if (documents.size() != scan.documents().size()) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               Rule.WRONG_CONTENT,
               "shard "
                   + scan.shardNumber()
@@ -203,7 +205,7 @@ final class DocumentCheck {
 
   private void compareCopies() {
     Map<Map.Entry<Integer, Integer>, CopyScan> firstScans = new HashMap<>();
-    for (CopyScan scan : history.select(CopyScan.class)) {
+    for (CopyScan scan : history.selectEvents(CopyScan.class)) {
       if (scan.superseded()) {
         continue;
       }
@@ -211,7 +213,7 @@ final class DocumentCheck {
           firstScans.computeIfAbsent(Map.entry(scan.round(), scan.shardNumber()), _ -> scan);
       if (!first.documents().equals(scan.documents())) {
         violations.add(
-            Violation.of(
+            Violation.createViolation(
                 Rule.DIVERGENT_COPIES,
                 "the copies of shard " + scan.shardNumber() + " differ",
                 describeDifference(first, scan),

@@ -22,7 +22,7 @@ public final class HistoryChecker {
       if (history.events().stream()
           .noneMatch(event -> type.isInstance(event) && event.succeeded())) {
         violations.add(
-            Violation.of(Rule.INCOMPLETE_HISTORY, "no " + type.getSimpleName() + " succeeded"));
+            Violation.createViolation(Rule.INCOMPLETE_HISTORY, "no " + type.getSimpleName() + " succeeded"));
       }
     }
     return violations;
@@ -35,10 +35,10 @@ public final class HistoryChecker {
     StateCheck.checkMetadata(history, violations);
     for (Event event : history.events()) {
       if (event instanceof Recovery recovery && !recovery.succeeded()) {
-        violations.add(Violation.of(Rule.NO_RECOVERY, recovery.problem()));
+        violations.add(Violation.createViolation(Rule.NO_RECOVERY, recovery.problem()));
       } else if (isUnexpectedError(event)) {
         violations.add(
-            Violation.of(
+            Violation.createViolation(
                 Rule.UNEXPECTED_ERROR,
                 "a valid request received status " + event.call().status(),
                 event));

@@ -87,7 +87,7 @@ final class KeyCheck {
     LowerBound bound = refreshed.version > committed.version ? refreshed : committed;
     if (hit != null && hit.revision().version() < bound.version) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               Rule.STALE_SEARCH,
               "a search missed a refreshed write (refresh started at " + refreshStartMicros + ")",
               bound.source,
@@ -96,7 +96,7 @@ final class KeyCheck {
     } else if (hit == null
         && chain.findVersion(bound.version, call.endMicros(), (_, exists) -> !exists) < 0) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               Rule.SILENTLY_PARTIAL_SEARCH,
               "a complete search lacks " + key + " (refresh started at " + refreshStartMicros + ")",
               bound.source,
@@ -110,7 +110,7 @@ final class KeyCheck {
       LowerBound bound = getBound(committedBounds, write.call().startMicros());
       if (revision.version() <= bound.version) {
         violations.add(
-            Violation.of(
+            Violation.createViolation(
                 Rule.LOST_WRITE,
                 "a write has version "
                     + revision.version()
@@ -151,7 +151,8 @@ final class KeyCheck {
     LowerBound bound = getBound(committedBounds, get.call().startMicros());
     if (document.revision().version() < bound.version) {
       violations.add(
-          Violation.of(Rule.STALE_GET, "a get returned an older version", bound.source, get));
+          Violation.createViolation(
+              Rule.STALE_GET, "a get returned an older version", bound.source, get));
     }
     raiseBound(committedBounds, get.call(), document.revision().version(), get);
   }
@@ -161,7 +162,7 @@ final class KeyCheck {
     long version = chain.findVersion(bound.version, event.call().endMicros(), condition);
     if (version < 0) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               rule,
               "no version from " + bound.version + " explains the answer",
               bound.source,

@@ -22,24 +22,27 @@ final class StateCheck {
   static void checkVersions(History history, List<Violation> violations) {
     Map<String, StatePoll> lastByNode = new HashMap<>();
     Map<Long, StatePoll> firstByVersion = new LinkedHashMap<>();
-    for (StatePoll poll : history.select(StatePoll.class)) {
+    for (StatePoll poll : history.selectEvents(StatePoll.class)) {
       if (poll.call().status() <= Call.NO_RESPONSE) {
         lastByNode.remove(poll.call().node());
       } else if (poll.succeeded()) {
         StatePoll last = lastByNode.put(poll.call().node(), poll);
         if (last != null && poll.version() < last.version()) {
           violations.add(
-              Violation.of(Rule.STATE_ORDER, "a node's state version decreased", last, poll));
+              Violation.createViolation(
+                  Rule.STATE_ORDER, "a node's state version decreased", last, poll));
         }
         if (poll.version() > 0) {
           StatePoll sameVersion = firstByVersion.computeIfAbsent(poll.version(), _ -> poll);
           StatePoll first = firstByVersion.values().iterator().next();
           if (!sameVersion.hash().equals(poll.hash())) {
             violations.add(
-                Violation.of(Rule.STATE_HASH, "one version has two hashes", sameVersion, poll));
+                Violation.createViolation(
+                    Rule.STATE_HASH, "one version has two hashes", sameVersion, poll));
           } else if (!first.clusterUuid().equals(poll.clusterUuid())) {
             violations.add(
-                Violation.of(Rule.STATE_HASH, "there are two cluster UUIDs", first, poll));
+                Violation.createViolation(
+                    Rule.STATE_HASH, "there are two cluster UUIDs", first, poll));
           }
         }
       }
@@ -48,7 +51,7 @@ final class StateCheck {
 
   /** The workload never creates an index again once it has sent its deletion. */
   static void checkMetadata(History history, List<Violation> violations) {
-    List<MetadataChange> changes = history.select(MetadataChange.class);
+    List<MetadataChange> changes = history.selectEvents(MetadataChange.class);
     Map<String, Long> deletionStarts =
         changes.stream()
             .filter(MetadataChange::deletion)
@@ -56,7 +59,7 @@ final class StateCheck {
                 Collectors.toMap(
                     MetadataChange::name, change -> change.call().startMicros(), Math::min));
     List<MetadataRead> reads =
-        history.select(MetadataRead.class).stream().filter(MetadataRead::succeeded).toList();
+        history.selectEvents(MetadataRead.class).stream().filter(MetadataRead::succeeded).toList();
     for (MetadataChange change : changes.stream().filter(MetadataChange::succeeded).toList()) {
       long lastEndMicros =
           change.deletion()
@@ -72,7 +75,7 @@ final class StateCheck {
           .ifPresent(
               read ->
                   violations.add(
-                      Violation.of(
+                      Violation.createViolation(
                           Rule.METADATA_UNDONE,
                           "a later read contradicts an acknowledged change",
                           change,

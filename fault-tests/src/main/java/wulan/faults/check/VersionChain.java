@@ -23,7 +23,7 @@ import wulan.faults.history.Revision;
 final class VersionChain {
   /** A condition on the state of the key. Version 0 is the state before the first write. */
   interface StateCondition {
-    boolean test(long version, boolean exists);
+    boolean matchesVersion(long version, boolean exists);
   }
 
   private record Entry(Write write, Revision revision) {}
@@ -86,7 +86,7 @@ final class VersionChain {
 
   private boolean maySatisfy(long version, long endMicros, StateCondition condition) {
     if (version == 0) {
-      return condition.test(0, false);
+      return condition.matchesVersion(0, false);
     }
     Entry entry = entries.get(version);
     return (entry == null ? unobservedWrites : List.of(entry.write))
@@ -94,22 +94,24 @@ final class VersionChain {
             .anyMatch(
                 write ->
                     write.call().startMicros() <= endMicros
-                        && condition.test(version, !write.kind().isDelete()));
+                        && condition.matchesVersion(version, !write.kind().isDelete()));
   }
 
   private void addObservation(Observation observation) {
     Document document = observation.document();
     if (!document.intact()) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               Rule.WRONG_CONTENT, "the source is not the one that was written", observation));
     }
     Write write = writesById.get(document.writeId());
     if (write == null || write.call().startMicros() > observation.call().endMicros()) {
-      violations.add(Violation.of(Rule.WRONG_CONTENT, "no such write had been sent", observation));
+      violations.add(
+          Violation.createViolation(
+              Rule.WRONG_CONTENT, "no such write had been sent", observation));
     } else if (write.revision() == null && write.outcome() != Outcome.UNKNOWN) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               Rule.FAILED_WRITE_APPLIED,
               "a read returned a write that was reported as not applied",
               write,
@@ -125,7 +127,7 @@ final class VersionChain {
       Entry other = entries.putIfAbsent(revision.version(), new Entry(write, revision));
       if (other != null) {
         violations.add(
-            Violation.of(
+            Violation.createViolation(
                 collisionRule,
                 "two writes have version " + revision.version(),
                 other.write,
@@ -134,7 +136,7 @@ final class VersionChain {
       }
     } else if (!knownRevision.equals(revision)) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               Rule.REPEATED_WRITE,
               "one write has " + knownRevision + " and " + revision,
               write,
@@ -156,7 +158,7 @@ final class VersionChain {
                   .count();
       if (gapCount > candidateCount) {
         violations.add(
-            Violation.of(
+            Violation.createViolation(
                 Rule.REPEATED_WRITE,
                 gapCount
                     + " earlier versions belong to no known write, but only "
@@ -175,7 +177,7 @@ final class VersionChain {
       Write previous = lastWritesByRequest.put(entry.write.call().withStatus(200, ""), entry.write);
       if (previous != null && previous.writeId() > entry.write.writeId()) {
         violations.add(
-            Violation.of(
+            Violation.createViolation(
                 Rule.BULK_ORDER, "a later item has a lower version", entry.write, previous));
       }
     }
@@ -200,7 +202,7 @@ final class VersionChain {
     boolean unexplainedGap = previousVersion > 0 && previous == null && unobservedWrites.isEmpty();
     if (!unexplainedGap && !maySatisfy(previousVersion, Long.MAX_VALUE, condition)) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               Rule.WRONG_WRITE_RESULT,
               "the previous version contradicts the write's condition or result",
               Objects.toString(previous, "no known write of version " + previousVersion),
@@ -219,7 +221,7 @@ final class VersionChain {
     }
     if (base != null && base.write.writeId() != observation.document().baseWriteId()) {
       violations.add(
-          Violation.of(
+          Violation.createViolation(
               Rule.WRONG_CONTENT,
               "baseWriteId is not that of the last whole document",
               base,

@@ -35,7 +35,7 @@ public record Violation(Rule rule, String evidence) {
     INCOMPLETE_HISTORY
   }
 
-  static Violation of(Rule rule, String description, Object... events) {
+  static Violation createViolation(Rule rule, String description, Object... events) {
     StringBuilder evidence = new StringBuilder(description);
     for (Object event : events) {
       evidence.append("\n    ").append(event);

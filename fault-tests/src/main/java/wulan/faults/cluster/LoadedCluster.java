@@ -38,7 +38,7 @@ public final class LoadedCluster implements AutoCloseable {
   }
 
   /** Starts the nodes and the load, and returns once the cluster is green. */
-  public void start() throws IOException, TimeoutException {
+  public void startCluster() throws IOException, TimeoutException {
     cluster.startNodes(cluster.getNodes());
     workload.startLoad();
   }
@@ -140,7 +140,7 @@ public final class LoadedCluster implements AutoCloseable {
     logStep("ending all faults and the load");
     cluster.endFaults();
     History history = workload.finishHistory();
-    history.write(directory.resolve("history.jsonl"));
+    history.writeHistory(directory.resolve("history.jsonl"));
     return history;
   }
 

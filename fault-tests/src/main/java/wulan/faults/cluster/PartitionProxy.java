@@ -36,7 +36,8 @@ final class PartitionProxy implements AutoCloseable {
 
   private static final int PREAMBLE_LENGTH = 6;
   private static final int BUFFER_SIZE = 16 * 1024;
-  private static final Codec<NodeIdentity> IDENTITY_CODEC = RecordCodec.of(NodeIdentity.class);
+  private static final Codec<NodeIdentity> IDENTITY_CODEC =
+      RecordCodec.getCodec(NodeIdentity.class);
 
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
@@ -86,7 +87,7 @@ final class PartitionProxy implements AutoCloseable {
       byte[] preamble = input.readNBytes(PREAMBLE_LENGTH);
       byte[] identity = new byte[input.readInt()];
       input.readFully(identity);
-      int sourcePort = IDENTITY_CODEC.decode(identity).address().port();
+      int sourcePort = IDENTITY_CODEC.decodeValue(identity).address().port();
       waitUntilUnblocked(new Direction(sourcePort, advertisedPort));
       destination.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), boundPort));
       source.setTcpNoDelay(true);

@@ -16,7 +16,7 @@ record PortBlock(int firstPort, ServerSocket reservation) implements AutoCloseab
   private static final int BLOCK_SIZE = 2 * MAX_NODE_COUNT + 1;
   private static final int BLOCK_COUNT = 21;
 
-  static PortBlock reserve() throws IOException {
+  static PortBlock reservePorts() throws IOException {
     for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
       int firstPort = FIRST_PORT + blockIndex * BLOCK_SIZE;
       try {

@@ -44,7 +44,7 @@ public final class ProcessCluster implements AutoCloseable {
   public ProcessCluster(
       Path directory, int dataNodeCount, boolean dedicatedMasters, JvmProfile jvmProfile)
       throws IOException {
-    ports = PortBlock.reserve();
+    ports = PortBlock.reservePorts();
     ClusterOptions options = new ClusterOptions();
     options.directory = directory;
     options.masterCount = dedicatedMasters ? MASTER_COUNT : 0;
@@ -56,11 +56,11 @@ public final class ProcessCluster implements AutoCloseable {
       options.javaOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
     }
     options.masterAddresses =
-        Manifest.plan(options).nodes().stream()
+        Manifest.planCluster(options).nodes().stream()
             .limit(MASTER_COUNT)
-            .map(node -> NodeAddress.parse(node.transport()))
+            .map(node -> NodeAddress.parseAddress(node.transport()))
             .toList();
-    for (NodeProcess node : Manifest.plan(options).nodes()) {
+    for (NodeProcess node : Manifest.planCluster(options).nodes()) {
       int boundPort = ports.getBoundTransportPort(nodes.size());
       proxy.addNode(getAdvertisedPort(node), boundPort);
       nodes.add(
@@ -107,7 +107,7 @@ public final class ProcessCluster implements AutoCloseable {
   public void startNodes(List<NodeProcess> targets) throws IOException {
     for (NodeProcess node : targets) {
       if (!processes.containsKey(node)) {
-        processes.put(node, node.start());
+        processes.put(node, node.startProcess());
       }
     }
   }
@@ -233,6 +233,6 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   private static int getAdvertisedPort(NodeProcess node) {
-    return NodeAddress.parse(node.transport()).port();
+    return NodeAddress.parseAddress(node.transport()).port();
   }
 }

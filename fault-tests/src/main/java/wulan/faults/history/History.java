@@ -20,35 +20,35 @@ public record History(List<Event> events) {
             .toList();
   }
 
-  public static History read(Path file) throws IOException {
+  public static History readHistory(Path file) throws IOException {
     try (MappingIterator<Event> iterator =
         MAPPER.readerFor(Event.class).readValues(file.toFile())) {
       return new History(iterator.readAll());
     }
   }
 
-  public void write(Path file) throws IOException {
+  public void writeHistory(Path file) throws IOException {
     try (SequenceWriter writer =
         MAPPER.writerFor(Event.class).withRootValueSeparator("\n").writeValues(file.toFile())) {
       writer.writeAll(events);
     }
   }
 
-  public <T extends Event> List<T> select(Class<T> type) {
+  public <T extends Event> List<T> selectEvents(Class<T> type) {
     return events.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
   /** Returns the events that were sent to one of the base URLs {@code nodes}. */
   public History selectNodes(List<String> nodes) {
-    return filter(call -> nodes.contains(call.node()));
+    return filterEvents(call -> nodes.contains(call.node()));
   }
 
-  private History filter(Predicate<Call> predicate) {
+  private History filterEvents(Predicate<Call> predicate) {
     return new History(events.stream().filter(event -> predicate.test(event.call())).toList());
   }
 
   /** Returns the events that started in {@code [fromMicros, toMicros)}. */
-  public History slice(long fromMicros, long toMicros) {
-    return filter(call -> call.startMicros() >= fromMicros && call.startMicros() < toMicros);
+  public History sliceHistory(long fromMicros, long toMicros) {
+    return filterEvents(call -> call.startMicros() >= fromMicros && call.startMicros() < toMicros);
   }
 }

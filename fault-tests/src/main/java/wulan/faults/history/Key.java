@@ -2,7 +2,7 @@ package wulan.faults.history;
 
 /** A document ID. One search returns all documents of a group. */
 public record Key(int group, int index) {
-  public static Key parse(String id) {
+  public static Key parseKey(String id) {
     String[] parts = id.split("-");
     return new Key(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
   }

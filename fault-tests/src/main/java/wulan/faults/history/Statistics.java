@@ -21,7 +21,7 @@ public record Statistics(
     long longestRefreshMicros,
     long searchP99Micros,
     long partialSearchCount) {
-  public static Statistics compute(History history) {
+  public static Statistics computeStatistics(History history) {
     List<Event> requests =
         history.events().stream()
             .filter(
@@ -29,7 +29,9 @@ public record Statistics(
             .toList();
     long[] writeLatencies =
         sortLatencies(
-            history.select(Write.class).stream().filter(write -> !write.refreshed()).toList());
+            history.selectEvents(Write.class).stream()
+                .filter(write -> !write.refreshed())
+                .toList());
     long[] refreshLatencies =
         sortLatencies(
             history.events().stream()
@@ -38,14 +40,14 @@ public record Statistics(
                         event instanceof Refresh
                             || (event instanceof Write write && write.refreshed()))
                 .toList());
-    long[] searchLatencies = sortLatencies(history.select(Search.class));
+    long[] searchLatencies = sortLatencies(history.selectEvents(Search.class));
     return new Statistics(
         requests.size(),
         requests.stream().filter(event -> !event.succeeded()).toList(),
         getPercentile(writeLatencies, 1),
         getPercentile(refreshLatencies, 1),
         getPercentile(searchLatencies, 0.99),
-        history.select(Search.class).stream()
+        history.selectEvents(Search.class).stream()
             .filter(search -> search.call().status() == 200 && !search.succeeded())
             .count());
   }

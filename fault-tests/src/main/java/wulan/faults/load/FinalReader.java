@@ -36,7 +36,9 @@ final class FinalReader {
 
   void readAll(List<Edit> finalEdits) throws TimeoutException {
     Stream<Key> keys =
-        session.recording.getHistory().select(Write.class).stream().map(Write::key).distinct();
+        session.recording.getHistory().selectEvents(Write.class).stream()
+            .map(Write::key)
+            .distinct();
     for (List<Key> batch : keys.gather(Gatherers.windowFixed(BATCH_SIZE)).toList()) {
       deadline.waitUntil(
           () -> client.sendMultiGet(batch).stream().allMatch(Get::succeeded),

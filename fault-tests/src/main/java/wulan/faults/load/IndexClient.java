@@ -337,7 +337,7 @@ final class IndexClient {
   }
 
   private Document parseDocument(JsonNode json) {
-    Key key = Key.parse(json.path("_id").asText());
+    Key key = Key.parseKey(json.path("_id").asText());
     long writeId = json.at("/_source/write_id").asLong();
     long baseWriteId = json.at("/_source/base_write_id").asLong();
     return new Document(

@@ -375,8 +375,8 @@ class HistoryCheckerTest {
                 new MetadataChange(createCall(11, 200), "index", false, true),
                 new MetadataRead(createCall(12, 200), Set.of("index")),
                 new Recovery(createCall(13, 200), "")));
-    history.write(directory.resolve("history.jsonl"));
-    assertThat(History.read(directory.resolve("history.jsonl"))).isEqualTo(history);
+    history.writeHistory(directory.resolve("history.jsonl"));
+    assertThat(History.readHistory(directory.resolve("history.jsonl"))).isEqualTo(history);
   }
 
   private static void assertValid(Event... events) {

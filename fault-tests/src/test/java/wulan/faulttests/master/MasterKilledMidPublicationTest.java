@@ -72,7 +72,9 @@ class MasterKilledMidPublicationTest {
     dataNodes = manifest.nodes().subList(MASTER_COUNT, MASTER_COUNT + DATA_NODE_COUNT);
     client = dataNodes.getFirst().createClient();
     assertThat(
-            client.send("PUT", dataNodes.getFirst().http() + "/listings", null, TIMEOUT).status())
+            client
+                .sendRequest("PUT", dataNodes.getFirst().http() + "/listings", null, TIMEOUT)
+                .status())
         .isEqualTo(200);
   }
 
@@ -106,7 +108,7 @@ class MasterKilledMidPublicationTest {
       }
       // Frozen followers hold off the election until the split has been observed.
       sendSignal("STOP", listFollowers(master));
-      master.kill();
+      master.killProcess();
       sendSignal("CONT", laggingNodes);
       splitCount +=
           fetchStates(laggingNodes).stream().noneMatch(state -> state.fields().contains(lastField))
@@ -139,9 +141,9 @@ class MasterKilledMidPublicationTest {
       Future<Boolean> acknowledgement = executor.submit(() -> tryAddField(master, field));
       // On a slow machine the master can lose its quorum before it has logged the change.
       waitUntil(() -> containsText(logFile, field) || acknowledgement.isDone());
-      master.kill();
+      master.killProcess();
       // The followers die with the entry unread in their sockets.
-      listFollowers(master).forEach(NodeProcess::kill);
+      listFollowers(master).forEach(NodeProcess::killProcess);
       splitCount += containsText(logFile, field) ? 1 : 0;
       assertThat(acknowledgement.get()).isFalse();
       for (NodeProcess follower : listFollowers(master)) {
@@ -192,7 +194,7 @@ class MasterKilledMidPublicationTest {
   /** Also checks that the node has not gone back, and that its version has one hash everywhere. */
   private LocalState fetchState(NodeProcess node) throws IOException, InterruptedException {
     NodeClient.Response response =
-        client.send(
+        client.sendRequest(
             "GET",
             node.http() + "/_cluster/state/version,master_node,nodes,metadata?local=true",
             null,
@@ -224,7 +226,7 @@ class MasterKilledMidPublicationTest {
     mapping.putObject("properties").putObject(field).put("type", "long");
     try {
       return client
-          .send("PUT", node.http() + "/listings/_mapping", mapping, TIMEOUT)
+          .sendRequest("PUT", node.http() + "/listings/_mapping", mapping, TIMEOUT)
           .body()
           .path("acknowledged")
           .asBoolean();
@@ -235,7 +237,7 @@ class MasterKilledMidPublicationTest {
 
   private void restartNode(NodeProcess node) throws IOException {
     versions.remove(node);
-    node.start();
+    node.startProcess();
   }
 
   private List<NodeProcess> listFollowers(NodeProcess master) {

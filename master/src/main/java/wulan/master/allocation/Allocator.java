@@ -64,18 +64,18 @@ public final class Allocator implements MasterComponent {
     if (!(request instanceof MoveCopyRequest move)) {
       return false;
     }
-    synchronize(builder, false);
+    synchronizeState(builder, false);
     moveCopy(move);
     return true;
   }
 
   @Override
-  public void reconcile(StateBuilder builder) {
+  public void reconcileState(StateBuilder builder) {
     boolean periodic = scheduler.getNanos() >= nextPeriodicCheckNanos;
     if (periodic) {
       nextPeriodicCheckNanos = scheduler.getNanos() + PERIODIC_CHECK_NANOS;
     }
-    synchronize(builder, periodic);
+    synchronizeState(builder, periodic);
     copyScheduler.scheduleCopies(nodesChanged);
     nodesChanged = false;
     if (periodic) {
@@ -89,7 +89,7 @@ public final class Allocator implements MasterComponent {
   private void runPeriodicChecks() {
     ClusterState state = tracker.getState();
     long nowNanos = scheduler.getNanos();
-    rebalancer.relieveFullDisks();
+    rebalancer.drainFullDisks();
     searchLoads.advanceWindow(state, rules.getAvailableNodes().size(), nowNanos);
     if (!copyScheduler.hasQueuedRecoveries()
         && (state.version() != plannedVersion || nowNanos >= nextUnconditionalPlanNanos)) {
@@ -99,16 +99,17 @@ public final class Allocator implements MasterComponent {
     }
   }
 
-  private void synchronize(StateBuilder builder, boolean checkDisks) {
-    tracker.synchronize(builder);
-    nodesChanged |= rules.refresh(checkDisks);
+  private void synchronizeState(StateBuilder builder, boolean checkDisks) {
+    tracker.synchronizeState(builder);
+    nodesChanged |= rules.refreshRules(checkDisks);
   }
 
   private void moveCopy(MoveCopyRequest request) {
     TrackedShard shard = tracker.findShard(request.shardId());
     TrackedNode target = tracker.findNode(request.target());
     if (shard == null || target == null) {
-      throw WulanException.illegalArgument("[move] the index or the target node no longer exists");
+      throw WulanException.createIllegalArgument(
+          "[move] the index or the target node no longer exists");
     }
     TrackedShard.Copy source =
         shard.findCopy(copy -> copy.routing().allocationId() == request.allocationId());
@@ -118,12 +119,12 @@ public final class Allocator implements MasterComponent {
       return; // An earlier attempt has started or finished this move.
     }
     if (source == null || !source.active() || source.leaving()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[move] the copy is not started, or is already relocating");
     }
     AllocationExplanation.Rejection rejection = rules.createTargetTest(shard, source).apply(target);
     if (rejection != null) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[move] to node [" + target.info.name() + "] is not allowed: " + rejection.explanation());
     }
     tracker.addCopies(shard, List.of(target), source);

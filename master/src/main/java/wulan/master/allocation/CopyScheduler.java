@@ -72,7 +72,7 @@ final class CopyScheduler {
       demand = assessor.assessShard(shard);
     }
     switch (demand) {
-      case ShardDemand.AddCopy _ when shard.isNew() -> placeNewShard(shard);
+      case ShardDemand.AddCopy _ when shard.isNew() -> allocateNewShard(shard);
       case ShardDemand.AddCopy add -> recoveryQueue.add(new QueueEntry(add.priority(), shard.id));
       case ShardDemand.Deferred deferred ->
           timers.add(new QueueEntry(deferred.dueNanos(), shard.id));
@@ -86,17 +86,17 @@ final class CopyScheduler {
     }
   }
 
-  private void placeNewShard(TrackedShard shard) {
+  private void allocateNewShard(TrackedShard shard) {
     IndexMetadata index = tracker.getMetadata(shard.id.index());
-    Layout layout = Layout.of(tracker.getState());
+    Layout layout = Layout.readLayout(tracker.getState());
     boolean placesReplicas =
-        ClusterSettings.ALLOCATION_ENABLE.get(tracker.getState()).equals("all");
+        ClusterSettings.ALLOCATION_ENABLE.getValue(tracker.getState()).equals("all");
     if (placesReplicas
         && shard.id.number() == 0
-        && (layout != Layout.SPREAD || IndexSettings.GROUP_SIZE.get(index.settings()) > 0)
+        && (layout != Layout.SPREAD || IndexSettings.GROUP_SIZE.getValue(index.settings()) > 0)
         && tracker.getShards(index.uuid()).stream()
             .allMatch(other -> other.isNew() && other.copies.isEmpty())) {
-      groupPlanner.placeIndex(index, layout);
+      groupPlanner.allocateIndex(index, layout);
     }
     while (assessor.assessShard(shard) instanceof ShardDemand.AddCopy) {
       TrackedNode target = selector.selectTarget(shard, selector.listAllowedNodes(shard, null), 1);
@@ -112,7 +112,7 @@ final class CopyScheduler {
     if (recoveryQueue.isEmpty()) {
       return;
     }
-    int limit = ClusterSettings.NODE_CONCURRENT_RECOVERIES.get(tracker.getState());
+    int limit = ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState());
     int throttledCount = 0;
     Iterator<QueueEntry> entries = recoveryQueue.iterator();
     while (entries.hasNext() && throttledCount < MAX_THROTTLED_ATTEMPTS) {

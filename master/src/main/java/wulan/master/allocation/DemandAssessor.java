@@ -70,7 +70,7 @@ final class DemandAssessor {
 
   private ShardDemand demandCopy(
       TrackedShard shard, TrackedShard.@Nullable Copy replacedCopy, int priority) {
-    String mode = ClusterSettings.ALLOCATION_ENABLE.get(tracker.getState());
+    String mode = ClusterSettings.ALLOCATION_ENABLE.getValue(tracker.getState());
     if (!mode.equals("all") && (mode.equals("none") || !shard.copies.isEmpty())) {
       return new ShardDemand.Blocked(
           "no", "setting [" + ClusterSettings.ALLOCATION_ENABLE.key() + "] is [" + mode + "]");
@@ -106,8 +106,8 @@ final class DemandAssessor {
 
   /** A node whose address now has another node ID has lost its disk, and is not waited for. */
   private long computeRebuildNanos(TrackedNode offlineNode, IndexMetadata index) {
-    boolean replaced = rules.hasAvailableNodeAt(offlineNode.info.address());
+    boolean replaced = rules.hasAvailableNodeAt(offlineNode.info.getAddress());
     return offlineNode.offlineSinceNanos
-        + (replaced ? 0 : IndexSettings.NODE_LEFT_DELAY.get(index.settings()));
+        + (replaced ? 0 : IndexSettings.NODE_LEFT_DELAY.getValue(index.settings()));
   }
 }

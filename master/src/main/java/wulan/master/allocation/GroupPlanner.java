@@ -25,7 +25,7 @@ final class GroupPlanner {
    * Gives copies to the shards of {@code index}, which have none. With unequal zones some can still
    * be missing afterwards.
    */
-  void placeIndex(IndexMetadata index, Layout layout) {
+  void allocateIndex(IndexMetadata index, Layout layout) {
     List<TrackedNode> nodes = selectNodes(index, layout);
     int shardCount = index.shardCount();
     int copySetCount = Math.min(1 + index.replicaCount(), nodes.size());

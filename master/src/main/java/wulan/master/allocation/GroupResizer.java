@@ -65,7 +65,7 @@ final class GroupResizer {
       }
       if (plan.isIdle(target)
           && target.getGroupSize(index) == 0
-          && plan.hasRoomForCopies(target, movedCount)) {
+          && plan.hasCapacityForCopies(target, movedCount)) {
         List<TrackedShard> piece =
             plan.listMovableShards(index, source, target).stream()
                 .filter(shard -> !movedShards.contains(shard.id))
@@ -98,8 +98,8 @@ final class GroupResizer {
         if (source != target
             && plan.isIdle(source)
             && target.getGroupSize(index) + count <= sizing.mergeUpTo()
-            && plan.hasRoomForCopies(target, count)
-            && (sizing.explicit() || plan.hasRoomForLoad(target, sizing.copyLoad() * count))
+            && plan.hasCapacityForCopies(target, count)
+            && (sizing.explicit() || plan.hasCapacityForLoad(target, sizing.copyLoad() * count))
             && plan.moveGroup(index, source, target)) {
           addedCount = count;
         }

@@ -31,10 +31,10 @@ record GroupSizing(
    */
   static final int REQUEST_COST = 5;
 
-  static GroupSizing compute(
+  static GroupSizing computeSizing(
       IndexMetadata index, Layout layout, int nodeCount, @Nullable Double share) {
     double copyLoad = share == null || layout == Layout.SPREAD ? 0 : share / index.getCopyCount();
-    int explicitSize = IndexSettings.GROUP_SIZE.get(index.settings());
+    int explicitSize = IndexSettings.GROUP_SIZE.getValue(index.settings());
     if (explicitSize > 0) {
       int size = Math.max(explicitSize, Math.ceilDiv(index.getCopyCount(), nodeCount));
       return new GroupSizing(copyLoad, size, size, size, true);

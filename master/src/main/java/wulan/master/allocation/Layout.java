@@ -30,8 +30,8 @@ enum Layout {
   /** The fan-out of a new index on a large cluster, and the largest group formed by merging. */
   static final int GRID_SIDE = 10;
 
-  static Layout of(ClusterState state) {
-    return valueOf(ClusterSettings.LAYOUT.get(state).toUpperCase(Locale.ROOT));
+  static Layout readLayout(ClusterState state) {
+    return valueOf(ClusterSettings.LAYOUT.getValue(state).toUpperCase(Locale.ROOT));
   }
 
   /**
@@ -39,7 +39,7 @@ enum Layout {
    */
   int countInitialNodes(IndexMetadata index, int nodeCount) {
     int shardCount = index.shardCount();
-    int groupSize = IndexSettings.GROUP_SIZE.get(index.settings());
+    int groupSize = IndexSettings.GROUP_SIZE.getValue(index.settings());
     int groupsPerCopySet;
     if (groupSize > 0) {
       groupsPerCopySet = Math.ceilDiv(shardCount, groupSize);

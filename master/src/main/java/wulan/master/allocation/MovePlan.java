@@ -48,7 +48,7 @@ final class MovePlan {
     this.tracker = tracker;
     this.rules = rules;
     List<TrackedNode> nodes = rules.getAvailableNodes();
-    Layout layout = Layout.of(tracker.getState());
+    Layout layout = Layout.readLayout(tracker.getState());
     tracker
         .getState()
         .indices()
@@ -56,7 +56,7 @@ final class MovePlan {
             (uuid, index) ->
                 sizings.put(
                     uuid,
-                    GroupSizing.compute(
+                    GroupSizing.computeSizing(
                         index.metadata(), layout, nodes.size(), searchLoads.findShare(uuid))));
     for (TrackedNode node : nodes) {
       loads.put(
@@ -112,12 +112,12 @@ final class MovePlan {
     return idleNodes.stream().sorted(order).toList();
   }
 
-  boolean hasRoomForCopies(TrackedNode target, int copyCount) {
+  boolean hasCapacityForCopies(TrackedNode target, int copyCount) {
     return target.copyCount + copyCount
         <= Math.max(meanCopyCount + 1, MAX_RELATIVE_COPY_COUNT * meanCopyCount);
   }
 
-  boolean hasRoomForLoad(TrackedNode target, double load) {
+  boolean hasCapacityForLoad(TrackedNode target, double load) {
     return load == 0 || getLoad(target) + load <= MAX_RELATIVE_TARGET_LOAD * meanLoad;
   }
 

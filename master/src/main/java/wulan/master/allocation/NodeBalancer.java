@@ -74,7 +74,7 @@ final class NodeBalancer {
           double load = plan.getGroupLoad(source, index);
           return load > minLoad
               && load < loadGap - minLoad
-              && plan.hasRoomForCopies(target, source.getGroupSize(index));
+              && plan.hasCapacityForCopies(target, source.getGroupSize(index));
         },
         index -> Math.abs(plan.getGroupLoad(source, index) - loadGap / 2));
   }
@@ -86,7 +86,7 @@ final class NodeBalancer {
         target,
         index ->
             source.getGroupSize(index) < countGap
-                && plan.hasRoomForLoad(target, plan.getGroupLoad(source, index)),
+                && plan.hasCapacityForLoad(target, plan.getGroupLoad(source, index)),
         index -> Math.abs(source.getGroupSize(index) - countGap / 2.0));
   }
 
@@ -123,7 +123,7 @@ final class NodeBalancer {
       int count = (int) Math.min(neededCount, sizeGap.applyAsInt(index) / 2);
       if (count > 0
           && source.getGroupSize(index) > sizing.keepWholeUpTo()
-          && plan.hasRoomForLoad(target, sizing.computeLoad(count))) {
+          && plan.hasCapacityForLoad(target, sizing.computeLoad(count))) {
         List<TrackedShard> shards =
             plan.listMovableShards(index, source, target).stream().limit(count).toList();
         if (!shards.isEmpty()) {

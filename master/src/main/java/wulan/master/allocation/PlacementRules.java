@@ -46,7 +46,7 @@ final class PlacementRules {
    * Follows changes of nodes and settings, and with {@code checkDisks} of disk usage. Returns
    * whether a copy that had no allowed node might now have one.
    */
-  boolean refresh(boolean checkDisks) {
+  boolean refreshRules(boolean checkDisks) {
     ClusterState state = tracker.getState();
     List<Settings> settings = List.of(state.persistentSettings(), state.transientSettings());
     boolean settingsChanged = !settings.equals(seenSettings);
@@ -59,7 +59,7 @@ final class PlacementRules {
     refreshWatermarks(state);
     availableNodes = tracker.getNodes().stream().filter(TrackedNode::isAvailable).toList();
     availableAddresses =
-        availableNodes.stream().map(node -> node.info.address()).collect(Collectors.toSet());
+        availableNodes.stream().map(node -> node.info.getAddress()).collect(Collectors.toSet());
     int previousZoneCount = zoneCount;
     zoneCount = (int) availableNodes.stream().map(node -> node.info.zone()).distinct().count();
     if (settingsChanged || zoneCount > previousZoneCount) {
@@ -139,23 +139,23 @@ final class PlacementRules {
   }
 
   private void refreshExclusions(ClusterState state) {
-    List<String> names = ClusterSettings.EXCLUDED_NAMES.get(state);
-    List<String> ids = ClusterSettings.EXCLUDED_IDS.get(state);
-    List<String> hosts = ClusterSettings.EXCLUDED_IPS.get(state);
-    List<String> zones = ClusterSettings.EXCLUDED_ZONES.get(state);
+    List<String> names = ClusterSettings.EXCLUDED_NAMES.getValue(state);
+    List<String> ids = ClusterSettings.EXCLUDED_IDS.getValue(state);
+    List<String> hosts = ClusterSettings.EXCLUDED_IPS.getValue(state);
+    List<String> zones = ClusterSettings.EXCLUDED_ZONES.getValue(state);
     for (TrackedNode node : tracker.getNodes()) {
       node.excluded =
           Wildcards.matchesAny(names, node.info.name())
               || Wildcards.matchesAny(ids, node.getId().toString())
-              || Wildcards.matchesAny(hosts, node.info.address().host())
+              || Wildcards.matchesAny(hosts, node.info.getAddress().host())
               || Wildcards.matchesAny(zones, node.info.zone());
     }
   }
 
   private boolean refreshWatermarks(ClusterState state) {
-    boolean enabled = ClusterSettings.DISK_THRESHOLD_ENABLED.get(state);
-    DiskWatermark lowWatermark = ClusterSettings.LOW_WATERMARK.get(state);
-    DiskWatermark highWatermark = ClusterSettings.HIGH_WATERMARK.get(state);
+    boolean enabled = ClusterSettings.DISK_THRESHOLD_ENABLED.getValue(state);
+    DiskWatermark lowWatermark = ClusterSettings.LOW_WATERMARK.getValue(state);
+    DiskWatermark highWatermark = ClusterSettings.HIGH_WATERMARK.getValue(state);
     boolean spaceFreed = false;
     for (TrackedNode node : tracker.getNodes()) {
       NodeReport report = enabled ? context.getNodeReport(node.getId()) : null;

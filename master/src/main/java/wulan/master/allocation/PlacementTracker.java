@@ -54,7 +54,7 @@ final class PlacementTracker {
   }
 
   /** Catches up with {@code newBuilder}, which then receives the allocator's changes. */
-  void synchronize(StateBuilder newBuilder) {
+  void synchronizeState(StateBuilder newBuilder) {
     builder = newBuilder;
     state = newBuilder.getState();
     Set<NodeId> changedNodes = new LinkedHashSet<>();
@@ -67,7 +67,7 @@ final class PlacementTracker {
     }
     for (StateChange change : cursor.readChanges(newBuilder)) {
       switch (change) {
-        case StateChange.PutNode(NodeInfo node) -> changedNodes.add(node.id());
+        case StateChange.PutNode(NodeInfo node) -> changedNodes.add(node.getId());
         case StateChange.RemoveNode(NodeId nodeId) -> changedNodes.add(nodeId);
         case StateChange.PutIndex(IndexMetadata metadata) -> changedIndices.add(metadata.uuid());
         case StateChange.RemoveIndex(IndexUuid uuid) -> changedIndices.add(uuid);
@@ -169,7 +169,7 @@ final class PlacementTracker {
   }
 
   private void putRouting(TrackedShard shard, ShardRouting routing) {
-    builder.apply(new StateChange.PutShard(shard.id, routing));
+    builder.applyChange(new StateChange.PutShard(shard.id, routing));
     state = builder.getState();
     updateShard(shard, routing);
   }
@@ -192,7 +192,7 @@ final class PlacementTracker {
       node.offlineSinceNanos = scheduler.getNanos();
     }
     for (TrackedNode other : nodes.values()) {
-      if (!other.info.online() && other.info.address().equals(info.address())) {
+      if (!other.info.online() && other.info.getAddress().equals(info.getAddress())) {
         changedShards.addAll(other.shards);
       }
     }

@@ -34,8 +34,8 @@ final class Rebalancer {
   /**
    * Starts one move off each node above the high watermark; disk usage tells if more are needed.
    */
-  void relieveFullDisks() {
-    if (!ClusterSettings.ALLOCATION_ENABLE.get(tracker.getState()).equals("all")) {
+  void drainFullDisks() {
+    if (!ClusterSettings.ALLOCATION_ENABLE.getValue(tracker.getState()).equals("all")) {
       return;
     }
     for (TrackedNode node : rules.getAvailableNodes()) {
@@ -76,7 +76,8 @@ final class Rebalancer {
     if (!isEnabled()) {
       pendingMoves.clear();
     }
-    int limit = Math.ceilDiv(ClusterSettings.NODE_CONCURRENT_RECOVERIES.get(tracker.getState()), 2);
+    int limit =
+        Math.ceilDiv(ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState()), 2);
     pendingMoves.removeIf(move -> !keepOrStartMove(move, limit));
   }
 
@@ -100,7 +101,7 @@ final class Rebalancer {
   }
 
   private void moveAnyCopy(TrackedNode source) {
-    int limit = ClusterSettings.NODE_CONCURRENT_RECOVERIES.get(tracker.getState());
+    int limit = ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState());
     if (rules.getAvailableNodes().stream().allMatch(node -> node.aboveLowWatermark)) {
       return;
     }
@@ -118,7 +119,7 @@ final class Rebalancer {
 
   private boolean isEnabled() {
     ClusterState state = tracker.getState();
-    return ClusterSettings.REBALANCE_ENABLE.get(state).equals("all")
-        && ClusterSettings.ALLOCATION_ENABLE.get(state).equals("all");
+    return ClusterSettings.REBALANCE_ENABLE.getValue(state).equals("all")
+        && ClusterSettings.ALLOCATION_ENABLE.getValue(state).equals("all");
   }
 }

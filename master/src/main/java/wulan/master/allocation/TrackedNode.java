@@ -39,7 +39,7 @@ final class TrackedNode {
   }
 
   NodeId getId() {
-    return info.id();
+    return info.getId();
   }
 
   /** Returns whether the node can be given copies, disk space aside. */

@@ -62,7 +62,7 @@ final class AliasUpdate {
       for (IndexState index : state.getAliasedIndices(name)) {
         Alias alias = requireNonNull(index.metadata().aliases().get(name));
         if (alias.indexRouting() != null && alias.indexRouting().contains(",")) {
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "alias [" + name + "] has several index routing values associated with it");
         }
         if (Boolean.TRUE.equals(alias.writeIndex())) {
@@ -70,7 +70,7 @@ final class AliasUpdate {
         }
       }
       if (writeIndices.size() > 1) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "alias [" + name + "] has more than one write index " + writeIndices);
       }
     }
@@ -99,7 +99,8 @@ final class AliasUpdate {
       String wildcard = pattern.equals("_all") ? "*" : pattern;
       boolean matched = false;
       for (IndexState index : indices) {
-        matched |= getAliases(index).keySet().removeIf(name -> Wildcards.matches(wildcard, name));
+        matched |=
+            getAliases(index).keySet().removeIf(name -> Wildcards.matchesPattern(wildcard, name));
       }
       if (matched) {
         hasEffect = true;
@@ -116,7 +117,7 @@ final class AliasUpdate {
       throw createAliasesNotFound(missingAliasPatterns);
     }
     StateBuilder trial = new StateBuilder(state);
-    removedIndices.forEach(uuid -> trial.apply(new StateChange.RemoveIndex(uuid)));
+    removedIndices.forEach(uuid -> trial.applyChange(new StateChange.RemoveIndex(uuid)));
     aliasesByIndex.forEach(
         (uuid, aliases) -> {
           IndexMetadata metadata = requireNonNull(state.getIndex(uuid)).metadata();
@@ -126,7 +127,7 @@ final class AliasUpdate {
           if (!removedIndices.contains(uuid)) {
             IndexMetadata updated = metadata.withAliases(aliases);
             validator.validateIndex(updated);
-            trial.apply(new StateChange.PutIndex(updated));
+            trial.applyChange(new StateChange.PutIndex(updated));
           } else if (!metadata.aliases().keySet().containsAll(aliases.keySet())) {
             throw IndexResolver.createIndexNotFound(metadata.name());
           }

@@ -29,14 +29,14 @@ public final class CredentialComponent implements MasterComponent {
           404, "resource_not_found_exception", "credential [" + put.name() + "] does not exist");
     }
     if (!exists && state.credentials().size() >= MAX_CREDENTIAL_COUNT) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "a cluster holds at most " + MAX_CREDENTIAL_COUNT + " credentials");
     }
-    builder.apply(new StateChange.PutCredential(put.name(), put.credential()));
-    builder.apply(new StateChange.RecordRequest(put.requestId()));
+    builder.applyChange(new StateChange.PutCredential(put.name(), put.credential()));
+    builder.applyChange(new StateChange.RecordRequest(put.requestId()));
     return true;
   }
 
   @Override
-  public void reconcile(StateBuilder builder) {}
+  public void reconcileState(StateBuilder builder) {}
 }

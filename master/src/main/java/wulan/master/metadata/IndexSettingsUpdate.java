@@ -38,24 +38,24 @@ final class IndexSettingsUpdate {
       }
       if (!IndexSettings.REGISTRY.getSetting(key).dynamic()) {
 
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "Can't update non dynamic settings [[%s]] for open indices [[%s/%s]]"
                 .formatted(key, metadata.name(), metadata.uuid()));
       }
       if (indexTimePrefixes.stream().anyMatch(key::startsWith)) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             ("Can't update setting [%s] of index [%s], because a mapped field is indexed with it."
                     + " Only analysis that is unused or used as a search_analyzer can change")
                 .formatted(key, metadata.name()));
       }
     }
-    int replicaCount = IndexSettings.REPLICA_COUNT.get(updated);
+    int replicaCount = IndexSettings.REPLICA_COUNT.getValue(updated);
     return new IndexMetadata(
         metadata.uuid(),
         metadata.name(),
         metadata.shardCount(),
         replicaCount,
-        updated.with(IndexSettings.REPLICA_COUNT.key(), replicaCount),
+        updated.withSetting(IndexSettings.REPLICA_COUNT.key(), replicaCount),
         metadata.mapping(),
         metadata.aliases());
   }

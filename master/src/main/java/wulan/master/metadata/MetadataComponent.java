@@ -49,9 +49,9 @@ public final class MetadataComponent implements MasterComponent {
     switch (request) {
       case CreateIndexRequest create ->
           applyOnce(builder, create.uuid().value(), () -> createIndex(state, create));
-      case PutMappingRequest put -> putMapping(state, put).forEach(builder::apply);
+      case PutMappingRequest put -> putMapping(state, put).forEach(builder::applyChange);
       case MetadataRequest.DeleteIndices delete ->
-          deleteIndices(state, delete).forEach(builder::apply);
+          deleteIndices(state, delete).forEach(builder::applyChange);
       case MetadataRequest.UpdateIndexSettings update ->
           applyOnce(builder, update.requestId(), () -> updateIndexSettings(state, update));
       case MetadataRequest.UpdateClusterSettings update ->
@@ -69,14 +69,14 @@ public final class MetadataComponent implements MasterComponent {
   }
 
   @Override
-  public void reconcile(StateBuilder builder) {}
+  public void reconcileState(StateBuilder builder) {}
 
   /** Keeps a retry from undoing a change that was made after the first attempt took effect. */
   private static void applyOnce(
       StateBuilder builder, long requestId, Supplier<List<StateChange>> computeChanges) {
     if (!builder.getState().recentRequestIds().contains(requestId)) {
-      computeChanges.get().forEach(builder::apply);
-      builder.apply(new StateChange.RecordRequest(requestId));
+      computeChanges.get().forEach(builder::applyChange);
+      builder.applyChange(new StateChange.RecordRequest(requestId));
     }
   }
 
@@ -104,10 +104,11 @@ public final class MetadataComponent implements MasterComponent {
     IndexSettings.REGISTRY.validateSettings(settings);
     if (settings.getString(IndexSettings.CREATION_DATE.key()) == null) {
       settings =
-          settings.with(IndexSettings.CREATION_DATE.key(), context.getScheduler().getWallMillis());
+          settings.withSetting(
+              IndexSettings.CREATION_DATE.key(), context.getScheduler().getWallMillis());
     }
     for (Setting<Integer> count : List.of(IndexSettings.SHARD_COUNT, IndexSettings.REPLICA_COUNT)) {
-      settings = settings.with(count.key(), count.get(settings));
+      settings = settings.withSetting(count.key(), count.getValue(settings));
     }
     SortedMap<String, Alias> aliases = new TreeMap<>();
     request.aliases().forEach(alias -> aliases.put(alias.name(), alias));
@@ -115,16 +116,16 @@ public final class MetadataComponent implements MasterComponent {
         new IndexMetadata(
             request.uuid(),
             name,
-            IndexSettings.SHARD_COUNT.get(settings),
-            IndexSettings.REPLICA_COUNT.get(settings),
+            IndexSettings.SHARD_COUNT.getValue(settings),
+            IndexSettings.REPLICA_COUNT.getValue(settings),
             settings,
-            Mapping.EMPTY.merge(request.mapping()),
+            Mapping.EMPTY.mergePatch(request.mapping()),
             aliases);
     validator.validateIndex(metadata);
     checkShardLimit(state, metadata.getCopyCount());
     StateChange change = new StateChange.PutIndex(metadata);
     StateBuilder trial = new StateBuilder(state);
-    trial.apply(change);
+    trial.applyChange(change);
     AliasUpdate.validateAliases(trial.getState(), aliases.keySet());
     return List.of(change);
   }
@@ -146,7 +147,7 @@ public final class MetadataComponent implements MasterComponent {
     List<StateChange> changes = new ArrayList<>();
     for (IndexUuid uuid : request.indices()) {
       IndexMetadata metadata = requireMetadata(state, uuid);
-      Mapping merged = metadata.mapping().merge(request.patch());
+      Mapping merged = metadata.mapping().mergePatch(request.patch());
       if (!merged.equals(metadata.mapping())) {
         IndexBlock.READ_ONLY.checkNotSet(metadata);
         validator.validateIndex(metadata.withMapping(merged));
@@ -186,7 +187,7 @@ public final class MetadataComponent implements MasterComponent {
 
   private static void checkShardLimit(ClusterState state, long addedCopyCount) {
     long dataNodeCount = state.nodes().values().stream().filter(NodeInfo::dataNode).count();
-    long limit = Math.max(1, dataNodeCount) * ClusterSettings.MAX_SHARDS_PER_NODE.get(state);
+    long limit = Math.max(1, dataNodeCount) * ClusterSettings.MAX_SHARDS_PER_NODE.getValue(state);
     long copyCount =
         state.indices().values().stream().mapToLong(index -> index.metadata().getCopyCount()).sum();
     if (addedCopyCount > 0 && copyCount + addedCopyCount > limit) {

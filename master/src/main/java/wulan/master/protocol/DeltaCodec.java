@@ -18,13 +18,13 @@ import wulan.state.StateDelta;
  * delta repeats node and boot IDs, and is compressed once but sent to every node. Thread-safe.
  */
 public final class DeltaCodec {
-  private static final Codec<StateDelta> CODEC = RecordCodec.of(StateDelta.class);
+  private static final Codec<StateDelta> CODEC = RecordCodec.getCodec(StateDelta.class);
   private static final int MIN_COMPRESSED_BYTES = 4096;
 
   private DeltaCodec() {}
 
   public static byte[] encodeDelta(StateDelta delta) {
-    byte[] record = CODEC.encode(delta);
+    byte[] record = CODEC.encodeValue(delta);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     if (record.length < MIN_COMPRESSED_BYTES) {
       bytes.write(0);
@@ -44,7 +44,7 @@ public final class DeltaCodec {
   public static StateDelta decodeDelta(byte[] bytes) {
     InputStream content = new ByteArrayInputStream(bytes, 1, bytes.length - 1);
     try (InputStream stream = bytes[0] == 0 ? content : new InflaterInputStream(content)) {
-      return CODEC.decode(stream.readAllBytes());
+      return CODEC.decodeValue(stream.readAllBytes());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

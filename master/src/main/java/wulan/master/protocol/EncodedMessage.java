@@ -11,19 +11,19 @@ import wulan.runtime.codec.RecordCodec;
 @SuppressWarnings("ArrayRecordComponent")
 public record EncodedMessage(String className, byte[] bytes) {
   @SuppressWarnings("unchecked")
-  public static EncodedMessage encode(Message message) {
+  public static EncodedMessage encodeMessage(Message message) {
     Class<Message> type = (Class<Message>) message.getClass();
-    return new EncodedMessage(type.getName(), RecordCodec.of(type).encode(message));
+    return new EncodedMessage(type.getName(), RecordCodec.getCodec(type).encodeValue(message));
   }
 
   /** Returns the message, or throws a 400 if it is not a valid record of {@code expectedType}. */
-  public <M extends Message> M decode(Class<M> expectedType) {
+  public <M extends Message> M decodeMessage(Class<M> expectedType) {
     try {
       Class<? extends M> type =
           Class.forName(className, false, expectedType.getClassLoader()).asSubclass(expectedType);
-      return RecordCodec.of(type).decode(bytes);
+      return RecordCodec.getCodec(type).decodeValue(bytes);
     } catch (ClassNotFoundException | RuntimeException exception) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the master cannot decode " + className + ": " + exception);
     }
   }

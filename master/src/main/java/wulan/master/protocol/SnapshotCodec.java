@@ -14,21 +14,21 @@ import wulan.state.StateSnapshot;
 
 /** The compressed, checksummed form of a whole cluster state. Thread-safe. */
 public final class SnapshotCodec {
-  private static final Codec<StateSnapshot> CODEC = RecordCodec.of(StateSnapshot.class);
+  private static final Codec<StateSnapshot> CODEC = RecordCodec.getCodec(StateSnapshot.class);
 
   private SnapshotCodec() {}
 
   public static byte[] encodeState(ClusterState state) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (OutputStream stream = new GZIPOutputStream(bytes)) {
-      stream.write(CODEC.encode(StateSnapshot.of(state)));
+      stream.write(CODEC.encodeValue(StateSnapshot.createSnapshot(state)));
     }
     return bytes.toByteArray();
   }
 
   public static ClusterState decodeState(byte[] bytes) throws IOException {
     try (InputStream stream = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-      return CODEC.decode(stream.readAllBytes()).toState();
+      return CODEC.decodeValue(stream.readAllBytes()).toState();
     }
   }
 }

@@ -41,7 +41,7 @@ final class AcknowledgementTracker {
 
   private final Scheduler scheduler;
   private final Publisher publisher;
-  private final ProgressLedger ledger;
+  private final NodeProgressTable nodeProgress;
   private final Queue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::version));
 
@@ -57,10 +57,10 @@ final class AcknowledgementTracker {
   private ClusterState state = ClusterState.EMPTY;
   private Set<NodeId> replacedNodes = Set.of();
 
-  AcknowledgementTracker(Scheduler scheduler, Publisher publisher, ProgressLedger ledger) {
+  AcknowledgementTracker(Scheduler scheduler, Publisher publisher, NodeProgressTable nodeProgress) {
     this.scheduler = scheduler;
     this.publisher = publisher;
-    this.ledger = ledger;
+    this.nodeProgress = nodeProgress;
   }
 
   List<Long> listPublicationNanos() {
@@ -93,7 +93,7 @@ final class AcknowledgementTracker {
 
   void handleTick() {
     long now = scheduler.getNanos();
-    if (ledger.getAcknowledgedVersion() < state.version()) {
+    if (nodeProgress.getAcknowledgedVersion() < state.version()) {
       long witnessedVersion = computeWitnessedVersion();
       if (witnessedVersions.isEmpty() || witnessedVersion > witnessedVersions.getLast().version()) {
         witnessedVersions.add(new TimedVersion(witnessedVersion, now));
@@ -122,11 +122,11 @@ final class AcknowledgementTracker {
       long appliedVersion = publisher.getAppliedVersion(node.identity());
       if (node.online() && appliedVersion <= onlineVersion) {
         onlineVersion = appliedVersion;
-        slowestNode = appliedVersion < state.version() ? node.id() : null;
+        slowestNode = appliedVersion < state.version() ? node.getId() : null;
       } else if (!node.online()
-          && node.statusVersion() > ledger.getAcknowledgedVersion()
+          && node.statusVersion() > nodeProgress.getAcknowledgedVersion()
           && appliedVersion < node.statusVersion()
-          && !replacedNodes.contains(node.id())) {
+          && !replacedNodes.contains(node.getId())) {
         offlineVersion = Math.min(offlineVersion, appliedVersion);
       }
     }
@@ -152,12 +152,13 @@ final class AcknowledgementTracker {
     for (int i = 0; i < dataNodes.size(); i++) {
       NodeInfo node = dataNodes.get(i);
       appliedVersions.add(
-          replacedNodes.contains(node.id())
+          replacedNodes.contains(node.getId())
               ? Long.MAX_VALUE
               : publisher.getAppliedVersion(node.identity()));
       long setEndVersion =
           i + 1 < dataNodes.size() ? dataNodes.get(i + 1).registeredVersion() : Long.MAX_VALUE;
-      if (setEndVersion > Math.max(node.registeredVersion(), ledger.getAcknowledgedVersion())) {
+      if (setEndVersion
+          > Math.max(node.registeredVersion(), nodeProgress.getAcknowledgedVersion())) {
         Collections.sort(appliedVersions);
         // A node that uses this set already has the version that created it.
         witnessedVersion =
@@ -171,8 +172,9 @@ final class AcknowledgementTracker {
   }
 
   private void acknowledgeVersion(long version) {
-    ledger.recordAcknowledgedVersion(version);
-    while (!waiters.isEmpty() && waiters.element().version() <= ledger.getAcknowledgedVersion()) {
+    nodeProgress.recordAcknowledgedVersion(version);
+    while (!waiters.isEmpty()
+        && waiters.element().version() <= nodeProgress.getAcknowledgedVersion()) {
       waiters.remove().callback().onSuccess(Unit.INSTANCE);
     }
   }

@@ -19,7 +19,7 @@ final class CommittedState {
   private static final long MAX_HISTORY_BYTES = 16L << 20;
 
   private static final long LOG_BYTES_PER_SNAPSHOT = 8L << 20;
-  private static final Codec<EntryData> ENTRY_CODEC = RecordCodec.of(EntryData.class);
+  private static final Codec<EntryData> ENTRY_CODEC = RecordCodec.getCodec(EntryData.class);
 
   /** The data of a Raft entry. Its term and index become those of the delta. */
   record EntryData(List<StateChange> changes) {}
@@ -35,7 +35,7 @@ final class CommittedState {
   }
 
   static byte[] encodeChanges(List<StateChange> changes) {
-    return ENTRY_CODEC.encode(new EntryData(changes));
+    return ENTRY_CODEC.encodeValue(new EntryData(changes));
   }
 
   ClusterState getState() {
@@ -57,9 +57,9 @@ final class CommittedState {
 
   void applyEntry(LogEntry entry) {
     List<StateChange> changes =
-        entry.data().length == 0 ? List.of() : ENTRY_CODEC.decode(entry.data()).changes();
+        entry.data().length == 0 ? List.of() : ENTRY_CODEC.decodeValue(entry.data()).changes();
     StateDelta delta = new StateDelta(entry.term(), entry.index(), state.hash(), changes);
-    state = state.apply(delta);
+    state = state.applyDelta(delta);
     history.addDelta(delta.version(), DeltaCodec.encodeDelta(delta));
     bytesSinceSnapshot += entry.data().length;
   }

@@ -43,7 +43,7 @@ final class ComponentChain {
               return;
             }
           }
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "the master has no handler for " + request.getClass().getSimpleName());
         });
   }
@@ -57,7 +57,7 @@ final class ComponentChain {
       changeCount = builder.getChanges().size();
       for (MasterComponent component : components) {
         try {
-          component.reconcile(builder);
+          component.reconcileState(builder);
         } catch (RuntimeException | StackOverflowError exception) {
           recordFailure(component.getClass(), exception);
         }
@@ -74,7 +74,7 @@ final class ComponentChain {
       return refusal.getFailure();
     } catch (RuntimeException | StackOverflowError exception) {
       recordFailure(requestType, exception);
-      return WulanException.from(exception).getFailure();
+      return WulanException.convertException(exception).getFailure();
     }
   }
 

@@ -75,11 +75,11 @@ final class FailureDetector {
     this.onSuspicion = onSuspicion;
     for (NodeInfo node : listOnlineNodes()) {
       Observation observation = watchNode(node);
-      if (node.id().equals(state.masterId())) {
+      if (node.getId().equals(state.masterId())) {
         // The previous master has already been silent for an election timeout, or answers at once.
         observation.heartbeatTick -= OVERDUE_TICKS;
       }
-      network.send(node.address(), new Heartbeat.Probe());
+      network.sendMessage(node.getAddress(), new Heartbeat.Probe());
     }
   }
 
@@ -117,10 +117,10 @@ final class FailureDetector {
   /** Reconnects after a first failure, which a live node survives, and suspects at the second. */
   void handleDisconnect(NodeAddress address) {
     for (NodeInfo node : state.nodes().values()) {
-      if (node.online() && node.address().equals(address)) {
+      if (node.online() && node.getAddress().equals(address)) {
         Observation observation = watchNode(node);
         if (++observation.disconnectCount == 1) {
-          network.send(address, new Heartbeat.Probe());
+          network.sendMessage(address, new Heartbeat.Probe());
         } else {
           suspectNode(node, "its connection was closed, and a new one failed");
         }
@@ -151,7 +151,7 @@ final class FailureDetector {
       if (reason != null) {
         suspectNode(nodes.get(i), reason);
       } else if (observation.disconnectCount == 1) {
-        network.send(nodes.get(i).address(), new Heartbeat.Probe());
+        network.sendMessage(nodes.get(i).getAddress(), new Heartbeat.Probe());
       }
       if (tick - observation.heartbeatTick > OVERDUE_TICKS || observation.suspected) {
         observation.overdueTick = tick;
@@ -212,8 +212,8 @@ final class FailureDetector {
       return;
     }
     int dataNodeCount = (int) nodes.stream().filter(NodeInfo::dataNode).count();
-    NodeId culpritId =
-        unreachablePairs.takeCulprit(
+    NodeId faultyNodeId =
+        unreachablePairs.takeFaultyNode(
             tick,
             dataNodeCount,
             nodeId -> {
@@ -224,10 +224,10 @@ final class FailureDetector {
                   ? -1
                   : watchNode(node).heartbeatTick;
             });
-    NodeInfo culprit = culpritId == null ? null : state.getNode(culpritId);
-    if (culprit != null) {
-      watchNode(culprit).quarantineEndTick = tick + QUARANTINE_TICKS;
-      suspectNode(culprit, "several data nodes cannot exchange messages with it");
+    NodeInfo faultyNode = faultyNodeId == null ? null : state.getNode(faultyNodeId);
+    if (faultyNode != null) {
+      watchNode(faultyNode).quarantineEndTick = tick + QUARANTINE_TICKS;
+      suspectNode(faultyNode, "several data nodes cannot exchange messages with it");
     }
   }
 
@@ -251,7 +251,7 @@ final class FailureDetector {
       observation.suspected = true;
       observation.evictionCount++;
       observation.evictionTick = tick;
-      onSuspicion.accept(new Suspicion(node.id(), node.statusVersion(), reason));
+      onSuspicion.accept(new Suspicion(node.getId(), node.statusVersion(), reason));
     }
   }
 

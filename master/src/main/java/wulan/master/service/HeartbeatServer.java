@@ -52,7 +52,7 @@ final class HeartbeatServer {
         .addDisconnectListener(
             address -> runOnDetector(detector -> detector.handleDisconnect(address)));
     lane.scheduler()
-        .execute(
+        .executeTask(
             () -> lane.scheduler().scheduleRepeating(FailureDetector.TICK_NANOS, this::handleTick));
   }
 
@@ -62,7 +62,7 @@ final class HeartbeatServer {
    */
   void setState(MasterTerm masterTerm, ClusterState state, Runnable next) {
     lane.scheduler()
-        .execute(
+        .executeTask(
             () -> {
               if (session == null || session.term != state.term()) {
                 session =
@@ -73,23 +73,25 @@ final class HeartbeatServer {
                             lane.network(),
                             state,
                             suspicion ->
-                                stateLoop.execute(() -> masterTerm.handleSuspicion(suspicion))));
+                                stateLoop.executeTask(
+                                    () -> masterTerm.handleSuspicion(suspicion))));
               }
               session.state = state;
               session.detector.setState(state);
-              stateLoop.execute(next);
+              stateLoop.executeTask(next);
             });
   }
 
   /** Callable from any thread. */
   void endTerm() {
-    lane.scheduler().execute(() -> session = null);
+    lane.scheduler().executeTask(() -> session = null);
   }
 
   /** Callable from any thread. */
   void reportUnreachablePeer(NodeId reporter, NodeId peer) {
     lane.scheduler()
-        .execute(() -> runOnDetector(detector -> detector.handleUnreachablePeer(reporter, peer)));
+        .executeTask(
+            () -> runOnDetector(detector -> detector.handleUnreachablePeer(reporter, peer)));
   }
 
   private void handleTick() {
@@ -123,7 +125,7 @@ final class HeartbeatServer {
       }
     }
     lane.network()
-        .send(
+        .sendMessage(
             sender.address(),
             new Heartbeat.Reply(
                 sender.bootId(),
@@ -144,11 +146,11 @@ final class HeartbeatServer {
     current.forwarding = true;
     Map<NodeIdentity, Heartbeat> heartbeats = current.unforwardedHeartbeats;
     current.unforwardedHeartbeats = new LinkedHashMap<>();
-    stateLoop.execute(
+    stateLoop.executeTask(
         () -> {
           heartbeats.forEach(current.masterTerm::handleHeartbeat);
           lane.scheduler()
-              .execute(
+              .executeTask(
                   () -> {
                     current.forwarding = false;
                     forwardHeartbeats(current);

@@ -42,7 +42,7 @@ public final class MasterService {
   private final BlockingExecutor backgroundExecutor;
   private final Function<MasterContext, List<MasterComponent>> componentFactory;
   private final CommittedState committed;
-  private final ProgressLedger ledger;
+  private final NodeProgressTable nodeProgress;
   private final SnapshotServer snapshotServer;
   private final RaftNode raft;
   private final MasterTerm.Dependencies dependencies;
@@ -77,7 +77,7 @@ public final class MasterService {
             .filter(address -> !address.equals(runtime.getIdentity().address()))
             .toList();
     try {
-      ledger = new ProgressLedger(runtime, otherMasters);
+      nodeProgress = new NodeProgressTable(runtime, otherMasters);
       raft = new RaftNode(runtime, masters, new StateLoopForwarder());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -85,21 +85,26 @@ public final class MasterService {
     snapshotServer = new SnapshotServer(runtime, committed);
     dependencies =
         new MasterTerm.Dependencies(
-            runtime, raft, new HeartbeatServer(runtime, raft), committed, ledger, otherMasters);
+            runtime,
+            raft,
+            new HeartbeatServer(runtime, raft),
+            committed,
+            nodeProgress,
+            otherMasters);
     raftStatus = raft.getStatus();
     stats = computeStats();
     registerHandlers(stateLane);
-    controlLoop.execute(
+    controlLoop.executeTask(
         () -> controlLoop.scheduleRepeating(TICK_NANOS, () -> raftStatus = raft.getStatus()));
-    stateLoop.execute(() -> stateLoop.scheduleRepeating(TICK_NANOS, this::handleTick));
+    stateLoop.executeTask(() -> stateLoop.scheduleRepeating(TICK_NANOS, this::handleTick));
   }
 
   /**
    * Transfers leadership, if it is held, and stops campaigning; a sole master keeps leading.
    * Callable from any thread. {@code callback} runs on the control loop within 2 s.
    */
-  public void handOverLeadership(Runnable callback) {
-    controlLoop.execute(() -> raft.handOverLeadership(callback));
+  public void transferMastership(Runnable callback) {
+    controlLoop.executeTask(() -> raft.requestLeadershipTransfer(callback));
   }
 
   /** Returns figures that are at most 200 ms old. Callable from any thread. */
@@ -153,7 +158,7 @@ public final class MasterService {
             status.description(),
             status.voters(),
             committed.getState().version(),
-            ledger.getAcknowledgedVersion(),
+            nodeProgress.getAcknowledgedVersion(),
             Collections.emptySortedMap(),
             0,
             endedTermsPublishedBytes,
@@ -166,19 +171,19 @@ public final class MasterService {
   @SuppressWarnings("ReferenceEquality") // Versions share their unchanged parts.
   private void handleStateChanged() {
     ClusterState state = committed.getState();
-    ledger.retainState(state);
+    nodeProgress.retainState(state);
     if (state.term() != witnessedState.term()) {
-      ledger.broadcastContent();
+      nodeProgress.broadcastContent();
     }
     if (state.nodes() != witnessedState.nodes() || state.term() != witnessedState.term()) {
       witnessedState = state;
       List<Member> witnesses = listWitnesses(state);
-      controlLoop.execute(() -> raft.setWitnesses(state.term(), witnesses));
+      controlLoop.executeTask(() -> raft.setWitnesses(state.term(), witnesses));
     }
     if (committed.takeSnapshotDue()) {
-      backgroundExecutor.submit(
+      backgroundExecutor.submitTask(
           () -> SnapshotCodec.encodeState(state),
-          Callback.of(
+          Callback.createCallback(
               bytes -> raft.compactLog(state.version(), bytes),
               failure -> {
                 throw new IllegalStateException("cannot encode state " + state.version(), failure);
@@ -198,7 +203,7 @@ public final class MasterService {
         !dataNodes.isEmpty() && dataNodes.stream().allMatch(NodeInfo::masterEligible);
     return onlineNodes.stream()
         .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
-        .map(node -> new Member(node.id(), node.address()))
+        .map(node -> new Member(node.getId(), node.getAddress()))
         .toList();
   }
 
@@ -206,7 +211,7 @@ public final class MasterService {
   private final class StateLoopForwarder implements RaftListener {
     @Override
     public void onSnapshot(Snapshot snapshot) {
-      stateLoop.execute(
+      stateLoop.executeTask(
           () -> {
             committed.applySnapshot(snapshot);
             handleStateChanged();
@@ -215,7 +220,7 @@ public final class MasterService {
 
     @Override
     public void onCommitted(List<LogEntry> entries) {
-      stateLoop.execute(
+      stateLoop.executeTask(
           () -> {
             entries.forEach(committed::applyEntry);
             handleStateChanged();
@@ -224,28 +229,28 @@ public final class MasterService {
 
     @Override
     public void onLeadershipStarted(long term) {
-      stateLoop.execute(
+      stateLoop.executeTask(
           () -> {
             masterTerm = new MasterTerm(dependencies, term);
-            masterTerm.start(componentFactory);
+            masterTerm.startTerm(componentFactory);
           });
     }
 
     @Override
     public void onLeadershipEnded() {
-      stateLoop.execute(
+      stateLoop.executeTask(
           () -> {
             MasterStats finalStats = computeStats();
             endedTermsPublishedBytes = finalStats.publishedBytes();
             endedTermsFailureCount = finalStats.componentFailureCount();
-            runInTerm(MasterTerm::end);
+            runInTerm(MasterTerm::endTerm);
             masterTerm = null;
           });
     }
 
     @Override
     public void onProposalNeeded() {
-      stateLoop.execute(() -> runInTerm(MasterTerm::handleProposalNeeded));
+      stateLoop.executeTask(() -> runInTerm(MasterTerm::handleProposalNeeded));
     }
   }
 }

@@ -50,7 +50,7 @@ final class MasterTerm implements MasterContext {
       RaftNode raft,
       HeartbeatServer heartbeatServer,
       CommittedState committed,
-      ProgressLedger ledger,
+      NodeProgressTable nodeProgress,
       List<NodeAddress> otherMasters) {}
 
   private final Dependencies dependencies;
@@ -83,19 +83,20 @@ final class MasterTerm implements MasterContext {
     publisher =
         new Publisher(
             lane, committed, runtime.getIdentity().address(), dependencies.otherMasters());
-    acknowledgements = new AcknowledgementTracker(scheduler, publisher, dependencies.ledger());
-    membership = new NodeMembership(scheduler, dependencies.ledger());
+    acknowledgements =
+        new AcknowledgementTracker(scheduler, publisher, dependencies.nodeProgress());
+    membership = new NodeMembership(scheduler, dependencies.nodeProgress());
   }
 
-  void start(Function<MasterContext, List<MasterComponent>> componentFactory) {
-    dependencies.ledger().limitAcknowledgedVersion(committed.getState().version());
+  void startTerm(Function<MasterContext, List<MasterComponent>> componentFactory) {
+    dependencies.nodeProgress().limitAcknowledgedVersion(committed.getState().version());
     components =
         new ComponentChain(
             Stream.concat(Stream.of(membership), componentFactory.apply(this).stream()).toList());
     handleCommit();
   }
 
-  void end() {
+  void endTerm() {
     ended = true;
     dependencies.heartbeatServer().endTerm();
     WulanException failure =
@@ -123,7 +124,7 @@ final class MasterTerm implements MasterContext {
   @SuppressWarnings("unchecked")
   public <R extends Message, Q extends Request<R>> void registerQueryHandler(
       Class<Q> type, Rpc.Handler<Q, R> handler) {
-    MessageTypes.register(type)
+    MessageTypes.registerTypes(type)
         .forEach(
             concreteType ->
                 queryHandlers.put(
@@ -138,10 +139,10 @@ final class MasterTerm implements MasterContext {
 
   void handleQuery(
       NodeIdentity sender, MasterCalls.Query query, Callback<MasterCalls.QueryResult> reply) {
-    Message request = query.request().decode(Message.class);
+    Message request = query.request().decodeMessage(Message.class);
     Rpc.Handler<Message, Message> handler = queryHandlers.get(request.getClass());
     if (handler == null) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the master has no handler for " + query.request().className());
     } else if (!masterNamed) {
       throw MasterCalls.createRetryFailure("the master is starting term " + term);
@@ -173,7 +174,7 @@ final class MasterTerm implements MasterContext {
       reports.put(sender.id(), heartbeat.report());
     }
     if (registered != null && registered.identity().equals(sender)) {
-      dependencies.ledger().recordWalPosition(registered, heartbeat.report().walPosition());
+      dependencies.nodeProgress().recordWalPosition(registered, heartbeat.report().walPosition());
     }
     publisher.handleHeartbeat(sender, heartbeat.appliedVersion());
     acknowledgements.handleProgress(sender.id());
@@ -262,9 +263,9 @@ final class MasterTerm implements MasterContext {
           };
       long delayNanos = nextBatchNanos - scheduler.getNanos();
       if (delayNanos > 0) {
-        scheduler.schedule(delayNanos, batch);
+        scheduler.scheduleTask(delayNanos, batch);
       } else {
-        scheduler.execute(batch);
+        scheduler.executeTask(batch);
       }
     }
   }
@@ -279,12 +280,12 @@ final class MasterTerm implements MasterContext {
       masterNamed = true;
       long clusterUuid =
           state.clusterUuid() != 0 ? state.clusterUuid() : Ids.generateId(scheduler.getRandom());
-      builder.apply(
+      builder.applyChange(
           new StateChange.SetMaster(clusterUuid, dependencies.runtime().getIdentity().id()));
       // The components examine the whole state before they see a request.
       components.reconcileAll(builder);
     }
-    membership.reconcile(builder);
+    membership.reconcileState(builder);
     boolean hasRequests =
         requests.executeBatch(
             (sender, request) -> components.executeRequest(builder, sender, request));
@@ -295,11 +296,11 @@ final class MasterTerm implements MasterContext {
       nextBatchNanos = scheduler.getNanos() + state.nodes().size() * BATCH_INTERVAL_NANOS_PER_NODE;
       proposalNeeded = false;
       byte[] data = CommittedState.encodeChanges(builder.getChanges());
-      controlLoop.execute(() -> raft.propose(term, data));
+      controlLoop.executeTask(() -> raft.proposeEntry(term, data));
     } else if (hasRequests) {
       batchInFlight = true;
-      controlLoop.execute(
-          () -> raft.confirmLeadership(term, () -> scheduler.execute(this::completeBatch)));
+      controlLoop.executeTask(
+          () -> raft.confirmLeadership(term, () -> scheduler.executeTask(this::completeBatch)));
     }
   }
 }

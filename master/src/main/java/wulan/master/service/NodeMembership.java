@@ -30,13 +30,13 @@ final class NodeMembership implements MasterComponent {
   private static final long CLEANUP_INTERVAL_NANOS = Nanos.ofSeconds(5);
 
   private final Scheduler scheduler;
-  private final ProgressLedger ledger;
+  private final NodeProgressTable nodeProgress;
   private final Map<NodeId, Suspicion> suspicions = new TreeMap<>();
   private long nextCleanupNanos;
 
-  NodeMembership(Scheduler scheduler, ProgressLedger ledger) {
+  NodeMembership(Scheduler scheduler, NodeProgressTable nodeProgress) {
     this.scheduler = scheduler;
-    this.ledger = ledger;
+    this.nodeProgress = nodeProgress;
   }
 
   /** Returns the offline nodes at whose address another node has since joined, so they are dead. */
@@ -44,11 +44,11 @@ final class NodeMembership implements MasterComponent {
     Set<NodeAddress> onlineAddresses =
         state.nodes().values().stream()
             .filter(NodeInfo::online)
-            .map(NodeInfo::address)
+            .map(NodeInfo::getAddress)
             .collect(Collectors.toSet());
     return state.nodes().values().stream()
-        .filter(node -> !node.online() && onlineAddresses.contains(node.address()))
-        .map(NodeInfo::id)
+        .filter(node -> !node.online() && onlineAddresses.contains(node.getAddress()))
+        .map(NodeInfo::getId)
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
@@ -65,7 +65,7 @@ final class NodeMembership implements MasterComponent {
         NodeInfo node = builder.getState().findProcess(sender);
         if (node != null && !node.shuttingDown()) {
           LOGGER.info("node {} is shutting down", node.name());
-          builder.apply(new StateChange.PutNode(node.withShuttingDown()));
+          builder.applyChange(new StateChange.PutNode(node.withShuttingDown()));
         }
       }
       default -> {
@@ -76,7 +76,7 @@ final class NodeMembership implements MasterComponent {
   }
 
   @Override
-  public void reconcile(StateBuilder builder) {
+  public void reconcileState(StateBuilder builder) {
     for (Suspicion suspicion : suspicions.values()) {
       NodeInfo node = builder.getState().getNode(suspicion.nodeId());
       if (node != null && node.online() && node.statusVersion() == suspicion.statusVersion()) {
@@ -98,10 +98,10 @@ final class NodeMembership implements MasterComponent {
   private void joinNode(StateBuilder builder, JoinRequest join) {
     ClusterState state = builder.getState();
     NodeInfo node = join.node();
-    NodeInfo registered = state.getNode(node.id());
+    NodeInfo registered = state.getNode(node.getId());
     long version = builder.getBaseState().version() + 1;
     if (join.clusterUuid() != state.clusterUuid()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "node " + node.name() + " belongs to cluster " + Ids.formatId(join.clusterUuid()));
     } else if (registered != null && registered.identity().equals(node.identity())) {
       if (registered.online()) {
@@ -110,20 +110,21 @@ final class NodeMembership implements MasterComponent {
       node = registered;
     } else if (join.registeredBootId()
         != (registered == null ? 0 : registered.identity().bootId())) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "another process of node " + node.name() + " has joined");
     } else if (registered == null) {
       node = node.withRegistration(false, version);
-    } else if (registered.online() && !registered.address().equals(node.address())) {
-      throw WulanException.illegalArgument(
+    } else if (registered.online() && !registered.getAddress().equals(node.getAddress())) {
+      throw WulanException.createIllegalArgument(
           "node ID "
-              + node.id()
+              + node.getId()
               + " is in use at "
-              + registered.address()
+              + registered.getAddress()
               + "; was the data directory copied?");
     } else {
       boolean oldDisk =
-          !join.diskHasRegisteredBoot() || join.walPosition() < ledger.getWalPosition(registered);
+          !join.diskHasRegisteredBoot()
+              || join.walPosition() < nodeProgress.getWalPosition(registered);
       node =
           node.withRegistration(
               oldDisk,
@@ -131,23 +132,23 @@ final class NodeMembership implements MasterComponent {
     }
     for (NodeInfo other : state.nodes().values()) {
       if (other.online()
-          && other.address().equals(node.address())
-          && !other.id().equals(node.id())) {
+          && other.getAddress().equals(node.getAddress())
+          && !other.getId().equals(node.getId())) {
         markOffline(builder, other, "a node with another data directory joined at its address");
       }
     }
     LOGGER.info(
         "node {} ({}) joins from {}{}",
         node.name(),
-        node.id(),
-        node.address(),
+        node.getId(),
+        node.getAddress(),
         node.oldDisk() ? " with an old disk" : "");
-    builder.apply(new StateChange.PutNode(node.withStatus(true, version)));
+    builder.applyChange(new StateChange.PutNode(node.withStatus(true, version)));
   }
 
   private static void markOffline(StateBuilder builder, NodeInfo node, String reason) {
-    LOGGER.warn("marking node {} ({}) offline: {}", node.name(), node.id(), reason);
-    builder.apply(
+    LOGGER.warn("marking node {} ({}) offline: {}", node.name(), node.getId(), reason);
+    builder.applyChange(
         new StateChange.PutNode(node.withStatus(false, builder.getBaseState().version() + 1)));
   }
 
@@ -156,11 +157,11 @@ final class NodeMembership implements MasterComponent {
     if (node == null) {
       return;
     } else if (node.online()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "node [" + node.name() + "] is online; stop it before forgetting it");
     }
     LOGGER.info("forgetting node {} ({})", node.name(), nodeId);
-    builder.apply(new StateChange.RemoveNode(nodeId));
+    builder.applyChange(new StateChange.RemoveNode(nodeId));
   }
 
   private static boolean holdsCopy(ClusterState state, NodeId nodeId) {

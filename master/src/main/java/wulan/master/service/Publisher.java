@@ -123,14 +123,14 @@ final class Publisher {
       List<NodeAddress> sources =
           Stream.concat(snapshotSources.stream(), Stream.of(localAddress)).toList();
       lane.network()
-          .send(
+          .sendMessage(
               receiver.address(),
               new Publication.SnapshotOffer(state.clusterUuid(), cursor.awaitedVersion, sources));
     } else {
       cursor.awaitedVersion = cursor.appliedVersion + deltas.size();
       publishedBytes += deltas.stream().mapToLong(delta -> delta.length).sum();
       lane.network()
-          .send(
+          .sendMessage(
               receiver.address(),
               new Publication.Deltas(state.clusterUuid(), cursor.appliedVersion + 1, deltas));
     }

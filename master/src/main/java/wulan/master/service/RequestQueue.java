@@ -61,7 +61,7 @@ final class RequestQueue {
       if (queued.size() >= CAPACITY) {
         throw MasterCalls.createRetryFailure("the master's queue holds " + CAPACITY + " requests");
       }
-      pending = new PendingRequest(submit.request().decode(MasterRequest.class));
+      pending = new PendingRequest(submit.request().decodeMessage(MasterRequest.class));
       queued.put(key, pending);
     }
     pending.replies.add(reply);

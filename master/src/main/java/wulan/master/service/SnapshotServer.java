@@ -68,7 +68,7 @@ final class SnapshotServer {
       nextSendNanos =
           scheduler.getNanos() + delayNanos + Nanos.ofSeconds(end - offset) / BYTES_PER_SECOND;
       sentBytes += end - offset;
-      scheduler.schedule(
+      scheduler.scheduleTask(
           delayNanos,
           () ->
               reply.onSuccess(
@@ -85,9 +85,9 @@ final class SnapshotServer {
   }
 
   private void encodeSnapshot(ClusterState state) {
-    executor.submit(
+    executor.submitTask(
         () -> SnapshotCodec.encodeState(state),
-        Callback.of(
+        Callback.createCallback(
             bytes -> {
               snapshots.put(state.version(), bytes);
               if (snapshots.size() > RETAINED_SNAPSHOT_COUNT) {

@@ -16,7 +16,7 @@ final class UnreachablePairs {
    */
   private static final int CONFIRMATION_TICKS = 5;
 
-  private static final int CULPRIT_PAIR_COUNT = 3;
+  private static final int FAULTY_NODE_PAIR_COUNT = 3;
 
   private record Pair(NodeId lower, NodeId higher) {}
 
@@ -38,7 +38,7 @@ final class UnreachablePairs {
    *
    * @param lastHeartbeatTick gives a negative value for a node that has failed or was paused
    */
-  @Nullable NodeId takeCulprit(
+  @Nullable NodeId takeFaultyNode(
       long tick, int dataNodeCount, ToLongFunction<NodeId> lastHeartbeatTick) {
     Map<NodeId, Integer> pairCounts = new TreeMap<>();
     reportTicks
@@ -56,8 +56,8 @@ final class UnreachablePairs {
               }
               return heartbeatTick < 0 || tick - entry.getValue() > EXPIRY_TICKS;
             });
-    int threshold = Math.clamp(dataNodeCount - 1, 2, CULPRIT_PAIR_COUNT);
-    NodeId culprit =
+    int threshold = Math.clamp(dataNodeCount - 1, 2, FAULTY_NODE_PAIR_COUNT);
+    NodeId faultyNode =
         pairCounts.entrySet().stream()
             .filter(entry -> entry.getValue() >= threshold)
             .max(Map.Entry.comparingByValue())
@@ -65,7 +65,7 @@ final class UnreachablePairs {
             .orElse(null);
     reportTicks
         .keySet()
-        .removeIf(pair -> pair.lower().equals(culprit) || pair.higher().equals(culprit));
-    return culprit;
+        .removeIf(pair -> pair.lower().equals(faultyNode) || pair.higher().equals(faultyNode));
+    return faultyNode;
   }
 }

@@ -40,7 +40,7 @@ final class RoutingChanges {
   /** Starts a new term with an in-sync copy as the primary. */
   static ShardRouting promoteCopy(ShardRouting routing, long allocationId) {
     ShardCopy copy = routing.findAllocation(allocationId);
-    Invariants.check(
+    Invariants.checkInvariant(
         copy != null && copy.isInSync(), "copy %s is not in sync in %s", allocationId, routing);
     return new ShardRouting(
         routing.primaryTerm() + 1,

@@ -85,7 +85,7 @@ public final class ShardSupervisor implements MasterComponent {
     for (ShardCopy copy : routing.copies()) {
       NodeInfo node = state.getNode(copy.nodeId());
       if (copy.isInSync() && node != null) {
-        waits.add("node [" + node.name() + "] (" + node.id() + ")" + describeWait(copy, node));
+        waits.add("node [" + node.name() + "] (" + node.getId() + ")" + describeWait(copy, node));
       }
     }
     String override = "Promoting any other copy needs _cluster/reroute with accept_data_loss.";
@@ -119,7 +119,7 @@ public final class ShardSupervisor implements MasterComponent {
       case ChangeInSyncRequest change -> changeInSync(builder, sender, change);
       case ReportUnreachableRequest(List<NodeId> nodeIds) ->
           nodeIds.forEach(nodeId -> context.reportUnreachablePeer(sender.id(), nodeId));
-      case HandOverRequest handOver -> handOver(builder, sender, handOver);
+      case HandOverRequest handOver -> transferPrimary(builder, sender, handOver);
       case ReportCopiesRequest(List<Report> reports) ->
           reports.forEach(report -> handleReport(builder, sender, report));
       case AcceptDataLossRequest override -> acceptDataLoss(builder, override);
@@ -128,7 +128,7 @@ public final class ShardSupervisor implements MasterComponent {
   }
 
   @Override
-  public void reconcile(StateBuilder builder) {
+  public void reconcileState(StateBuilder builder) {
     collectChanges(builder);
     long nowNanos = context.getScheduler().getNanos();
     if (nowNanos >= nextElectionCheckNanos) {
@@ -146,7 +146,7 @@ public final class ShardSupervisor implements MasterComponent {
       ShardRouting updated = dropLostCopies(state, shardId, routing);
       updated = retireRelocatedCopies(state, ensurePrimary(state, shardId, updated));
       if (updated != routing) {
-        builder.apply(new StateChange.PutShard(shardId, updated));
+        builder.applyChange(new StateChange.PutShard(shardId, updated));
       }
     }
     dirtyShards.clear();
@@ -165,7 +165,7 @@ public final class ShardSupervisor implements MasterComponent {
     for (StateChange change : changeCursor.readChanges(builder)) {
       switch (change) {
         case StateChange.PutShard putShard -> dirtyShards.add(putShard.shardId());
-        case StateChange.PutNode(NodeInfo node) -> markNodeChanged(state, node.id());
+        case StateChange.PutNode(NodeInfo node) -> markNodeChanged(state, node.getId());
         case StateChange.RemoveNode(NodeId nodeId) -> markNodeChanged(state, nodeId);
         case StateChange.RemoveIndex(IndexUuid index) -> locations.removeIndex(index);
         default -> {}
@@ -272,10 +272,10 @@ public final class ShardSupervisor implements MasterComponent {
       onlineAddresses =
           state.nodes().values().stream()
               .filter(NodeInfo::online)
-              .map(NodeInfo::address)
+              .map(NodeInfo::getAddress)
               .collect(Collectors.toSet());
     }
-    return !node.online() && onlineAddresses.contains(node.address());
+    return !node.online() && onlineAddresses.contains(node.getAddress());
   }
 
   private void changeInSync(
@@ -302,10 +302,11 @@ public final class ShardSupervisor implements MasterComponent {
         updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), addition.bootId());
       }
     }
-    builder.apply(new StateChange.PutShard(request.shardId(), updated));
+    builder.applyChange(new StateChange.PutShard(request.shardId(), updated));
   }
 
-  private static void handOver(StateBuilder builder, NodeIdentity sender, HandOverRequest request) {
+  private static void transferPrimary(
+      StateBuilder builder, NodeIdentity sender, HandOverRequest request) {
     ClusterState state = builder.getState();
     ShardRouting routing = requirePrimary(state, sender, request.shardId(), request.primaryTerm());
     ShardCopy target = routing.findAllocation(request.targetAllocationId());
@@ -315,7 +316,7 @@ public final class ShardSupervisor implements MasterComponent {
           request.shardId(),
           sender.id(),
           target.nodeId());
-      builder.apply(
+      builder.applyChange(
           new StateChange.PutShard(
               request.shardId(), RoutingChanges.promoteCopy(routing, target.allocationId())));
     }
@@ -350,7 +351,7 @@ public final class ShardSupervisor implements MasterComponent {
           report.shardId(),
           sender.id(),
           report.status());
-      builder.apply(new StateChange.PutShard(report.shardId(), updated));
+      builder.applyChange(new StateChange.PutShard(report.shardId(), updated));
     }
   }
 
@@ -379,18 +380,19 @@ public final class ShardSupervisor implements MasterComponent {
     ShardRouting routing = state.getShard(request.shardId());
     NodeInfo node = state.getNode(request.nodeId());
     if (routing == null) {
-      throw WulanException.illegalArgument("shard [" + request.shardId() + "] does not exist");
+      throw WulanException.createIllegalArgument(
+          "shard [" + request.shardId() + "] does not exist");
     }
     if (node == null || !node.online() || !node.dataNode()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "node [" + request.nodeId() + "] is not an online data node");
     }
     ShardCopy primary = routing.findActivePrimary(state);
     if (primary != null) {
-      if (primary.nodeId().equals(node.id()) && routing.historyId() == routing.primaryTerm()) {
+      if (primary.nodeId().equals(node.getId()) && routing.historyId() == routing.primaryTerm()) {
         return; // A repeated request.
       }
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "shard ["
               + request.shardId()
               + "] already has a primary on node ["
@@ -403,8 +405,8 @@ public final class ShardSupervisor implements MasterComponent {
         node.name());
     long term = routing.primaryTerm() + 1;
     long allocationId = Ids.generateId(context.getScheduler().getRandom());
-    ShardCopy copy = new ShardCopy(allocationId, node.id(), node.identity().bootId(), 0);
-    builder.apply(
+    ShardCopy copy = new ShardCopy(allocationId, node.getId(), node.identity().bootId(), 0);
+    builder.applyChange(
         new StateChange.PutShard(
             request.shardId(),
             new ShardRouting(term, routing.epoch() + 1, allocationId, term, List.of(copy))));

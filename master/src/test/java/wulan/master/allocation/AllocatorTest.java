@@ -111,7 +111,7 @@ class AllocatorTest {
             IntStream.range(0, 3)
                 .mapToObj(
                     number ->
-                        master.query(
+                        master.queryMaster(
                             new ExplainAllocationRequest(new ShardId(index, number), null))))
         .anyMatch(
             explanation ->
@@ -133,7 +133,7 @@ class AllocatorTest {
     master.setOnline(List.of(lost), false);
     NodeInfo wiped =
         new NodeInfo(
-            new NodeIdentity(new NodeId(7), 7, lost.address()),
+            new NodeIdentity(new NodeId(7), 7, lost.getAddress()),
             lost.name(),
             lost.httpAddress(),
             lost.zone(),
@@ -175,9 +175,9 @@ class AllocatorTest {
       ShardRouting routing = requireNonNull(master.getState().getShard(shardId));
       assertThat(routing.copies()).hasSize(2);
       ShardCopy primary = requireNonNull(routing.findActivePrimary(master.getState()));
-      master.commit(
+      master.commitBatch(
           builder ->
-              builder.apply(
+              builder.applyChange(
                   new StateChange.PutShard(shardId, routing.withCopies(List.of(primary)))));
       long delayNanos =
           Math.min(Nanos.ofSeconds(30), Nanos.ofMillis(250) << Math.min(20, failureCount - 1));
@@ -291,7 +291,9 @@ class AllocatorTest {
     String key = IndexSettings.GROUP_SIZE.key();
     IndexUuid index =
         master.createIndex(
-            "listings", Settings.EMPTY.with("index.number_of_shards", 20).with(key, 5), "{}");
+            "listings",
+            Settings.EMPTY.withSetting("index.number_of_shards", 20).withSetting(key, 5),
+            "{}");
     assertThat(Placements.coverIndex(master.getState(), index, new SplittableRandom(1))).hasSize(4);
     master.putIndexSetting(index, key, 1);
     master.runSeconds(60);
@@ -308,15 +310,17 @@ class AllocatorTest {
     List<ShardCopy> copies = requireNonNull(master.getState().getShard(shardId)).copies();
     long sourceId = copies.getFirst().allocationId();
     assertThatThrownBy(
-            () -> master.execute(new MoveCopyRequest(shardId, sourceId, copies.getLast().nodeId())))
+            () ->
+                master.executeRequest(
+                    new MoveCopyRequest(shardId, sourceId, copies.getLast().nodeId())))
         .hasMessageContaining("already on this node");
     for (int attempt = 0; attempt < 2; attempt++) {
-      master.execute(new MoveCopyRequest(shardId, sourceId, target.id()));
-      master.execute(new MoveCopyRequest(shardId, sourceId, target.id()));
+      master.executeRequest(new MoveCopyRequest(shardId, sourceId, target.getId()));
+      master.executeRequest(new MoveCopyRequest(shardId, sourceId, target.getId()));
       master.runSeconds(1);
     }
     assertThat(streamCopies(master.getState()).map(ShardCopy::nodeId))
-        .containsExactlyInAnyOrder(copies.getLast().nodeId(), target.id());
+        .containsExactlyInAnyOrder(copies.getLast().nodeId(), target.getId());
   }
 
   @ParameterizedTest
@@ -340,7 +344,7 @@ class AllocatorTest {
         case 5 ->
             master.putClusterSetting(ClusterSettings.EXCLUDED_NAMES.key(), node.getFirst().name());
         case 6 ->
-            master.execute(
+            master.executeRequest(
                 new MetadataRequest.DeleteIndices(
                     indices.size() > 3 ? List.of(indices.removeLast()) : List.of()));
         case 7 -> master.electMaster();
@@ -359,6 +363,6 @@ class AllocatorTest {
   }
 
   private AllocationExplanation explainMissingCopy(IndexUuid index) {
-    return master.query(new ExplainAllocationRequest(new ShardId(index, 0), null));
+    return master.queryMaster(new ExplainAllocationRequest(new ShardId(index, 0), null));
   }
 }

@@ -101,16 +101,16 @@ class FullScalePlacementTest {
       cluster.traffic().runSeconds(master, 60);
       assertThat(master.getState().version()).isEqualTo(settledVersion);
     }
-    ZipfTraffic.Outcome steady = cluster.traffic().measure(master.getState());
+    ZipfTraffic.Outcome steady = cluster.traffic().measureLoad(master.getState());
     var copyCounts = Placements.summarizeCopyCounts(master.getState());
     double maxLoadAfterLoss = 0;
     for (NodeId nodeId : steady.nodesByLoad().subList(0, 5)) {
       StateBuilder loss = new StateBuilder(master.getState());
-      loss.apply(
+      loss.applyChange(
           new StateChange.PutNode(
               requireNonNull(master.getState().getNode(nodeId)).withStatus(false, 0)));
       maxLoadAfterLoss =
-          Math.max(maxLoadAfterLoss, cluster.traffic().measure(loss.getState()).maxLoad());
+          Math.max(maxLoadAfterLoss, cluster.traffic().measureLoad(loss.getState()).maxLoad());
     }
     System.out.printf(
         "%s, load-sized %s: fan-out %.1f, load mean %.1f max %.1f, after losing one of the 5 hottest nodes %.1f, %d moves, %d to %d copies a node%n",

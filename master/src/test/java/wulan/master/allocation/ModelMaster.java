@@ -78,7 +78,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
     components =
         List.of(
             new MetadataComponent(this, _ -> {}), new Allocator(this), new ShardSupervisor(this));
-    commit(_ -> {});
+    commitBatch(_ -> {});
   }
 
   public List<NodeInfo> addNodes(int nodeCount, int zoneCount) {
@@ -99,52 +99,54 @@ public final class ModelMaster implements MasterContext, Scheduler {
               true,
               false));
     }
-    commit(builder -> nodes.forEach(node -> builder.apply(new StateChange.PutNode(node))));
+    commitBatch(
+        builder -> nodes.forEach(node -> builder.applyChange(new StateChange.PutNode(node))));
     return nodes;
   }
 
   public void setOnline(List<NodeInfo> nodes, boolean online) {
-    commit(
+    commitBatch(
         builder ->
             nodes.forEach(
                 node ->
-                    builder.apply(
+                    builder.applyChange(
                         new StateChange.PutNode(node.withStatus(online, state.version() + 1)))));
   }
 
   public void setDiskUsage(NodeInfo node, int usedPercent) {
-    reports.put(node.id(), new NodeReport(0, 0, new Disk.Usage(100, 100 - usedPercent)));
+    reports.put(node.getId(), new NodeReport(0, 0, new Disk.Usage(100, 100 - usedPercent)));
   }
 
   public IndexUuid createIndex(String name, int shardCount, int replicaCount) {
     return createIndex(
         name,
         Settings.EMPTY
-            .with("index.number_of_shards", shardCount)
-            .with("index.number_of_replicas", replicaCount),
+            .withSetting("index.number_of_shards", shardCount)
+            .withSetting("index.number_of_replicas", replicaCount),
         "{}");
   }
 
   public IndexUuid createIndex(String name, Settings settings, String mapping) {
     IndexUuid uuid = new IndexUuid(Ids.generateId(random));
-    execute(new CreateIndexRequest(uuid, name, settings, Json.parse(mapping), List.of()));
+    executeRequest(
+        new CreateIndexRequest(uuid, name, settings, Json.parseJson(mapping), List.of()));
     return uuid;
   }
 
   public void putClusterSetting(String key, Object value) {
-    execute(
+    executeRequest(
         new MetadataRequest.UpdateClusterSettings(
-            Ids.generateId(random), Settings.EMPTY.with(key, value), Settings.EMPTY));
+            Ids.generateId(random), Settings.EMPTY.withSetting(key, value), Settings.EMPTY));
   }
 
   public void putIndexSetting(IndexUuid index, String key, Object value) {
-    execute(
+    executeRequest(
         new MetadataRequest.UpdateIndexSettings(
-            Ids.generateId(random), List.of(index), Settings.EMPTY.with(key, value), false));
+            Ids.generateId(random), List.of(index), Settings.EMPTY.withSetting(key, value), false));
   }
 
-  public void execute(MasterRequest request) {
-    commit(
+  public void executeRequest(MasterRequest request) {
+    commitBatch(
         builder ->
             assertThat(
                     components.stream()
@@ -153,13 +155,13 @@ public final class ModelMaster implements MasterContext, Scheduler {
   }
 
   @SuppressWarnings("unchecked")
-  public <R extends Message> R query(Request<R> request) {
+  public <R extends Message> R queryMaster(Request<R> request) {
     List<R> results = new ArrayList<>();
     ((Rpc.Handler<Request<R>, R>) requireNonNull(queryHandlers.get(request.getClass())))
         .handleRequest(
             CLIENT,
             request,
-            Callback.of(
+            Callback.createCallback(
                 results::add,
                 failure -> {
                   throw failure;
@@ -170,7 +172,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
   /** Lets time pass while no recovery finishes. */
   public void advanceClock(long nanos) {
     nowNanos += nanos;
-    commit(_ -> {});
+    commitBatch(_ -> {});
   }
 
   /** Lets time pass, and finishes the running recoveries once a second. */
@@ -179,21 +181,22 @@ public final class ModelMaster implements MasterContext, Scheduler {
       nowNanos += Nanos.ofSeconds(1);
       List<ShardId> shardIds = List.copyOf(recoveringShards);
       recoveringShards.clear();
-      commit(builder -> shardIds.forEach(shardId -> finishRecoveries(builder, shardId)));
+      commitBatch(builder -> shardIds.forEach(shardId -> finishRecoveries(builder, shardId)));
     }
   }
 
   /** Commits one batch as the leader loop does. A refusal is thrown after the commit. */
-  public void commit(Consumer<StateBuilder> batch) {
+  public void commitBatch(Consumer<StateBuilder> batch) {
     StateBuilder builder = new StateBuilder(state);
     try {
       batch.accept(builder);
     } finally {
-      components.forEach(component -> component.reconcile(builder));
+      components.forEach(component -> component.reconcileState(builder));
       ClusterState previous = state;
       if (!builder.getChanges().isEmpty()) {
         state =
-            state.apply(new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges()));
+            state.applyDelta(
+                new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges()));
       }
       Set<ShardId> changedShards = new TreeSet<>();
       for (StateChange change : builder.getChanges()) {
@@ -237,7 +240,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
           recovered
               ? new ShardCopy(
                   copy.allocationId(),
-                  node.id(),
+                  node.getId(),
                   node.identity().bootId(),
                   copy.replacedAllocationId())
               : copy);
@@ -250,7 +253,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
       return;
     }
     long term = routing.primaryTerm() + (primaryId == routing.primaryAllocationId() ? 0 : 1);
-    builder.apply(
+    builder.applyChange(
         new StateChange.PutShard(
             shardId,
             new ShardRouting(term, routing.epoch() + 1, primaryId, routing.historyId(), copies)));
@@ -278,12 +281,12 @@ public final class ModelMaster implements MasterContext, Scheduler {
   }
 
   @Override
-  public void execute(Runnable task) {
+  public void executeTask(Runnable task) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public Cancellable schedule(long delayNanos, Runnable task) {
+  public Cancellable scheduleTask(long delayNanos, Runnable task) {
     throw new UnsupportedOperationException();
   }
 

@@ -33,7 +33,7 @@ final class Placements {
   }
 
   static long countCopies(ClusterState state, NodeInfo node) {
-    return streamCopies(state).filter(copy -> copy.nodeId().equals(node.id())).count();
+    return streamCopies(state).filter(copy -> copy.nodeId().equals(node.getId())).count();
   }
 
   /** Returns the range of the number of {@code copies} over the online nodes. */
@@ -42,7 +42,7 @@ final class Placements {
         copies.collect(Collectors.groupingBy(ShardCopy::nodeId, Collectors.counting()));
     return state.nodes().values().stream()
         .filter(NodeInfo::online)
-        .mapToLong(node -> counts.getOrDefault(node.id(), 0L))
+        .mapToLong(node -> counts.getOrDefault(node.getId(), 0L))
         .summaryStatistics();
   }
 

@@ -40,12 +40,12 @@ record ZipfTraffic(List<IndexUuid> indices) {
       counts.put(indices.get(position), Math.round(getRate(position) * shardCount));
     }
     for (int second = 0; second < secondCount; second++) {
-      master.query(new SearchLoadReport(counts));
+      master.queryMaster(new SearchLoadReport(counts));
       master.runSeconds(1);
     }
   }
 
-  Outcome measure(ClusterState state) {
+  Outcome measureLoad(ClusterState state) {
     RandomGenerator random = new SplittableRandom(1);
     Map<NodeId, Double> loads = new TreeMap<>();
     double requestRate = 0;

@@ -33,11 +33,11 @@ class MetadataComponentTest {
     CreateIndexRequest create =
         new CreateIndexRequest(
             new IndexUuid(5), "cars", Settings.EMPTY, Json.createObject(), List.of());
-    master.execute(create);
-    master.execute(create);
-    master.execute(new MetadataRequest.DeleteIndices(List.of(create.uuid())));
+    master.executeRequest(create);
+    master.executeRequest(create);
+    master.executeRequest(new MetadataRequest.DeleteIndices(List.of(create.uuid())));
     master.electMaster();
-    master.execute(create);
+    master.executeRequest(create);
     assertThat(master.getState().indices()).isEmpty();
   }
 
@@ -46,10 +46,10 @@ class MetadataComponentTest {
     IndexUuid index = master.createIndex("cars", 1, 0);
     MasterRequest first =
         new MetadataRequest.UpdateIndexSettings(
-            1, List.of(index), Settings.EMPTY.with("index.refresh_interval", "5s"), false);
-    master.execute(first);
+            1, List.of(index), Settings.EMPTY.withSetting("index.refresh_interval", "5s"), false);
+    master.executeRequest(first);
     master.putIndexSetting(index, "index.refresh_interval", "7s");
-    master.execute(first);
+    master.executeRequest(first);
     assertThat(getMetadata(index).settings().getString("index.refresh_interval")).isEqualTo("7s");
   }
 
@@ -62,10 +62,10 @@ class MetadataComponentTest {
     long version = master.getState().version();
     assertThatThrownBy(
             () ->
-                master.execute(
+                master.executeRequest(
                     new PutMappingRequest(
                         List.of(cars, boats),
-                        Json.parse("{\"properties\":{\"price\":{\"type\":\"long\"}}}"))))
+                        Json.parseJson("{\"properties\":{\"price\":{\"type\":\"long\"}}}"))))
         .isInstanceOf(WulanException.class);
     assertThat(master.getState().version()).isEqualTo(version);
   }
@@ -75,18 +75,18 @@ class MetadataComponentTest {
     master.createIndex("old", 1, 0);
     IndexUuid newIndex = master.createIndex("new", 1, 0);
     Alias alias = new Alias("cars", null, null, null, true, null);
-    master.execute(
+    master.executeRequest(
         new MetadataRequest.UpdateAliases(1, List.of(new AliasAction.Add(List.of("old"), alias))));
     AliasAction addToNew = new AliasAction.Add(List.of("new"), alias);
     assertThatThrownBy(
-            () -> master.execute(new MetadataRequest.UpdateAliases(2, List.of(addToNew))))
+            () -> master.executeRequest(new MetadataRequest.UpdateAliases(2, List.of(addToNew))))
         .hasMessageContaining("more than one write index");
     assertThat(getMetadata(newIndex).aliases()).isEmpty();
     MasterRequest swap =
         new MetadataRequest.UpdateAliases(
             3, List.of(addToNew, new AliasAction.Remove(List.of("old"), List.of("cars"), true)));
-    master.execute(swap);
-    master.execute(swap);
+    master.executeRequest(swap);
+    master.executeRequest(swap);
     assertThat(master.getState().aliasIndices().get("cars")).containsExactly(newIndex);
     assertThatThrownBy(() -> master.createIndex("cars", 1, 0))
         .hasMessageContaining("already exists as alias");

@@ -24,11 +24,11 @@ final class LogIndex {
     for (LogEntry entry : entries) {
       long seqNo = entry.operation().seqNo();
       if (seqNo <= getLastSeqNo()) {
-        positions.set(seqNo, position);
+        positions.setValue(seqNo, position);
       } else {
-        positions.add(position);
-        terms = terms.extend(entry.operation().primaryTerm(), seqNo);
-        requests.add(entry, nowNanos);
+        positions.addValue(position);
+        terms = terms.extendHistory(entry.operation().primaryTerm(), seqNo);
+        requests.addEntry(entry, nowNanos);
       }
     }
     requests.evictExpired(nowNanos);
@@ -60,7 +60,7 @@ final class LogIndex {
     for (long seqNo = commitSeqNo + 1;
         seqNo <= getLastSeqNo();
         seqNo = terms.findTermEnd(seqNo, getLastSeqNo()) + 1) {
-      joinedTerms = joinedTerms.extend(terms.getTerm(seqNo), seqNo);
+      joinedTerms = joinedTerms.extendHistory(terms.getTerm(seqNo), seqNo);
     }
     terms = joinedTerms;
     commitPoint = Math.max(commitPoint, commitSeqNo);

@@ -17,13 +17,13 @@ final class LogReplay implements WriteAheadLog.Visitor {
 
   private final SortedMap<ShardId, LogIndex> indexes = new TreeMap<>();
   private final long nowNanos;
-  private final List<CorruptionLedger.Range> corruptRanges = new ArrayList<>();
+  private final List<CorruptRangeFile.Range> corruptRanges = new ArrayList<>();
 
   LogReplay(long nowNanos) {
     this.nowNanos = nowNanos;
   }
 
-  List<CorruptionLedger.Range> getCorruptRanges() {
+  List<CorruptRangeFile.Range> getCorruptRanges() {
     return corruptRanges;
   }
 
@@ -62,7 +62,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
   @Override
   public void onCorruption(long start, long end) {
     LOG.error("the WAL is corrupt from position {} to {}", start, end);
-    corruptRanges.add(new CorruptionLedger.Range(start, end));
+    corruptRanges.add(new CorruptRangeFile.Range(start, end));
     indexes.values().forEach(index -> index.damaged = true);
   }
 

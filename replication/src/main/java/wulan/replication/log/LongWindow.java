@@ -19,25 +19,25 @@ final class LongWindow {
     return end;
   }
 
-  long get(long index) {
+  long getValue(long index) {
     return values[toSlot(index)];
   }
 
-  void set(long index, long value) {
+  void setValue(long index, long value) {
     values[toSlot(index)] = value;
   }
 
-  void add(long value) {
+  void addValue(long value) {
     if (end - start == values.length) {
-      resize(values.length * 2);
+      resizeWindow(values.length * 2);
     }
-    set(end++, value);
+    setValue(end++, value);
   }
 
   void removeBefore(long index) {
     start = Math.clamp(index, start, end);
     if (values.length > MIN_CAPACITY && end - start < values.length / 8) {
-      resize(values.length / 2);
+      resizeWindow(values.length / 2);
     }
   }
 
@@ -57,10 +57,10 @@ final class LongWindow {
     return (int) (index & (values.length - 1));
   }
 
-  private void resize(int capacity) {
+  private void resizeWindow(int capacity) {
     long[] resized = new long[capacity];
     for (long index = start; index < end; index++) {
-      resized[(int) (index & (capacity - 1))] = get(index);
+      resized[(int) (index & (capacity - 1))] = getValue(index);
     }
     values = resized;
   }

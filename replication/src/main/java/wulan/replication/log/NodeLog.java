@@ -20,7 +20,7 @@ import wulan.wal.WriteAheadLog;
 /** The logs of all shards of a node, multiplexed into one {@link WriteAheadLog}. Data loop only. */
 public final class NodeLog {
   private static final int FORMAT_VERSION = 1;
-  private static final Codec<WalRecord> RECORD_CODEC = RecordCodec.of(WalRecord.class);
+  private static final Codec<WalRecord> RECORD_CODEC = RecordCodec.getCodec(WalRecord.class);
   private static final int MAX_RETAINED_WRITER_BYTES = 1 << 20;
 
   private final Scheduler scheduler;
@@ -44,7 +44,7 @@ public final class NodeLog {
     bootIdsAfterCorruption =
         replay.getCorruptRanges().isEmpty()
             ? List.of()
-            : CorruptionLedger.recordBoot(runtime, replay.getCorruptRanges());
+            : CorruptRangeFile.recordBoot(runtime, replay.getCorruptRanges());
   }
 
   /**
@@ -91,7 +91,7 @@ public final class NodeLog {
     long position = wal.getOldestSegmentEnd();
     logs.values().forEach(log -> log.forgetBefore(position));
     appendRecord(
-        new WalRecord.Checkpoint(logs.values().stream().map(ShardLog::summarize).toList()));
+        new WalRecord.Checkpoint(logs.values().stream().map(ShardLog::summarizeLog).toList()));
     wal.awaitDurable(
         () -> {
           releasing = false;
@@ -105,10 +105,10 @@ public final class NodeLog {
   }
 
   long appendRecord(WalRecord record, long syncDelayNanos) {
-    writer.truncate(0);
+    writer.truncateBuffer(0);
     writer.writeLong(FORMAT_VERSION);
-    RECORD_CODEC.write(writer, record);
-    long position = wal.append(writer.toByteArray(), syncDelayNanos);
+    RECORD_CODEC.writeValue(writer, record);
+    long position = wal.appendRecord(writer.toByteArray(), syncDelayNanos);
     if (writer.getSize() > MAX_RETAINED_WRITER_BYTES) {
       writer = new BinaryWriter();
     }
@@ -130,6 +130,6 @@ public final class NodeLog {
       throw new CorruptDataException(
           "a WAL record has format version " + version + ", but expected " + FORMAT_VERSION);
     }
-    return RECORD_CODEC.read(reader);
+    return RECORD_CODEC.readValue(reader);
   }
 }

@@ -50,21 +50,21 @@ public final class RequestTable {
     List<Match> matches = new ArrayList<>();
     for (long seqNo = latestSeqNos[computeBucket(requestId)];
         seqNo > getHorizon();
-        seqNo = previousSeqNos.get(seqNo)) {
-      if (requestIds.get(seqNo) == requestId) {
-        long item = items.get(seqNo);
-        matches.add(new Match(seqNo, (int) (item >> 1), (item & 1) != 0, versions.get(seqNo)));
+        seqNo = previousSeqNos.getValue(seqNo)) {
+      if (requestIds.getValue(seqNo) == requestId) {
+        long item = items.getValue(seqNo);
+        matches.add(new Match(seqNo, (int) (item >> 1), (item & 1) != 0, versions.getValue(seqNo)));
       }
     }
     return matches;
   }
 
-  void add(LogEntry entry, long nowNanos) {
-    previousSeqNos.add(-1);
-    requestIds.add(entry.requestId());
-    items.add(((long) entry.itemIndex() << 1) | (entry.existed() ? 1 : 0));
-    versions.add(entry.operation().version());
-    arrivalNanos.add(nowNanos);
+  void addEntry(LogEntry entry, long nowNanos) {
+    previousSeqNos.addValue(-1);
+    requestIds.addValue(entry.requestId());
+    items.addValue(((long) entry.itemIndex() << 1) | (entry.existed() ? 1 : 0));
+    versions.addValue(entry.operation().version());
+    arrivalNanos.addValue(nowNanos);
     long firstUnlinked = entry.operation().seqNo();
     if (requestIds.getEnd() - requestIds.getStart() > 2L * latestSeqNos.length) {
       latestSeqNos = new long[latestSeqNos.length * 2];
@@ -72,8 +72,8 @@ public final class RequestTable {
       firstUnlinked = requestIds.getStart();
     }
     for (long seqNo = firstUnlinked; seqNo < requestIds.getEnd(); seqNo++) {
-      int bucket = computeBucket(requestIds.get(seqNo));
-      previousSeqNos.set(seqNo, latestSeqNos[bucket]);
+      int bucket = computeBucket(requestIds.getValue(seqNo));
+      previousSeqNos.setValue(seqNo, latestSeqNos[bucket]);
       latestSeqNos[bucket] = seqNo;
     }
   }
@@ -82,8 +82,8 @@ public final class RequestTable {
     long start = requestIds.getStart();
     long end = requestIds.getEnd();
     while (end - start > MAX_SIZE
-        || (end - start > MIN_SIZE && nowNanos - arrivalNanos.get(start) > RETENTION_NANOS)) {
-      horizonNanos = arrivalNanos.get(start++);
+        || (end - start > MIN_SIZE && nowNanos - arrivalNanos.getValue(start) > RETENTION_NANOS)) {
+      horizonNanos = arrivalNanos.getValue(start++);
     }
     for (LongWindow column : columns) {
       column.removeBefore(start);
@@ -96,7 +96,7 @@ public final class RequestTable {
       return;
     }
     for (long seqNo = requestIds.getEnd() - 1; seqNo > lastSeqNo; seqNo--) {
-      latestSeqNos[computeBucket(requestIds.get(seqNo))] = previousSeqNos.get(seqNo);
+      latestSeqNos[computeBucket(requestIds.getValue(seqNo))] = previousSeqNos.getValue(seqNo);
     }
     columns.forEach(column -> column.removeFrom(lastSeqNo + 1));
   }

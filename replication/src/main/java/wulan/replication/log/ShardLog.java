@@ -103,9 +103,9 @@ public final class ShardLog {
    * Appends the next entries, and runs {@code onDurable} after their fsync, which waits up to
    * {@code syncDelayNanos} for other records.
    */
-  public void append(List<LogEntry> entries, long syncDelayNanos, Runnable onDurable) {
+  public void appendEntries(List<LogEntry> entries, long syncDelayNanos, Runnable onDurable) {
     long firstSeqNo = entries.getFirst().operation().seqNo();
-    Invariants.check(
+    Invariants.checkInvariant(
         firstSeqNo == getLastSeqNo() + 1 && !index.damaged,
         "shard %s cannot append seqNo %s to a log that ends at %s (damaged: %s)",
         shardId,
@@ -113,7 +113,7 @@ public final class ShardLog {
         getLastSeqNo(),
         index.damaged);
     for (int start = 0; start < entries.size(); ) {
-      List<LogEntry> batch = cutBatch(entries.subList(start, entries.size()));
+      List<LogEntry> batch = takeBatch(entries.subList(start, entries.size()));
       long position =
           nodeLog.appendRecord(
               new WalRecord.Entries(shardId, getCommitPoint(), batch), syncDelayNanos);
@@ -142,7 +142,7 @@ public final class ShardLog {
 
   /** Discards the uncommitted entries after {@code seqNo}; follow it with {@link #awaitDurable}. */
   public void truncateAfter(long seqNo) {
-    Invariants.check(
+    Invariants.checkInvariant(
         seqNo >= getCommitPoint(),
         "shard %s cannot truncate to seqNo %s, below its commit point %s",
         shardId,
@@ -166,13 +166,13 @@ public final class ShardLog {
   }
 
   /** Accepts a damaged log as it is. The copy must no longer count as holding what it lost. */
-  public void repair() {
+  public void repairLog() {
     nodeLog.appendRecord(new WalRecord.Repair(shardId, getLastSeqNo()));
     index.damaged = false;
   }
 
   /** Discards the whole log. The store can be deleted or replaced once {@code onDurable} runs. */
-  public void reset(Runnable onDurable) {
+  public void resetLog(Runnable onDurable) {
     nodeLog.appendRecord(new WalRecord.Reset(shardId));
     index.restartAt(0, nodeLog.getNanos());
     index.flushedSeqNo = -1;
@@ -193,7 +193,7 @@ public final class ShardLog {
   /** Returns one batch of cached entries that starts at {@code firstSeqNo}. */
   public List<LogEntry> readCached(long firstSeqNo, long lastSeqNo) {
     return List.copyOf(
-        cutBatch(cachedEntries.subList(toCacheIndex(firstSeqNo), toCacheIndex(lastSeqNo + 1))));
+        takeBatch(cachedEntries.subList(toCacheIndex(firstSeqNo), toCacheIndex(lastSeqNo + 1))));
   }
 
   /** Returns a blocking task that reads one batch, from memory or from the WAL. */
@@ -204,14 +204,14 @@ public final class ShardLog {
     }
     long endSeqNo = Math.min(lastSeqNo, getLastSeqNo() - cachedEntries.size()) + 1;
     long[] positions = new long[(int) Math.min(MAX_READ_ENTRY_COUNT, endSeqNo - firstSeqNo)];
-    Arrays.setAll(positions, offset -> index.positions.get(firstSeqNo + offset));
+    Arrays.setAll(positions, offset -> index.positions.getValue(firstSeqNo + offset));
     return () -> readFromWal(firstSeqNo, positions);
   }
 
   /** Returns whether an entry that the store has not flushed lies before {@code position}. */
   public boolean isUnflushedBefore(long position) {
     long seqNo = Math.max(getFirstSeqNo(), index.flushedSeqNo + 1);
-    return seqNo <= getLastSeqNo() && index.positions.get(seqNo) < position;
+    return seqNo <= getLastSeqNo() && index.positions.getValue(seqNo) < position;
   }
 
   /**
@@ -225,9 +225,9 @@ public final class ShardLog {
     rewriting = true;
     long firstSeqNo = Math.max(getFirstSeqNo(), index.flushedSeqNo + 1);
     long expectedGeneration = generation;
-    executor.submit(
+    executor.submitTask(
         prepareRead(firstSeqNo, getLastSeqNo()),
-        Callback.of(
+        Callback.createCallback(
             entries -> rewriteFrom(new ArrayList<>(entries), expectedGeneration, executor),
             _ -> rewriting = false));
   }
@@ -242,9 +242,9 @@ public final class ShardLog {
     }
     long nextSeqNo = firstSeqNo + entries.size();
     if (!isCached(nextSeqNo)) {
-      executor.submit(
+      executor.submitTask(
           prepareRead(nextSeqNo, getLastSeqNo()),
-          Callback.of(
+          Callback.createCallback(
               batch -> {
                 entries.addAll(batch);
                 rewriteFrom(entries, expectedGeneration, executor);
@@ -265,7 +265,7 @@ public final class ShardLog {
 
   void forgetBefore(long position) {
     long seqNo = getFirstSeqNo();
-    while (seqNo <= getLastSeqNo() && index.positions.get(seqNo) < position) {
+    while (seqNo <= getLastSeqNo() && index.positions.getValue(seqNo) < position) {
       seqNo++;
     }
     index.positions.removeBefore(seqNo);
@@ -274,7 +274,7 @@ public final class ShardLog {
     index.flushedSeqNo = Math.max(index.flushedSeqNo, seqNo - 1);
   }
 
-  WalRecord.Summary summarize() {
+  WalRecord.Summary summarizeLog() {
     return new WalRecord.Summary(shardId, index.flushedSeqNo, getLastSeqNo(), index.damaged);
   }
 
@@ -327,7 +327,7 @@ public final class ShardLog {
     nodeLog.addCachedBytes(bytes);
   }
 
-  private static List<LogEntry> cutBatch(List<LogEntry> entries) {
+  private static List<LogEntry> takeBatch(List<LogEntry> entries) {
     int count = 0;
     for (long bytes = 0; count < entries.size() && bytes < BATCH_BYTES; count++) {
       bytes += entries.get(count).estimateBytes();

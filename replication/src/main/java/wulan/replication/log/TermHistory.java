@@ -29,13 +29,13 @@ public record TermHistory(List<Start> starts) {
       throw new CorruptDataException(
           "commit metadata has format version " + version + ", but expected " + FORMAT_VERSION);
     }
-    return RecordCodec.of(TermHistory.class).read(reader);
+    return RecordCodec.getCodec(TermHistory.class).readValue(reader);
   }
 
   public byte[] toMetadata() {
     BinaryWriter writer = new BinaryWriter();
     writer.writeLong(FORMAT_VERSION);
-    RecordCodec.of(TermHistory.class).write(writer, this);
+    RecordCodec.getCodec(TermHistory.class).writeValue(writer, this);
     return writer.toByteArray();
   }
 
@@ -60,7 +60,7 @@ public record TermHistory(List<Start> starts) {
   }
 
   /** Returns the history in which the next operation, {@code seqNo}, has {@code term}. */
-  public TermHistory extend(long term, long seqNo) {
+  public TermHistory extendHistory(long term, long seqNo) {
     if (!starts.isEmpty() && starts.getLast().term == term) {
       return this;
     }

@@ -54,7 +54,7 @@ final class LogIndexTest {
       commonLength++;
     }
 
-    TermHistory primaryTerms = toHistory(second).extend(1000, second.size());
+    TermHistory primaryTerms = toHistory(second).extendHistory(1000, second.size());
 
     assertThat(toHistory(first).findMatchPoint(primaryTerms, first.size() - 1L))
         .isEqualTo(commonLength - 1L);
@@ -73,7 +73,7 @@ final class LogIndexTest {
   private static TermHistory toHistory(List<Long> terms) {
     TermHistory history = TermHistory.EMPTY;
     for (int seqNo = 0; seqNo < terms.size(); seqNo++) {
-      history = history.extend(terms.get(seqNo), seqNo);
+      history = history.extendHistory(terms.get(seqNo), seqNo);
     }
     return history;
   }

@@ -15,7 +15,7 @@ public final class FlatDocumentProcessor implements DocumentProcessor {
   public JsonNode validateDocument(IndexMetadata index, String id, byte[] source) {
     JsonNode mapped = index.mapping().toJson().path("properties");
     ObjectNode added = Json.createObject();
-    for (Map.Entry<String, JsonNode> field : Json.parse(source).properties()) {
+    for (Map.Entry<String, JsonNode> field : Json.parseJson(source).properties()) {
       String type = field.getValue().isNumber() ? "long" : "keyword";
       if (!mapped.has(field.getKey())) {
         added.putObject(field.getKey()).put("type", type);
@@ -36,8 +36,8 @@ public final class FlatDocumentProcessor implements DocumentProcessor {
 
   @Override
   public byte[] mergeSource(byte[] source, byte[] partial) {
-    ObjectNode original = (ObjectNode) Json.parse(source);
-    ObjectNode merged = original.deepCopy().setAll((ObjectNode) Json.parse(partial));
+    ObjectNode original = (ObjectNode) Json.parseJson(source);
+    ObjectNode merged = original.deepCopy().setAll((ObjectNode) Json.parseJson(partial));
     return merged.equals(original) ? null : Json.toBytes(merged);
   }
 }

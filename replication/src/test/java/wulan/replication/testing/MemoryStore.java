@@ -30,7 +30,7 @@ public final class MemoryStore implements ShardStore {
 
   MemoryStore(RecordFile<Content> file) throws IOException {
     this.file = file;
-    Content stored = file.read();
+    Content stored = file.readRecord();
     lastCommit = stored != null ? stored : new Content(-1, new byte[0], new TreeMap<>());
     documents = new TreeMap<>(lastCommit.documents);
     searchableDocuments = lastCommit.documents;
@@ -80,7 +80,7 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public void refresh() {
+  public void refreshReader() {
     searchableDocuments = new TreeMap<>(documents);
   }
 
@@ -90,10 +90,10 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public Commit commit(byte[] metadata) throws IOException {
+  public Commit commitStore(byte[] metadata) throws IOException {
     checkWritable();
     Content content = new Content(appliedSeqNo, metadata, new TreeMap<>(documents));
-    file.write(content);
+    file.writeRecord(content);
     lastCommit = content;
     return getLastCommit();
   }
@@ -106,7 +106,7 @@ public final class MemoryStore implements ShardStore {
   @Override
   public PinnedCommit pinLastCommit() {
     Commit commit = getLastCommit();
-    byte[] bytes = RecordCodec.of(Content.class).encode(lastCommit);
+    byte[] bytes = RecordCodec.getCodec(Content.class).encodeValue(lastCommit);
     return new PinnedCommit() {
       @Override
       public Commit getCommit() {

@@ -83,7 +83,8 @@ public final class MemoryStoreProvider implements ShardStoreProvider {
       @Override
       public void installCommit(List<StoreFile> files) throws IOException {
         byte[] bytes = getBuffer(files.getFirst()).toByteArray();
-        getFile(shardId).write(RecordCodec.of(MemoryStore.Content.class).decode(bytes));
+        getFile(shardId)
+            .writeRecord(RecordCodec.getCodec(MemoryStore.Content.class).decodeValue(bytes));
       }
 
       @Override

@@ -45,7 +45,7 @@ public record AdminContext(
   /** The part of a request that runs on the data loop once a cluster state is available. */
   @FunctionalInterface
   public interface StateAction {
-    void execute(ClusterState state, Callback<RestResponse> callback);
+    void executeAction(ClusterState state, Callback<RestResponse> callback);
   }
 
   /** Returns a callback that runs {@code nextStep} and sends any exception to {@code callback}. */
@@ -56,7 +56,7 @@ public record AdminContext(
           try {
             nextStep.accept(result);
           } catch (RuntimeException | StackOverflowError exception) {
-            callback.onFailure(WulanException.from(exception));
+            callback.onFailure(WulanException.convertException(exception));
           }
         });
   }
@@ -97,10 +97,10 @@ public record AdminContext(
     long timeoutNanos = parseMasterTimeout(request);
     return callback -> {
       if (local) {
-        action.execute(clusterView.getState(), callback);
+        action.executeAction(clusterView.getState(), callback);
       } else {
         clusterView.awaitLease(
-            timeoutNanos, continueWith(callback, state -> action.execute(state, callback)));
+            timeoutNanos, continueWith(callback, state -> action.executeAction(state, callback)));
       }
     };
   }
@@ -144,11 +144,11 @@ public record AdminContext(
 
   /** Submits {@code request}, and once it is committed passes on whether it was acknowledged. */
   public void submitUpdate(MasterRequest request, long timeoutNanos, Callback<Boolean> callback) {
-    masterClient.submit(
+    masterClient.submitRequest(
         request,
         MasterClient.Completion.ACKNOWLEDGED,
         timeoutNanos,
-        Callback.of(
+        Callback.createCallback(
             _ -> callback.onSuccess(true),
             failure -> {
               if (failure.hasType(MasterClient.NOT_ACKNOWLEDGED)) {
@@ -175,26 +175,26 @@ public record AdminContext(
       Callback<Map<NodeId, R>> callback) {
     Map<NodeId, R> responses = new TreeMap<>();
     Set<NodeId> pendingNodes =
-        nodes.stream().map(NodeInfo::id).collect(Collectors.toCollection(HashSet::new));
+        nodes.stream().map(NodeInfo::getId).collect(Collectors.toCollection(HashSet::new));
     if (nodes.isEmpty()) {
       callback.onSuccess(responses);
     }
     for (NodeInfo node : nodes) {
       Runnable completeNode =
           () -> {
-            if (pendingNodes.remove(node.id()) && pendingNodes.isEmpty()) {
+            if (pendingNodes.remove(node.getId()) && pendingNodes.isEmpty()) {
               callback.onSuccess(responses);
             }
           };
       getLane()
           .rpc()
-          .call(
-              node.address(),
+          .callNode(
+              node.getAddress(),
               request,
               timeoutNanos,
-              Callback.of(
+              Callback.createCallback(
                   response -> {
-                    responses.put(node.id(), response);
+                    responses.put(node.getId(), response);
                     completeNode.run();
                   },
                   _ -> completeNode.run()));

@@ -28,12 +28,14 @@ public record Health(
     YELLOW,
     RED;
 
-    public static Status parse(String text) {
+    public static Status parseStatus(String text) {
       return Arrays.stream(values())
           .filter(status -> status.name().equalsIgnoreCase(text))
           .findFirst()
           .orElseThrow(
-              () -> WulanException.illegalArgument("unknown cluster health status [" + text + "]"));
+              () ->
+                  WulanException.createIllegalArgument(
+                      "unknown cluster health status [" + text + "]"));
     }
 
     public boolean isWorseThan(Status other) {
@@ -71,13 +73,13 @@ public record Health(
     Health health = EMPTY;
     for (IndexState index : indices) {
       for (int number = 0; number < index.shards().size(); number++) {
-        health = health.add(ofShard(state, index, number));
+        health = health.addHealth(ofShard(state, index, number));
       }
     }
     return health;
   }
 
-  public Health add(Health other) {
+  public Health addHealth(Health other) {
     return new Health(
         other.status.isWorseThan(status) ? other.status : status,
         activePrimaryCount + other.activePrimaryCount,

@@ -21,8 +21,8 @@ public final class IndexJson {
   public static Settings listSettings(IndexMetadata index) {
     return index
         .settings()
-        .with("index.uuid", formatUuid(index.uuid().value()))
-        .with("index.provided_name", index.name());
+        .withSetting("index.uuid", formatUuid(index.uuid().value()))
+        .withSetting("index.provided_name", index.name());
   }
 
   public static ObjectNode renderAliases(Collection<Alias> aliases) {

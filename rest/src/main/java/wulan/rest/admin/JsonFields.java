@@ -57,7 +57,7 @@ public final class JsonFields {
   public static String requireString(JsonNode object, String name) {
     String value = findString(object, name);
     if (value == null) {
-      throw WulanException.validation("[" + name + "] is required");
+      throw WulanException.createValidationError("[" + name + "] is required");
     }
     return value;
   }
@@ -101,7 +101,7 @@ public final class JsonFields {
   }
 
   private static WulanException createTypeFailure(String name, String expected, JsonNode actual) {
-    return WulanException.parsing(
+    return WulanException.createParsingError(
         "["
             + name
             + "] must be "

@@ -55,7 +55,8 @@ public record NodeStats(
         .rpc()
         .registerHandler(
             Query.class,
-            (_, _, reply) -> executor.submit(() -> readStats(context.runtime().getDisk()), reply));
+            (_, _, reply) ->
+                executor.submitTask(() -> readStats(context.runtime().getDisk()), reply));
   }
 
   /** Passes on the statistics of those {@code nodes} that answer in time. Data loop only. */

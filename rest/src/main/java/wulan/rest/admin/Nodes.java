@@ -31,18 +31,18 @@ public final class Nodes {
   public static NodeInfo resolveNode(ClusterState state, String text, boolean preferOnline) {
     List<NodeInfo> matches =
         state.nodes().values().stream()
-            .filter(node -> node.name().equals(text) || node.id().toString().equals(text))
+            .filter(node -> node.name().equals(text) || node.getId().toString().equals(text))
             .toList();
     List<NodeInfo> preferred =
         matches.stream()
             .filter(node -> matches.size() == 1 || node.online() == preferOnline)
             .toList();
     if (preferred.size() != 1) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "node ["
               + text
               + "] must match one node, but matches the IDs "
-              + matches.stream().map(NodeInfo::id).toList());
+              + matches.stream().map(NodeInfo::getId).toList());
     }
     return preferred.getFirst();
   }
@@ -60,7 +60,7 @@ public final class Nodes {
 
   /** Adds the name, transport address and attributes of {@code node} to {@code json}. */
   public static ObjectNode renderNode(ObjectNode json, NodeInfo node) {
-    json.put("name", node.name()).put("transport_address", node.address().toString());
+    json.put("name", node.name()).put("transport_address", node.getAddress().toString());
     ObjectNode attributes = json.putObject("attributes");
     if (!node.zone().isEmpty()) {
       attributes.put("zone", node.zone());

@@ -55,10 +55,11 @@ public final class SettingsJson {
       }
       String fullKey = key.startsWith(requiredPrefix) ? key : requiredPrefix + key;
       if (fullKey.chars().filter(character -> character == '.').count() > Json.MAX_DEPTH / 2) {
-        throw WulanException.illegalArgument("setting [" + fullKey + "] has too many key segments");
+        throw WulanException.createIllegalArgument(
+            "setting [" + fullKey + "] has too many key segments");
       }
       if (values.put(fullKey, normalizeValue(fullKey, field.getValue())) != null) {
-        throw WulanException.illegalArgument("duplicate settings key [" + fullKey + "]");
+        throw WulanException.createIllegalArgument("duplicate settings key [" + fullKey + "]");
       }
     }
   }

@@ -30,7 +30,7 @@ public final class AggregationParser {
   /** Parses an object that maps names to aggregations. */
   public static List<Aggregation> parseAggregations(JsonNode json) {
     if (!json.isObject()) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "[aggs] must be an object, but was [" + json.getNodeType() + "]");
     }
     List<Aggregation> aggregations = new ArrayList<>();
@@ -42,7 +42,7 @@ public final class AggregationParser {
 
   private static Aggregation parseAggregation(String name, JsonNode json) {
     if (name.isEmpty() || name.contains("[") || name.contains("]") || name.contains(">")) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "Invalid aggregation name ["
               + name
               + "]. Aggregation names can contain any character except '[', ']', and '>'");
@@ -54,11 +54,13 @@ public final class AggregationParser {
       String key = entry.getKey();
       boolean isChildren = key.equals("aggs") || key.equals("aggregations");
       if (!entry.getValue().isObject()) {
-        throw WulanException.parsing("Expected an object under [" + key + "] in [" + name + "]");
+        throw WulanException.createParsingError(
+            "Expected an object under [" + key + "] in [" + name + "]");
       } else if (key.equals("meta")) {
         meta = entry.getValue();
       } else if (isChildren ? children != null : typeName != null) {
-        throw WulanException.parsing("Found a second definition [" + key + "] in [" + name + "]");
+        throw WulanException.createParsingError(
+            "Found a second definition [" + key + "] in [" + name + "]");
       } else if (isChildren) {
         children = parseAggregations(entry.getValue());
       } else {
@@ -66,12 +68,12 @@ public final class AggregationParser {
       }
     }
     if (typeName == null) {
-      throw WulanException.parsing("Missing definition for aggregation [" + name + "]");
+      throw WulanException.createParsingError("Missing definition for aggregation [" + name + "]");
     }
     children = Objects.requireNonNullElse(children, List.of());
     for (Aggregation child : children) {
       if (child.type() instanceof AggregationType.Global) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "Aggregation ["
                 + name
                 + "] cannot have the global sub-aggregation ["
@@ -81,7 +83,7 @@ public final class AggregationParser {
     }
     AggregationType type = parseType(typeName, json.get(typeName), children);
     if (!children.isEmpty() && !type.hasBuckets()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Aggregator [" + name + "] of type [" + typeName + "] cannot accept sub-aggregations");
     }
     return new Aggregation(name, type, children, meta);
@@ -116,7 +118,9 @@ public final class AggregationParser {
                 parseValueSource(options),
                 Math.min(MAX_PRECISION_THRESHOLD, options.getInt("precision_threshold", 3000, 0)));
           }
-          default -> throw WulanException.parsing("Unknown aggregation type [" + typeName + "]");
+          default ->
+              throw WulanException.createParsingError(
+                  "Unknown aggregation type [" + typeName + "]");
         };
     options.checkFullyRead();
     return type;
@@ -125,7 +129,7 @@ public final class AggregationParser {
   static ValueSource parseValueSource(JsonOptions options) {
     String field = options.findString("field");
     if (field == null) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Required one of fields [field], but none were specified; [script] is not supported");
     }
     return new ValueSource(
@@ -165,7 +169,7 @@ public final class AggregationParser {
     List<AggregationType.Interval> intervals =
         JsonOptions.toList(options.findNode("ranges"), AggregationParser::parseInterval);
     if (intervals.isEmpty()) {
-      throw WulanException.illegalArgument("No [ranges] specified for the range aggregation");
+      throw WulanException.createIllegalArgument("No [ranges] specified for the range aggregation");
     }
     return new AggregationType.Range(
         parseValueSource(options), intervals, options.getBoolean("keyed", false), isDateRange);
@@ -183,7 +187,7 @@ public final class AggregationParser {
   private static AggregationType parseFilters(JsonOptions options) {
     JsonNode filters = options.findNode("filters");
     if (filters == null || filters.isEmpty()) {
-      throw WulanException.illegalArgument("[filters] cannot be empty.");
+      throw WulanException.createIllegalArgument("[filters] cannot be empty.");
     }
     String otherKey = options.findString("other_bucket_key");
     boolean hasOtherBucket = options.getBoolean("other_bucket", otherKey != null);

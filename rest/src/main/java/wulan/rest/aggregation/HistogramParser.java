@@ -37,7 +37,7 @@ final class HistogramParser {
     String either = options.findString("interval");
     List<String> intervals = Stream.of(calendar, fixed, either).filter(Objects::nonNull).toList();
     if (intervals.size() != 1) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[date_histogram] requires exactly one of [calendar_interval] and [fixed_interval]");
     }
     String interval = intervals.getFirst();
@@ -52,7 +52,7 @@ final class HistogramParser {
       intervalMillis =
           parseMillis("fixed_interval", Objects.requireNonNullElse(duration, interval));
       if (intervalMillis <= 0) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "[fixed_interval] must be at least 1ms, but was [" + interval + "]");
       }
     }

@@ -37,7 +37,7 @@ final class ValuePrinter {
     } else if (format.kind() == ValueFormat.Kind.DATE) {
       ZoneId zone =
           format.timeZone() == null ? ZoneOffset.UTC : DateMath.parseZone(format.timeZone());
-      return DateFormat.of(pattern).formatMillis(value.longValue(), zone);
+      return DateFormat.compilePattern(pattern).formatMillis(value.longValue(), zone);
     }
     if (decimalFormat == null) {
       decimalFormat = new DecimalFormat(pattern, DecimalFormatSymbols.getInstance(Locale.ROOT));

@@ -17,19 +17,19 @@ record AliasesTable() implements CatTable<AliasesTable.Row> {
   @Override
   public List<CatColumn<Row>> listColumns(RestRequest request) {
     return List.of(
-        CatColumn.of("alias,a", "alias name", row -> row.alias().name()),
-        CatColumn.of("index,i,idx", "index name", Row::indexName),
-        CatColumn.of(
+        CatColumn.createColumn("alias,a", "alias name", row -> row.alias().name()),
+        CatColumn.createColumn("index,i,idx", "index name", Row::indexName),
+        CatColumn.createColumn(
             "filter,f,fi", "*: has a filter", row -> row.alias().filter() == null ? "-" : "*"),
-        CatColumn.of(
+        CatColumn.createColumn(
             "routing.index,ri,routingIndex",
             "routing of writes and gets",
             row -> Objects.toString(row.alias().indexRouting(), "-")),
-        CatColumn.of(
+        CatColumn.createColumn(
             "routing.search,rs,routingSearch",
             "routing of searches",
             row -> Objects.toString(row.alias().searchRouting(), "-")),
-        CatColumn.of(
+        CatColumn.createColumn(
             "is_write_index,w,isWriteIndex",
             "whether writes go to this index",
             row -> Objects.toString(row.alias().writeIndex(), "-")));

@@ -31,8 +31,8 @@ record AllocationTable(AdminContext context) implements CatTable<AllocationTable
   @Override
   public List<CatColumn<Row>> listColumns(RestRequest request) {
     return List.of(
-        CatColumn.of("shards,s", "copies on the node", Row::copyCount).alignRight(),
-        CatColumn.<Row>of(
+        CatColumn.createColumn("shards,s", "copies on the node", Row::copyCount).alignRight(),
+        CatColumn.<Row>createColumn(
                 "disk.indices,di,diskIndices",
                 "size of the copies",
                 row -> Quantity.ofBytes(row.storeBytes()))
@@ -55,13 +55,15 @@ record AllocationTable(AdminContext context) implements CatTable<AllocationTable
             stats ->
                 CatValues.computePercent(
                     stats.getDiskUsedBytes(), stats.diskUsage().totalBytes(), 0)),
-        CatColumn.of(
+        CatColumn.createColumn(
             "host,h",
             "transport host",
-            row -> mapNullable(row.node(), node -> node.address().host())),
-        CatColumn.of(
-            "ip", "transport host", row -> mapNullable(row.node(), node -> node.address().host())),
-        CatColumn.of(
+            row -> mapNullable(row.node(), node -> node.getAddress().host())),
+        CatColumn.createColumn(
+            "ip",
+            "transport host",
+            row -> mapNullable(row.node(), node -> node.getAddress().host())),
+        CatColumn.createColumn(
             "node,n", "node name", row -> row.node() == null ? "UNASSIGNED" : row.node().name()));
   }
 
@@ -100,7 +102,7 @@ record AllocationTable(AdminContext context) implements CatTable<AllocationTable
               node,
               nodeCopies.size(),
               copyStats.sumMetric(nodeCopies, ShardStore.Stats::sizeBytes),
-              nodeStats.get(node.id())));
+              nodeStats.get(node.getId())));
     }
     List<CopyView> unassigned = copiesByNode.get(Optional.<NodeInfo>empty());
     if (unassigned != null) {
@@ -111,7 +113,7 @@ record AllocationTable(AdminContext context) implements CatTable<AllocationTable
 
   private static CatColumn<Row> defineStatistic(
       String names, String description, Function<NodeStats, @Nullable Object> getter) {
-    return CatColumn.<Row>of(names, description, row -> mapNullable(row.stats(), getter))
+    return CatColumn.<Row>createColumn(names, description, row -> mapNullable(row.stats(), getter))
         .asStatistic();
   }
 }

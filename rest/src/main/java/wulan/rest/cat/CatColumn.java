@@ -20,7 +20,7 @@ record CatColumn<R>(
     Function<R, @Nullable Object> extractor) {
 
   /** Defines a default, left-aligned column. {@code names} are comma-separated. */
-  static <R> CatColumn<R> of(
+  static <R> CatColumn<R> createColumn(
       String names, String description, Function<R, @Nullable Object> extractor) {
     return new CatColumn<>(List.of(names.split(",")), description, true, false, false, extractor);
   }

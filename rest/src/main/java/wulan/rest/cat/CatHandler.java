@@ -32,7 +32,7 @@ final class CatHandler<R> implements RestHandler {
   }
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     List<CatColumn<R>> columns = table.listColumns(request);
     List<SelectedColumn<R>> selected = selectColumns(columns, request.getList("h"));
     List<CatColumn<R>> usedColumns =
@@ -81,7 +81,7 @@ final class CatHandler<R> implements RestHandler {
         (row, column) -> {
           Object value = column.column().extractor().apply(row);
           return value instanceof Quantity quantity
-              ? quantity.format(units.get(quantity.kind()))
+              ? quantity.formatQuantity(units.get(quantity.kind()))
               : Objects.toString(value, null);
         };
     boolean withHeader = request.getBoolean("v", false);
@@ -120,7 +120,7 @@ final class CatHandler<R> implements RestHandler {
                 " ");
           };
       default ->
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "[format] must be text or json, but was [" + format + "]");
     };
   }
@@ -135,7 +135,7 @@ final class CatHandler<R> implements RestHandler {
     for (String header : new LinkedHashSet<>(headers)) {
       if (Wildcards.isPattern(header)) {
         columns.stream()
-            .filter(column -> Wildcards.matches(header, column.getName()))
+            .filter(column -> Wildcards.matchesPattern(header, column.getName()))
             .forEach(column -> selected.add(new SelectedColumn<>(column.getName(), column)));
       } else {
         selected.add(new SelectedColumn<>(header, requireColumn(columns, header)));
@@ -150,7 +150,7 @@ final class CatHandler<R> implements RestHandler {
         .findFirst()
         .orElseThrow(
             () ->
-                WulanException.illegalArgument(
+                WulanException.createIllegalArgument(
                     "unsupported column [" + name + "]; ?help lists the columns"));
   }
 

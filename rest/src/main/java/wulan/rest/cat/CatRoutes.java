@@ -14,7 +14,8 @@ import wulan.rest.http.RestRouter;
 public final class CatRoutes {
   private CatRoutes() {}
 
-  public static void register(RestRouter router, AdminContext context, SearchCoordinator searches) {
+  public static void registerRoutes(
+      RestRouter router, AdminContext context, SearchCoordinator searches) {
     Map<List<String>, CatTable<?>> tables = new LinkedHashMap<>();
     tables.put(List.of("/_cat/aliases", "/_cat/aliases/{name}"), new AliasesTable());
     tables.put(List.of("/_cat/allocation"), new AllocationTable(context));
@@ -27,7 +28,7 @@ public final class CatRoutes {
     tables.put(List.of("/_cat/shards", "/_cat/shards/{index}"), new ShardsTable(context));
     tables.forEach(
         (paths, table) ->
-            router.register(
+            router.registerRoute(
                 "GET",
                 Access.READ,
                 new CatHandler<>(context, table),
@@ -38,6 +39,6 @@ public final class CatRoutes {
             tables.keySet().stream()
                 .flatMap(List::stream)
                 .collect(Collectors.joining("\n", "", "\n")));
-    router.register("GET", null, _ -> callback -> callback.onSuccess(listing), "/_cat");
+    router.registerRoute("GET", null, _ -> callback -> callback.onSuccess(listing), "/_cat");
   }
 }

@@ -48,9 +48,10 @@ final class CatValues {
     List<CatColumn<R>> allColumns = new ArrayList<>();
     if (request.getBoolean("ts", true)) {
       allColumns.add(
-          CatColumn.of("epoch,t,time", "seconds since 1970-01-01", _ -> now.getEpochSecond()));
+          CatColumn.createColumn(
+              "epoch,t,time", "seconds since 1970-01-01", _ -> now.getEpochSecond()));
       allColumns.add(
-          CatColumn.of(
+          CatColumn.createColumn(
               "timestamp,ts,hms,hhmmss", "time of day in UTC", _ -> CLOCK_TIME.format(now)));
     }
     allColumns.addAll(columns);

@@ -16,17 +16,18 @@ record CountTable(AdminContext context, SearchCoordinator searches) implements C
         context,
         request,
         List.of(
-            CatColumn.of("count,dc,docs.count,docsCount", "searchable documents", count -> count)));
+            CatColumn.createColumn(
+                "count,dc,docs.count,docsCount", "searchable documents", count -> count)));
   }
 
   @Override
   public RowLoader<Long> prepareRows(RestRequest request) {
     SearchRequest search =
-        SearchRequest.of(
+        SearchRequest.createRequest(
             request.getList("index"),
             SearchBodyParser.parseBody(Json.createObject().put("size", 0), null, true).body());
     return (_, _, callback) ->
-        searches.search(
+        searches.executeSearch(
             search,
             callback.onResult(
                 response -> callback.onSuccess(List.of(response.hits().totalCount()))));

@@ -20,8 +20,9 @@ record HealthTable(AdminContext context) implements CatTable<HealthTable.Row> {
         context,
         request,
         List.of(
-            CatColumn.of("cluster,cl", "cluster name", _ -> AdminContext.CLUSTER_NAME),
-            CatColumn.of("status,st", "health status", row -> row.health().status().getLabel()),
+            CatColumn.createColumn("cluster,cl", "cluster name", _ -> AdminContext.CLUSTER_NAME),
+            CatColumn.createColumn(
+                "status,st", "health status", row -> row.health().status().getLabel()),
             defineFigure(
                 "node.total,nt,nodeTotal",
                 "online nodes",
@@ -71,6 +72,6 @@ record HealthTable(AdminContext context) implements CatTable<HealthTable.Row> {
 
   private static CatColumn<Row> defineFigure(
       String names, String description, Function<Row, @Nullable Object> getter) {
-    return CatColumn.of(names, description, getter).alignRight();
+    return CatColumn.createColumn(names, description, getter).alignRight();
   }
 }

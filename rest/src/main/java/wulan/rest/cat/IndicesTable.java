@@ -26,7 +26,7 @@ record IndicesTable(AdminContext context) implements CatTable<IndicesTable.Row> 
     }
 
     long getCreationMillis() {
-      return IndexSettings.CREATION_DATE.get(index.settings());
+      return IndexSettings.CREATION_DATE.getValue(index.settings());
     }
   }
 
@@ -85,7 +85,8 @@ record IndicesTable(AdminContext context) implements CatTable<IndicesTable.Row> 
   public RowLoader<Row> prepareRows(RestRequest request) {
     var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.STRICT_WITH_HIDDEN);
     String statusText = request.getString("health");
-    Health.Status requiredStatus = statusText == null ? null : Health.Status.parse(statusText);
+    Health.Status requiredStatus =
+        statusText == null ? null : Health.Status.parseStatus(statusText);
     return (state, includeRemote, callback) -> {
       List<IndexState> indices = resolveIndices.apply(state);
       CatValues.loadWithCopyStats(
@@ -109,6 +110,6 @@ record IndicesTable(AdminContext context) implements CatTable<IndicesTable.Row> 
 
   private static CatColumn<Row> defineColumn(
       String names, String description, Function<Row, @Nullable Object> getter) {
-    return CatColumn.of(names, description, getter);
+    return CatColumn.createColumn(names, description, getter);
   }
 }

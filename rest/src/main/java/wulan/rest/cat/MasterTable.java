@@ -11,10 +11,10 @@ record MasterTable(AdminContext context) implements CatTable<NodeInfo> {
   @Override
   public List<CatColumn<NodeInfo>> listColumns(RestRequest request) {
     return List.of(
-        CatColumn.of("id", "node ID", NodeInfo::id),
-        CatColumn.of("host,h", "transport host", node -> node.address().host()),
-        CatColumn.of("ip", "transport host", node -> node.address().host()),
-        CatColumn.of("node,n", "node name", NodeInfo::name));
+        CatColumn.createColumn("id", "node ID", NodeInfo::getId),
+        CatColumn.createColumn("host,h", "transport host", node -> node.getAddress().host()),
+        CatColumn.createColumn("ip", "transport host", node -> node.getAddress().host()),
+        CatColumn.createColumn("node,n", "node name", NodeInfo::name));
   }
 
   @Override
@@ -23,7 +23,7 @@ record MasterTable(AdminContext context) implements CatTable<NodeInfo> {
       if (context.masterReachable().getAsBoolean()) {
         callback.onSuccess(
             state.nodes().values().stream()
-                .filter(node -> node.id().equals(state.masterId()))
+                .filter(node -> node.getId().equals(state.masterId()))
                 .toList());
       } else {
         callback.onFailure(

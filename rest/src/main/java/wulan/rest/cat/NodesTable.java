@@ -27,11 +27,12 @@ record NodesTable(AdminContext context) implements CatTable<NodesTable.Row> {
         defineColumn(
                 "id,nodeId",
                 "node ID",
-                node -> fullId ? node.id() : node.id().toString().substring(0, SHORT_ID_LENGTH))
+                node ->
+                    fullId ? node.getId() : node.getId().toString().substring(0, SHORT_ID_LENGTH))
             .asOptional(),
         defineStatistic("pid,p", "process ID", NodeStats::processId).asOptional(),
-        defineColumn("ip,i", "transport host", node -> node.address().host()),
-        defineColumn("port,po", "transport port", node -> node.address().port()).asOptional(),
+        defineColumn("ip,i", "transport host", node -> node.getAddress().host()),
+        defineColumn("port,po", "transport port", node -> node.getAddress().port()).asOptional(),
         defineColumn("http_address,http", "HTTP address", NodeInfo::httpAddress).asOptional(),
         defineColumn("version,v", "REST API version", _ -> InfoHandler.API_VERSION).asOptional(),
         defineStatistic("jdk,j", "JDK version", NodeStats::jdkVersion).asOptional(),
@@ -115,7 +116,7 @@ record NodesTable(AdminContext context) implements CatTable<NodesTable.Row> {
             node -> (node.dataNode() ? "d" : "") + (node.masterEligible() ? "m" : "")),
         defineColumn(
             "node.roles,rs", "role names", node -> String.join(",", Nodes.listRoles(node))),
-        CatColumn.of(
+        CatColumn.createColumn(
             "cluster_manager,cm,m,master",
             "*: the elected master",
             row -> row.elected() ? "*" : "-"),
@@ -138,9 +139,9 @@ record NodesTable(AdminContext context) implements CatTable<NodesTable.Row> {
                               node ->
                                   new Row(
                                       node,
-                                      node.id().equals(state.masterId())
+                                      node.getId().equals(state.masterId())
                                           && context.masterReachable().getAsBoolean(),
-                                      stats.get(node.id())))
+                                      stats.get(node.getId())))
                           .toList())));
     };
   }
@@ -153,12 +154,13 @@ record NodesTable(AdminContext context) implements CatTable<NodesTable.Row> {
 
   private static CatColumn<Row> defineColumn(
       String names, String description, Function<NodeInfo, @Nullable Object> getter) {
-    return CatColumn.of(names, description, row -> getter.apply(row.node()));
+    return CatColumn.createColumn(names, description, row -> getter.apply(row.node()));
   }
 
   private static CatColumn<Row> defineStatistic(
       String names, String description, Function<NodeStats, @Nullable Object> getter) {
-    return CatColumn.<Row>of(names, description, row -> CatValues.mapNullable(row.stats(), getter))
+    return CatColumn.<Row>createColumn(
+            names, description, row -> CatValues.mapNullable(row.stats(), getter))
         .asStatistic();
   }
 }

@@ -22,7 +22,7 @@ record Quantity(Kind kind, long amount) {
     /** Returns the bytes or nanoseconds of one {@code unit}; an unknown unit is a 400. */
     long getUnitAmount(String unit) {
       if (!unit.matches("[a-z]+")) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "[" + unit + "] is not one of the units " + descendingUnits);
       }
       return this == BYTES
@@ -40,7 +40,7 @@ record Quantity(Kind kind, long amount) {
   }
 
   /** Returns a whole number of {@code unit}, or without one a value such as {@code 1.5gb}. */
-  String format(@Nullable String unit) {
+  String formatQuantity(@Nullable String unit) {
     if (unit != null) {
       return Long.toString(amount / kind.getUnitAmount(unit));
     }

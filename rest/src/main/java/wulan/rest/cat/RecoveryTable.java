@@ -38,31 +38,31 @@ record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row
   @Override
   public List<CatColumn<Row>> listColumns(RestRequest request) {
     return List.of(
-        CatColumn.of("index,i,idx", "index name", Row::indexName),
-        CatColumn.of("shard,s,sh", "shard number", row -> row.stats().shardId().number()),
-        CatColumn.of(
+        CatColumn.createColumn("index,i,idx", "index name", Row::indexName),
+        CatColumn.createColumn("shard,s,sh", "shard number", row -> row.stats().shardId().number()),
+        CatColumn.createColumn(
             "time,t,ti",
             "duration of the file copy",
             row -> Quantity.ofNanos(row.recovery().elapsedNanos())),
-        CatColumn.of("type,ty", "always peer", _ -> "peer"),
-        CatColumn.of("stage,st", "recovery stage", Row::getStage),
-        CatColumn.of(
+        CatColumn.createColumn("type,ty", "always peer", _ -> "peer"),
+        CatColumn.createColumn("stage,st", "recovery stage", Row::getStage),
+        CatColumn.createColumn(
             "source_node,snode",
             "source node name",
             row -> CatValues.mapNullable(row.source(), NodeInfo::name)),
-        CatColumn.of("target_node,tnode", "target node name", row -> row.target().name()),
-        CatColumn.of(
+        CatColumn.createColumn("target_node,tnode", "target node name", row -> row.target().name()),
+        CatColumn.createColumn(
             "bytes_recovered,br",
             "bytes copied or reused",
             row -> Quantity.ofBytes(row.recovery().copiedBytes())),
-        CatColumn.of(
+        CatColumn.createColumn(
             "bytes_percent,bp",
             "progress",
             row ->
                 CatValues.computePercent(
                         row.recovery().copiedBytes(), row.recovery().totalBytes(), 1)
                     + "%"),
-        CatColumn.of(
+        CatColumn.createColumn(
             "bytes_total,bt,bytes,b",
             "size of the files",
             row -> Quantity.ofBytes(row.recovery().totalBytes())));
@@ -94,7 +94,9 @@ record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row
           view.relocationTarget() != null ? view.relocationTarget() : view.getAssignedNode();
       ShardRouting routing = requireNonNull(state.getShard(view.getShardId()));
       CopyStats stats =
-          target == null ? null : table.findStats(view.getShardId(), routing.findCopy(target.id()));
+          target == null
+              ? null
+              : table.findStats(view.getShardId(), routing.findCopy(target.getId()));
       if (target != null && stats != null && stats.recovery() != null) {
         rows.add(
             new Row(

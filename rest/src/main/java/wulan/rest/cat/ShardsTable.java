@@ -33,8 +33,8 @@ record ShardsTable(AdminContext context) implements CatTable<ShardsTable.Row> {
         defineColumn(
             "ip",
             "node address",
-            view -> mapNullable(view.getAssignedNode(), node -> node.address().host())),
-        defineColumn("id", "node ID", view -> mapNullable(view.getAssignedNode(), NodeInfo::id))
+            view -> mapNullable(view.getAssignedNode(), node -> node.getAddress().host())),
+        defineColumn("id", "node ID", view -> mapNullable(view.getAssignedNode(), NodeInfo::getId))
             .asOptional(),
         defineColumn("node,n", "node name", ShardsTable::formatNode),
         defineColumn(
@@ -78,18 +78,18 @@ record ShardsTable(AdminContext context) implements CatTable<ShardsTable.Row> {
     String suffix =
         target == null
             ? ""
-            : " -> " + target.address().host() + " " + target.id() + " " + target.name();
+            : " -> " + target.getAddress().host() + " " + target.getId() + " " + target.name();
     return mapNullable(view.getAssignedNode(), node -> node.name() + suffix);
   }
 
   private static CatColumn<Row> defineColumn(
       String names, String description, Function<CopyView, @Nullable Object> getter) {
-    return CatColumn.of(names, description, row -> getter.apply(row.view()));
+    return CatColumn.createColumn(names, description, row -> getter.apply(row.view()));
   }
 
   private static CatColumn<Row> defineStatistic(
       String names, String description, Function<CopyStats, @Nullable Object> getter) {
-    return CatColumn.<Row>of(names, description, row -> mapNullable(row.stats(), getter))
+    return CatColumn.<Row>createColumn(names, description, row -> mapNullable(row.stats(), getter))
         .asStatistic();
   }
 }

@@ -28,7 +28,7 @@ import wulan.state.admin.ExplainAllocationRequest;
 /** {@code GET /_cluster/allocation/explain}. */
 public record AllocationExplainHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     ObjectNode body = request.getJsonBody();
     JsonFields.checkKeys(
         body, "allocation explain", List.of("index", "shard", "primary", "current_node"));
@@ -42,8 +42,9 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
           NodeInfo node = view.getAssignedNode();
           context
               .masterClient()
-              .query(
-                  new ExplainAllocationRequest(view.getShardId(), node == null ? null : node.id()),
+              .queryMaster(
+                  new ExplainAllocationRequest(
+                      view.getShardId(), node == null ? null : node.getId()),
                   timeoutNanos,
                   AdminContext.continueWith(
                       callback,
@@ -67,7 +68,7 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
           .min(Comparator.comparing(copy -> !copy.primary()))
           .orElseThrow(
               () ->
-                  WulanException.illegalArgument(
+                  WulanException.createIllegalArgument(
                       "unable to find any unassigned shards to explain; name one with [index], [shard] and [primary]"));
     }
     IndexState index =
@@ -83,7 +84,8 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
         .min(Comparator.comparing(copy -> copy.state() != CopyView.State.UNASSIGNED))
         .orElseThrow(
             () ->
-                WulanException.illegalArgument("unable to find a shard copy that matches " + body));
+                WulanException.createIllegalArgument(
+                    "unable to find a shard copy that matches " + body));
   }
 
   private static ObjectNode renderExplanation(
@@ -106,7 +108,7 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
       return json.put("can_allocate", explanation.decision())
           .put("allocate_explanation", explanation.explanation());
     }
-    Nodes.renderNode(json.putObject("current_node").put("id", node.id().toString()), node);
+    Nodes.renderNode(json.putObject("current_node").put("id", node.getId().toString()), node);
     if (view.state() != CopyView.State.STARTED) {
       NodeInfo target = view.relocationTarget();
       return json.put(
@@ -122,7 +124,7 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
       return json.put("can_move_to_other_node", explanation.decision())
           .put("move_explanation", explanation.explanation());
     }
-    boolean enabled = ClusterSettings.REBALANCE_ENABLE.get(state).equals("all");
+    boolean enabled = ClusterSettings.REBALANCE_ENABLE.getValue(state).equals("all");
     return json.put("can_rebalance_cluster", enabled ? "yes" : "no")
         .put(
             "can_rebalance_to_other_node",
@@ -142,9 +144,9 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
       ObjectNode nodeJson =
           decisions
               .addObject()
-              .put("node_id", node.id().toString())
+              .put("node_id", node.getId().toString())
               .put("node_name", node.name())
-              .put("transport_address", node.address().toString())
+              .put("transport_address", node.getAddress().toString())
               .put("node_decision", decision.rejection() == null ? "yes" : "no");
       nodeJson.set(
           "node_attributes", Nodes.renderNode(Json.createObject(), node).get("attributes"));
@@ -159,7 +161,7 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
             .put("explanation", "no rule rejects this node");
       }
       nodeJson.put("weight_ranking", decisions.size());
-      if (json.path("current_node").path("id").asText().equals(node.id().toString())) {
+      if (json.path("current_node").path("id").asText().equals(node.getId().toString())) {
         json.withObjectProperty("current_node").put("weight_ranking", decisions.size());
       }
     }
@@ -186,7 +188,7 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
                 .put("free_disk_percent", freePercent)
                 .put("used_disk_percent", 100 - freePercent);
         nodes
-            .putObject(node.id().toString())
+            .putObject(node.getId().toString())
             .put("node_name", node.name())
             .<ObjectNode>set("least_available", disk)
             .set("most_available", disk);

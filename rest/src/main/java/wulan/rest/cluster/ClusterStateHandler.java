@@ -45,11 +45,11 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
           "customs");
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     List<String> metrics = request.getList("metric");
     for (String metric : metrics) {
       if (!metric.equals("_all") && !METRICS.contains(metric)) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "[metric] must be among " + METRICS + ", but was [" + metric + "]");
       }
     }
@@ -84,7 +84,7 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
               .awaitState(
                   state -> state.version() >= minVersion,
                   waitNanos,
-                  Callback.of(
+                  Callback.createCallback(
                       respond::onSuccess,
                       _ -> respond.onSuccess(context.clusterView().getState())));
         });
@@ -141,7 +141,7 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
   private static void renderNodes(ObjectNode json, ClusterState state, boolean online) {
     for (NodeInfo node : state.nodes().values()) {
       if (node.online() == online) {
-        Nodes.renderNode(json.putObject(node.id().toString()), node)
+        Nodes.renderNode(json.putObject(node.getId().toString()), node)
             .put("ephemeral_id", IndexJson.formatUuid(node.identity().bootId()));
       }
     }
@@ -195,10 +195,10 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
       ObjectNode json, ClusterState state, List<IndexState> indices) {
     ArrayNode unassigned = json.putArray("unassigned");
     ObjectNode nodes = json.putObject("nodes");
-    Nodes.listOnlineDataNodes(state).forEach(node -> nodes.putArray(node.id().toString()));
+    Nodes.listOnlineDataNodes(state).forEach(node -> nodes.putArray(node.getId().toString()));
     for (CopyView view : CopyView.listCopies(state, indices)) {
       NodeInfo node = view.getAssignedNode();
-      (node == null ? unassigned : nodes.withArrayProperty(node.id().toString()))
+      (node == null ? unassigned : nodes.withArrayProperty(node.getId().toString()))
           .add(renderCopy(view));
     }
   }
@@ -210,8 +210,8 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
         Json.createObject()
             .put("state", view.state().name())
             .put("primary", view.primary())
-            .put("node", node == null ? null : node.id().toString())
-            .put("relocating_node", target == null ? null : target.id().toString())
+            .put("node", node == null ? null : node.getId().toString())
+            .put("relocating_node", target == null ? null : target.getId().toString())
             .put("shard", view.shardNumber())
             .put("index", view.index().name());
     if (node == null) {

@@ -9,9 +9,9 @@ import wulan.state.ForgetNodeRequest;
 /** {@code DELETE /_nodes/{node}}: removes an offline node from the cluster state. */
 public record ForgetNodeHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     String nameOrId = request.getRequiredString("node");
     return context.prepareUpdate(
-        request, state -> new ForgetNodeRequest(Nodes.resolveNode(state, nameOrId, false).id()));
+        request, state -> new ForgetNodeRequest(Nodes.resolveNode(state, nameOrId, false).getId()));
   }
 }

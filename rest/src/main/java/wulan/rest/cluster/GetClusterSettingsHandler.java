@@ -12,7 +12,7 @@ import wulan.state.Settings;
 /** {@code GET /_cluster/settings}. */
 public record GetClusterSettingsHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     boolean flat = request.getBoolean("flat_settings", false);
     boolean includeDefaults = request.getBoolean("include_defaults", false);
     AdminContext.parseTimeout(request); // A read has no acknowledgement to wait for.

@@ -22,16 +22,16 @@ record HealthCondition(
   private static final List<String> PRIORITIES =
       List.of("immediate", "urgent", "high", "normal", "low", "languid");
 
-  static HealthCondition parse(RestRequest request) {
+  static HealthCondition parseCondition(RestRequest request) {
     // A node applies whole committed batches, so it never has a master's queued events to wait for.
     String priority = request.getString("wait_for_events", "normal");
     if (!PRIORITIES.contains(priority.toLowerCase(Locale.ROOT))) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[wait_for_events] must be one of " + PRIORITIES + ", but was [" + priority + "]");
     }
     boolean allActive = "all".equals(request.getString("wait_for_active_shards"));
     return new HealthCondition(
-        Health.Status.parse(request.getString("wait_for_status", "red")),
+        Health.Status.parseStatus(request.getString("wait_for_status", "red")),
         parseNodeCountTest(request.getString("wait_for_nodes", ">=0")),
         allActive ? 0 : request.getInt("wait_for_active_shards", 0),
         allActive,
@@ -51,7 +51,7 @@ record HealthCondition(
   private static IntPredicate parseNodeCountTest(String text) {
     Matcher matcher = COUNT_COMPARISON.matcher(text);
     if (!matcher.matches()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[wait_for_nodes] must be like 3, >=3 or lt(3), but was [" + text + "]");
     }
     int bound = Integer.parseInt(matcher.group(2));

@@ -40,17 +40,17 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       boolean human) {}
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     String level = request.getString("level", "cluster");
     if (!LEVELS.contains(level)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[level] must be one of " + LEVELS + ", but was [" + level + "]");
     }
     Query query =
         new Query(
             request.getList("index"),
             IndexParameters.parseOptions(request, IndexOptions.LENIENT),
-            HealthCondition.parse(request),
+            HealthCondition.parseCondition(request),
             level,
             request.getBoolean("human", false));
     request.getBoolean("ensure_node_weighed_in", false); // No node has a routing weight of 0.
@@ -85,7 +85,8 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       boolean indexMissing = query.expression().stream().anyMatch(name -> isMissing(state, name));
       Health health =
           Health.ofIndices(state, indices)
-              .add(indexMissing ? new Health(Health.Status.RED, 0, 0, 0, 0, 0, 0) : Health.EMPTY);
+              .addHealth(
+                  indexMissing ? new Health(Health.Status.RED, 0, 0, 0, 0, 0, 0) : Health.EMPTY);
       boolean met =
           !indexMissing && query.condition().isMet(health, Nodes.listOnlineNodes(state).size());
       if (met || remainingNanos <= 0) {
@@ -100,7 +101,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
             callback, _ -> pollHealth(query, state.version(), deadlineNanos, callback));
     context
         .getScheduler()
-        .schedule(
+        .scheduleTask(
             Math.min(POLL_INTERVAL_NANOS, remainingNanos), () -> nextPoll.onSuccess(Unit.INSTANCE));
   }
 

@@ -15,7 +15,7 @@ public record InfoHandler(AdminContext context, String nodeName, String luceneVe
   public static final String API_VERSION = "3.5.0";
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     ObjectNode json =
         Json.createObject()
             .put("name", nodeName)

@@ -20,13 +20,13 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
   private static final List<String> METRICS = List.of("_all", "http", "transport");
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     List<String> firstSegment = request.getList("node");
     boolean metricsOnly = request.getString("metric") == null && METRICS.containsAll(firstSegment);
     List<String> filters = metricsOnly ? List.of() : firstSegment;
     List<String> metrics = metricsOnly ? firstSegment : request.getList("metric");
     if (!METRICS.containsAll(metrics) || filters.contains("stats")) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "only the node metrics " + METRICS + " are supported; see /_metrics and /_cat/nodes");
     }
     // No node is contacted and no setting is shown, so neither parameter has anything to change.
@@ -47,7 +47,7 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
           ObjectNode nodesJson =
               json.put("cluster_name", AdminContext.CLUSTER_NAME).putObject("nodes");
           nodes.forEach(
-              node -> renderNode(nodesJson.putObject(node.id().toString()), node, metrics));
+              node -> renderNode(nodesJson.putObject(node.getId().toString()), node, metrics));
           return json;
         });
   }
@@ -58,8 +58,8 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
       selected =
           switch (filter) {
             case "_all" -> true;
-            case "_local" -> selected || node.id().equals(context.runtime().getIdentity().id());
-            case "_master", "_cluster_manager" -> selected || node.id().equals(state.masterId());
+            case "_local" -> selected || node.getId().equals(context.runtime().getIdentity().id());
+            case "_master", "_cluster_manager" -> selected || node.getId().equals(state.masterId());
             case "data:true" -> selected || node.dataNode();
             case "data:false" -> selected && !node.dataNode();
             case "master:true", "cluster_manager:true" -> selected || node.masterEligible();
@@ -67,11 +67,11 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
             default ->
                 selected
                     || Stream.of(
-                            node.id().toString(),
+                            node.getId().toString(),
                             node.name(),
-                            node.address().host(),
+                            node.getAddress().host(),
                             "zone:" + node.zone())
-                        .anyMatch(label -> Wildcards.matches(filter, label));
+                        .anyMatch(label -> Wildcards.matchesPattern(filter, label));
           };
     }
     return selected;
@@ -79,8 +79,8 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
 
   private void renderNode(ObjectNode json, NodeInfo node, List<String> metrics) {
     Nodes.renderNode(json, node)
-        .put("host", node.address().host())
-        .put("ip", node.address().host())
+        .put("host", node.getAddress().host())
+        .put("ip", node.getAddress().host())
         .put("version", InfoHandler.API_VERSION)
         .put("build_type", "wulan")
         .put("build_hash", "unknown");
@@ -90,7 +90,7 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
           .put("max_content_length_in_bytes", maxBodyBytes);
     }
     if (IndexParameters.matchName(metrics, "transport")) {
-      renderAddress(json.putObject("transport"), node.address()).putObject("profiles");
+      renderAddress(json.putObject("transport"), node.getAddress()).putObject("profiles");
     }
   }
 

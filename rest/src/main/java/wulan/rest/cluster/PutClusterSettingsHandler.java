@@ -15,13 +15,13 @@ import wulan.state.admin.MetadataRequest;
 /** {@code PUT /_cluster/settings}. */
 public record PutClusterSettingsHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     ObjectNode body = request.getJsonBody();
     JsonFields.checkKeys(body, "cluster settings", List.of("persistent", "transient"));
     Settings persistent = SettingsJson.parseSettings(body.path("persistent"), "");
     Settings transients = SettingsJson.parseSettings(body.path("transient"), "");
     if (persistent.values().isEmpty() && transients.values().isEmpty()) {
-      throw WulanException.validation("no settings to update");
+      throw WulanException.createValidationError("no settings to update");
     }
     boolean flat = request.getBoolean("flat_settings", false);
     ObjectNode response = Json.createObject();

@@ -27,11 +27,11 @@ import wulan.state.shard.AcceptDataLossRequest;
 /** {@code POST /_cluster/reroute}. Commands are all parsed first, and then run one at a time. */
 public record RerouteHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     ObjectNode body = request.getJsonBody();
     JsonFields.checkKeys(body, "reroute", List.of("commands"));
     if (body.has("commands") && !body.path("commands").isArray()) {
-      throw WulanException.parsing("[commands] must be an array");
+      throw WulanException.createParsingError("[commands] must be an array");
     }
     request.getBoolean("retry_failed", false); // Failed copies are always retried.
     long timeoutNanos = AdminContext.parseTimeout(request);
@@ -74,21 +74,22 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
             .index();
     ShardId shardId = JsonFields.requireShardId(fields, index);
     Function<String, NodeId> resolveNode =
-        key -> Nodes.resolveNode(state, JsonFields.requireString(fields, key), true).id();
+        key -> Nodes.resolveNode(state, JsonFields.requireString(fields, key), true).getId();
     switch (type) {
       case "move" -> {
         JsonFields.checkKeys(fields, type, List.of("index", "shard", "from_node", "to_node"));
         ShardCopy source =
             index.shards().get(shardId.number()).findCopy(resolveNode.apply("from_node"));
         if (source == null) {
-          throw WulanException.illegalArgument("[move] found no copy of the shard on [from_node]");
+          throw WulanException.createIllegalArgument(
+              "[move] found no copy of the shard on [from_node]");
         }
         return new MoveCopyRequest(shardId, source.allocationId(), resolveNode.apply("to_node"));
       }
       case "allocate_stale_primary", "allocate_empty_primary" -> {
         JsonFields.checkKeys(fields, type, List.of("index", "shard", "node", "accept_data_loss"));
         if (!Boolean.TRUE.equals(JsonFields.findBoolean(fields, "accept_data_loss"))) {
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "["
                   + type
                   + "] can lose acknowledged writes; confirm by setting [accept_data_loss] to true");
@@ -96,7 +97,7 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
         NodeId nodeId = resolveNode.apply("node");
         boolean hasCopy = index.shards().get(shardId.number()).findCopy(nodeId) != null;
         if (hasCopy != type.equals("allocate_stale_primary")) {
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "["
                   + type
                   + "] needs a node that holds "
@@ -106,7 +107,7 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
         return new AcceptDataLossRequest(shardId, nodeId);
       }
       default ->
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "command must be move, allocate_stale_primary or allocate_empty_primary, but was ["
                   + type
                   + "]");

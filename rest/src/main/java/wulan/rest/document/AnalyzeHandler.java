@@ -38,11 +38,11 @@ public final class AnalyzeHandler implements RestHandler {
     this.analyzer = analyzer;
   }
 
-  public static void register(
+  public static void registerRoutes(
       RestRouter router, NodeRuntime runtime, ClusterView clusterView, TextAnalyzer analyzer) {
     BlockingExecutor executor =
         runtime.getExecutor(NodeRuntime.Pool.SEARCH, runtime.getLane(Lane.Kind.DATA).scheduler());
-    router.register(
+    router.registerRoute(
         "GET,POST",
         Access.READ,
         new AnalyzeHandler(clusterView, executor, analyzer),
@@ -51,7 +51,7 @@ public final class AnalyzeHandler implements RestHandler {
   }
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     String indexName = request.getString("index");
     AnalyzeRequest analyzeRequest = parseBody(request.getJsonBody());
     return callback ->
@@ -61,12 +61,12 @@ public final class AnalyzeHandler implements RestHandler {
                 state -> {
                   if (runningCount >= MAX_RUNNING_COUNT) {
                     callback.onFailure(
-                        WulanException.rejected(
+                        WulanException.createRejection(
                             "this node already runs " + MAX_RUNNING_COUNT + " analyze requests"));
                     return;
                   }
                   runningCount++;
-                  executor.submit(
+                  executor.submitTask(
                       () ->
                           analyzer.analyzeText(
                               indexName == null
@@ -75,7 +75,7 @@ public final class AnalyzeHandler implements RestHandler {
                                       .index()
                                       .metadata(),
                               analyzeRequest),
-                      Callback.of(
+                      Callback.createCallback(
                           response -> {
                             runningCount--;
                             callback.onSuccess(RestResponse.ofJson(200, response));
@@ -102,7 +102,7 @@ public final class AnalyzeHandler implements RestHandler {
             parseStrings(options, "attributes"));
     options.checkFullyRead();
     if (request.texts().isEmpty()) {
-      throw WulanException.validation("text is missing");
+      throw WulanException.createValidationError("text is missing");
     }
     boolean hasComponents =
         request.tokenizer() != null
@@ -112,7 +112,7 @@ public final class AnalyzeHandler implements RestHandler {
             + (request.analyzer() != null ? 1 : 0)
             + (request.normalizer() != null ? 1 : 0)
         > 1) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "only one of [analyzer], [normalizer] and a tokenizer with filters can be given");
     }
     return request;

@@ -40,7 +40,7 @@ final class BulkHandler implements RestHandler {
   }
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     long startNanos = System.nanoTime();
     WriteSpec defaults = new WriteSpec("index");
     defaults.index = request.getString("index");
@@ -56,7 +56,7 @@ final class BulkHandler implements RestHandler {
     for (BulkItem item : items) {
       if (item.write() != null) {
         if (authorizedIndices.add(item.write().index())) {
-          request.getAuthorizer().authorize(Access.WRITE, item.write().index());
+          request.getAuthorizer().authorizeRequest(Access.WRITE, item.write().index());
         }
         writes.add(item.write());
       }

@@ -51,7 +51,7 @@ final class BulkParser {
   List<BulkItem> parseItems() {
     if (body.length >= 2
         && (body[0] == 0 || body[1] == 0 || body[0] == (byte) 0xFF || body[0] == (byte) 0xFE)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "The bulk request must be encoded in UTF-8, but line [1] is UTF-16 or UTF-32");
     }
     List<BulkItem> items = new ArrayList<>();
@@ -64,7 +64,7 @@ final class BulkParser {
         items.add(createItem(spec, actionLineNumber, new byte[0]));
       } else if (!hasLine || (lineNumber > actionLineNumber + 1 && isActionLine())) {
         Failure failure =
-            WulanException.illegalArgument(
+            WulanException.createIllegalArgument(
                     "the action on line [" + actionLineNumber + "] is not followed by a document")
                 .getFailure();
         items.add(new BulkItem(spec, actionLineNumber, null, failure));
@@ -74,7 +74,7 @@ final class BulkParser {
       }
     }
     if (items.isEmpty()) {
-      throw WulanException.validation("no requests added");
+      throw WulanException.createValidationError("no requests added");
     }
     return items;
   }
@@ -109,7 +109,7 @@ final class BulkParser {
       if (lineStart < lineEnd) {
         if (nextOffset > body.length) {
           // Without this rule, a truncated upload could not be told from a complete one.
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "The bulk request must be terminated by a newline [\\n], but line ["
                   + lineNumber
                   + "] has none");
@@ -123,7 +123,7 @@ final class BulkParser {
   /** Tells a missing document from a blank line between an action and its document. */
   private boolean isActionLine() {
     try {
-      JsonNode line = Json.parse(body, lineStart, lineEnd - lineStart);
+      JsonNode line = Json.parseJson(body, lineStart, lineEnd - lineStart);
       return line.size() == 1
           && OPERATIONS.stream().anyMatch(operation -> line.path(operation).isObject());
     } catch (WulanException _) {
@@ -183,7 +183,7 @@ final class BulkParser {
       parameterFailure = parameterFailure == null ? failure : parameterFailure;
     }
     if (!known) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Action/metadata line [" + lineNumber + "] contains an unknown parameter [" + name + "]");
     }
   }
@@ -201,7 +201,7 @@ final class BulkParser {
   }
 
   private WulanException createMalformedLine(String problem) {
-    return WulanException.illegalArgument(
+    return WulanException.createIllegalArgument(
         "Malformed action/metadata line [" + lineNumber + "], " + problem);
   }
 

@@ -26,7 +26,7 @@ record DocumentReader(DocumentCoordinator coordinator, RefreshedReader refreshed
     boolean realtime = request.getBoolean("realtime", true);
     // A realtime get has one right answer, which only the primary can give, whatever the
     // preference.
-    Preference preference = Preference.parse(request.getString("preference"));
+    Preference preference = Preference.parsePreference(request.getString("preference"));
     return callback -> {
       Callback<List<ReadOutcome>> respond =
           callback.onResult(outcomes -> callback.onSuccess(responder.apply(outcomes)));

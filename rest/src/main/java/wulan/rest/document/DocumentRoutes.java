@@ -13,36 +13,39 @@ import wulan.state.ClusterView;
 public final class DocumentRoutes {
   private DocumentRoutes() {}
 
-  public static void register(
+  public static void registerRoutes(
       RestRouter router,
       NodeRuntime runtime,
       ClusterView clusterView,
       DocumentCoordinator coordinator,
       SearchCoordinator searchCoordinator) {
     WriteHandler indexHandler = new WriteHandler(coordinator, "index");
-    router.register("PUT,POST", Access.WRITE, indexHandler, "/{index}/_doc/{id}");
-    router.register("POST", Access.WRITE, indexHandler, "/{index}/_doc");
-    router.register(
+    router.registerRoute("PUT,POST", Access.WRITE, indexHandler, "/{index}/_doc/{id}");
+    router.registerRoute("POST", Access.WRITE, indexHandler, "/{index}/_doc");
+    router.registerRoute(
         "PUT,POST", Access.WRITE, new WriteHandler(coordinator, "create"), "/{index}/_create/{id}");
-    router.register(
+    router.registerRoute(
         "POST", Access.WRITE, new WriteHandler(coordinator, "update"), "/{index}/_update/{id}");
-    router.register(
+    router.registerRoute(
         "DELETE", Access.WRITE, new WriteHandler(coordinator, "delete"), "/{index}/_doc/{id}");
-    router.register("PUT,POST", null, new BulkHandler(coordinator), "/_bulk", "/{index}/_bulk");
+    router.registerRoute(
+        "PUT,POST", null, new BulkHandler(coordinator), "/_bulk", "/{index}/_bulk");
 
     DocumentReader reader =
         new DocumentReader(
             coordinator, new RefreshedReader(runtime, clusterView, searchCoordinator));
-    router.register("GET,HEAD", Access.READ, new GetHandler(reader, false), "/{index}/_doc/{id}");
-    router.register("GET,HEAD", Access.READ, new GetHandler(reader, true), "/{index}/_source/{id}");
-    router.register("GET,POST", null, new MultiGetHandler(reader), "/_mget", "/{index}/_mget");
+    router.registerRoute(
+        "GET,HEAD", Access.READ, new GetHandler(reader, false), "/{index}/_doc/{id}");
+    router.registerRoute(
+        "GET,HEAD", Access.READ, new GetHandler(reader, true), "/{index}/_source/{id}");
+    router.registerRoute("GET,POST", null, new MultiGetHandler(reader), "/_mget", "/{index}/_mget");
 
     ScrollJobs jobs =
         new ScrollJobs(runtime.getLane(Lane.Kind.DATA).scheduler(), searchCoordinator, coordinator);
-    router.register(
+    router.registerRoute(
         "POST", Access.WRITE, new WriteByQueryHandler(jobs, true), "/{index}/_delete_by_query");
-    router.register(
+    router.registerRoute(
         "POST", Access.WRITE, new WriteByQueryHandler(jobs, false), "/{index}/_update_by_query");
-    router.register("POST", null, new ReindexHandler(jobs, clusterView), "/_reindex");
+    router.registerRoute("POST", null, new ReindexHandler(jobs, clusterView), "/_reindex");
   }
 }

@@ -18,14 +18,14 @@ import wulan.runtime.WulanException;
  */
 record GetHandler(DocumentReader reader, boolean sourceOnly) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     SourceFilter sourceFilter = SourceParameters.parseSourceFilter(request);
     if (sourceOnly && sourceFilter != null && !sourceFilter.enabled()) {
-      throw WulanException.validation("fetching source can not be disabled");
+      throw WulanException.createValidationError("fetching source can not be disabled");
     }
     checkVersionType(request.getString("version_type", "internal"));
     GetSpec get =
-        GetSpec.of(
+        GetSpec.createSpec(
             request.getRequiredString("index"),
             request.getRequiredString("id"),
             request.getString("routing"),

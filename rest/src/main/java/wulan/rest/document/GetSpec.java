@@ -29,7 +29,7 @@ record GetSpec(
    * Without an explicit {@code sourceFilter}, the source is returned unless stored fields are asked
    * for instead.
    */
-  static GetSpec of(
+  static GetSpec createSpec(
       String index,
       String id,
       @Nullable String routing,

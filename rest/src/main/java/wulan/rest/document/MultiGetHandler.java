@@ -27,7 +27,7 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
       List<String> storedFields) {}
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     Defaults defaults =
         new Defaults(
             request.getString("index"),
@@ -38,11 +38,11 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
     for (Map.Entry<String, JsonNode> entry : request.getJsonBody().properties()) {
       boolean ids = entry.getKey().equals("ids");
       if (!(ids || entry.getKey().equals("docs")) || !entry.getValue().isArray()) {
-        throw WulanException.parsing(
+        throw WulanException.createParsingError(
             "unexpected key or value [" + entry.getKey() + "], expected an array [docs] or [ids]");
       }
       if (gets.size() + entry.getValue().size() > MAX_DOCUMENT_COUNT) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "a multi-get can name at most "
                 + MAX_DOCUMENT_COUNT
                 + " documents, the limit [wulan.document.max_multi_get_count]");
@@ -54,12 +54,12 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
       }
     }
     if (gets.isEmpty()) {
-      throw WulanException.validation("no documents to get");
+      throw WulanException.createValidationError("no documents to get");
     }
     gets.stream()
         .map(get -> get.read().index())
         .distinct()
-        .forEach(index -> request.getAuthorizer().authorize(Access.READ, index));
+        .forEach(index -> request.getAuthorizer().authorizeRequest(Access.READ, index));
     return reader.prepareReads(
         request,
         gets,
@@ -79,7 +79,7 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
 
   private static GetSpec parseGet(JsonNode element, Defaults defaults, int elementIndex) {
     if (!element.isObject()) {
-      throw WulanException.illegalArgument("docs array element should include an object");
+      throw WulanException.createIllegalArgument("docs array element should include an object");
     }
     String index = defaults.index();
     String id = null;
@@ -97,7 +97,7 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
         case "_index" -> index = getScalar(name, value);
         case "_id" -> id = getScalar(name, value);
         case "routing" -> routing = getScalar(name, value);
-        case "_source" -> sourceFilter = SourceFilter.parse(value);
+        case "_source" -> sourceFilter = SourceFilter.parseFilter(value);
         case "stored_fields" ->
             storedFields =
                 (value.isArray() ? value.valueStream() : Stream.of(value))
@@ -113,15 +113,15 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
       }
     }
     if (index == null || id == null) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           (id == null ? "id" : "index") + " is missing for doc " + elementIndex);
     }
-    return GetSpec.of(index, id, routing, sourceFilter, storedFields, version);
+    return GetSpec.createSpec(index, id, routing, sourceFilter, storedFields, version);
   }
 
   private static String getScalar(String name, JsonNode value) {
     if (value.isContainerNode()) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "[" + name + "] must be a single value, but was [" + value + "]");
     }
     return value.asText();

@@ -54,15 +54,15 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
   }
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     JsonOptions body = new JsonOptions("reindex", request.getJsonBody());
     SearchRequest search = parseSource(new JsonOptions("source", body.getNode("source")));
     Destination destination =
         parseDestination(
             new JsonOptions("dest", body.getNode("dest")),
             request.getBoolean("require_alias", false));
-    request.getAuthorizer().authorize(Access.READ, search.scope().toIndexExpression());
-    request.getAuthorizer().authorize(Access.WRITE, destination.index());
+    request.getAuthorizer().authorizeRequest(Access.READ, search.scope().toIndexExpression());
+    request.getAuthorizer().authorizeRequest(Access.WRITE, destination.index());
     Action job = jobs.prepareJob(request, body, search, destination::toWrite, true);
     return callback -> {
       ClusterState state = clusterView.getState();
@@ -72,12 +72,12 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
           && IndexResolver.resolveIndices(state, search.scope().indices(), IndexOptions.LENIENT)
               .stream()
               .anyMatch(source -> source == target.index())) {
-        throw WulanException.validation(
+        throw WulanException.createValidationError(
             "reindex cannot write into an index its reading from ["
                 + target.index().metadata().name()
                 + "]");
       }
-      job.execute(callback);
+      job.executeAction(callback);
     };
   }
 
@@ -86,16 +86,17 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
         source.getStrings("index").stream().flatMap(names -> Stream.of(names.split(","))).toList();
     JsonNode query = source.findNode("query");
     JsonNode sourceJson = source.findNode("_source");
-    SourceFilter filter = sourceJson == null ? SourceFilter.ALL : SourceFilter.parse(sourceJson);
+    SourceFilter filter =
+        sourceJson == null ? SourceFilter.ALL : SourceFilter.parseFilter(sourceJson);
     if (indices.isEmpty() || !filter.enabled()) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           indices.isEmpty()
               ? "use _all if you really want to copy from all existing indexes"
               : "_source:false is not supported in this context");
     }
     SearchRequest search =
         ScrollJobs.createSearch(
-            SearchScope.of(indices),
+            SearchScope.createScope(indices),
             query == null ? new Query.MatchAll() : QueryParser.parseQuery(query),
             source.findNode("sort"),
             source.getInt("size", ScrollJobs.DEFAULT_BATCH_SIZE, 1),
@@ -114,11 +115,11 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
             requireAlias);
     dest.checkFullyRead();
     if (!destination.routing().matches("(?s)keep|discard|=.+")) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "routing must be unset, [keep], [discard] or [=<some new value>]");
     }
     if (destination.createOnly() && !destination.versionType().equals("internal")) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "create operations only support internal versioning. use index instead");
     }
     return destination;

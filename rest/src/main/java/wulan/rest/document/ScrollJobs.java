@@ -45,12 +45,12 @@ record ScrollJobs(
       Function<Hit, DocumentWrite> converter,
       boolean reportsCreations) {
     if (!request.getBoolean("wait_for_completion", true)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[wait_for_completion=false] is not supported: there is no tasks API");
     }
     // Every shard is already searched and written in parallel, so slices change nothing.
     if (!request.getString("slices", "1").matches("auto|[1-9]\\d*")) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[slices] must be a positive integer or the string \"auto\", but was ["
               + request.getString("slices")
               + "]");
@@ -67,7 +67,7 @@ record ScrollJobs(
             body.getString("max_docs", body.getString("size", Long.toString(Long.MAX_VALUE))));
     long maxDocumentCount = WriteSpec.parseLong("max_docs", maxDocuments);
     if (maxDocumentCount <= 0) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "max_docs must be greater than 0, but was [" + maxDocumentCount + "]");
     }
     body.checkFullyRead();
@@ -94,14 +94,14 @@ record ScrollJobs(
                                 getStatus(summary),
                                 generator ->
                                     writeSummary(generator, summary, rate, reportsCreations)))))
-            .start();
+            .startScroll();
   }
 
   /** Returns a search that fails unless every shard answers. {@code sort} is in JSON form. */
   static SearchRequest createSearch(
       SearchScope scope, Query query, @Nullable JsonNode sort, int batchSize, SourceFilter source) {
     if (batchSize < 1) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "the batch size must be at least 1, but was [" + batchSize + "]");
     }
     HitsRequest hits =
@@ -112,13 +112,17 @@ record ScrollJobs(
             false,
             ScrollWriter.createFetchOptions(source));
     return new SearchRequest(
-        scope, SearchBody.of(query, hits), SearchRequest.DEFAULT_TIMEOUT_NANOS, false, false);
+        scope,
+        SearchBody.createBody(query, hits),
+        SearchRequest.DEFAULT_TIMEOUT_NANOS,
+        false,
+        false);
   }
 
   private static double parseRate(String text) {
     double rate = text.matches("\\d{1,15}(\\.\\d{1,15})?") ? Double.parseDouble(text) : 0;
     if (rate == 0 && !text.matches("-1(\\.0+)?")) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[requests_per_second] must be a number greater than 0, or -1 to disable throttling, but was ["
               + text
               + "]");

@@ -53,7 +53,7 @@ final class UpdateParser {
           case "if_seq_no", "if_primary_term" -> spec.setParameter(name, parser.getText());
           case "script", "scripted_upsert" -> {
             if (parser.currentToken() != JsonToken.VALUE_FALSE) {
-              throw WulanException.illegalArgument(
+              throw WulanException.createIllegalArgument(
                   "[" + name + "] is not supported: send a partial [doc] instead");
             }
           }
@@ -67,7 +67,7 @@ final class UpdateParser {
       throw Json.toParseFailure(exception);
     }
     if (partial == null) {
-      throw WulanException.validation("script or doc is missing");
+      throw WulanException.createValidationError("script or doc is missing");
     }
     return new WriteItem.Update(
         partial,
@@ -78,7 +78,7 @@ final class UpdateParser {
 
   /** Reads the {@code _source} value that starts at the current token. */
   static SourceFilter readSourceFilter(JsonParser parser) throws IOException {
-    return SourceFilter.parse(VALUE_READER.readTree(parser));
+    return SourceFilter.parseFilter(VALUE_READER.readTree(parser));
   }
 
   private static byte[] readObject(JsonParser parser, byte[] body, String name) throws IOException {

@@ -24,15 +24,15 @@ import wulan.runtime.WulanException;
  */
 record WriteByQueryHandler(ScrollJobs jobs, boolean deletes) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
-    request.getAuthorizer().authorize(Access.READ, request.getRequiredString("index"));
+  public Action prepareAction(RestRequest request) {
+    request.getAuthorizer().authorizeRequest(Access.READ, request.getRequiredString("index"));
     JsonOptions body =
         new JsonOptions(deletes ? "delete_by_query" : "update_by_query", request.getJsonBody());
     JsonNode bodyQuery = body.findNode("query");
     Query query = QueryParser.parseUriQuery(request);
     if (query == null) {
       if (bodyQuery == null && deletes) {
-        throw WulanException.validation("query is missing");
+        throw WulanException.createValidationError("query is missing");
       }
       query = bodyQuery == null ? Query.MATCH_ALL : QueryParser.parseQuery(bodyQuery);
     }

@@ -38,7 +38,7 @@ final class WriteHandler implements RestHandler {
   }
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     WriteSpec spec = new WriteSpec(operation);
     spec.index = request.getString("index");
     spec.id = request.getString("id");

@@ -17,14 +17,14 @@ final class WriteParameters {
           case "", "true" -> RefreshPolicy.IMMEDIATE;
           case "wait_for" -> RefreshPolicy.WAIT_FOR;
           default ->
-              throw WulanException.illegalArgument(
+              throw WulanException.createIllegalArgument(
                   "Unknown value for refresh: [" + request.getString("refresh") + "].");
         };
     boolean allCopies = "all".equals(request.getString("wait_for_active_shards"));
     int activeCopyCount =
         allCopies ? WriteOptions.ALL_COPIES : request.getInt("wait_for_active_shards", 1);
     if (!allCopies && activeCopyCount < 0) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[wait_for_active_shards] must be [all] or at least 0, but was ["
               + activeCopyCount
               + "]");

@@ -71,7 +71,7 @@ final class WriteSpec {
       case "retry_on_conflict" -> retriesOnConflict = parseLong(name, value) > 0;
       case "pipeline" -> {
         if (!value.equals("_none")) {
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "[pipeline] is not supported: there are no ingest pipelines");
         }
       }
@@ -102,13 +102,13 @@ final class WriteSpec {
           default -> new WriteItem.Index(body);
         };
     if (index == null) {
-      throw WulanException.validation("index is missing");
+      throw WulanException.createValidationError("index is missing");
     }
     Condition condition = toCondition();
     if (condition instanceof WriteItem.IfSeqNo
         && action instanceof WriteItem.Update update
         && (retriesOnConflict || update.upsert() != null)) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "compare and write operations can not be "
               + (retriesOnConflict ? "retried" : "used with upsert"));
     }
@@ -120,19 +120,20 @@ final class WriteSpec {
   private void checkId(Condition condition) {
     if (id == null) {
       if (operation.equals("update") || operation.equals("delete")) {
-        throw WulanException.validation("id is missing");
+        throw WulanException.createValidationError("id is missing");
       }
       if (condition != Condition.NONE) {
-        throw WulanException.validation("an id must be provided if version type or value are set");
+        throw WulanException.createValidationError(
+            "an id must be provided if version type or value are set");
       }
       return;
     }
     if (id.isEmpty()) {
-      throw WulanException.illegalArgument("if _id is specified it must not be empty");
+      throw WulanException.createIllegalArgument("if _id is specified it must not be empty");
     }
     byte[] encodedId = id.getBytes(UTF_8);
     if (encodedId.length > MAX_ID_BYTES) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "id ["
               + id.substring(0, Math.min(id.length(), MAX_ID_BYTES))
               + "] is too long, must be no longer than "
@@ -143,7 +144,7 @@ final class WriteSpec {
     // An unpaired surrogate would not survive encoding, and the document would be routed by another
     // ID than it is stored under.
     if (!new String(encodedId, UTF_8).equals(id)) {
-      throw WulanException.illegalArgument("_id must not contain an unpaired surrogate");
+      throw WulanException.createIllegalArgument("_id must not contain an unpaired surrogate");
     }
   }
 
@@ -177,7 +178,7 @@ final class WriteSpec {
       problem = "if_seq_no must be at least 0 and if_primary_term at least 1, and both must be set";
     }
     if (problem != null) {
-      throw WulanException.validation(problem);
+      throw WulanException.createValidationError(problem);
     }
     return external
         ? new WriteItem.ExternalVersion(version, versionType.equals("external_gte"))
@@ -188,14 +189,14 @@ final class WriteSpec {
     try {
       return Long.parseLong(value);
     } catch (NumberFormatException _) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Failed to parse integer parameter [" + name + "] with value [" + value + "]");
     }
   }
 
   static String parseChoice(String name, String value, String... choices) {
     if (!Arrays.asList(choices).contains(value)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "parameter ["
               + name
               + "] must be one of "

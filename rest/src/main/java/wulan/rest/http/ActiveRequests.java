@@ -11,7 +11,7 @@ public final class ActiveRequests {
   private volatile boolean draining;
 
   /** Closes each connection after its next response. Completes when no request is in progress. */
-  public CompletableFuture<Unit> drain() {
+  public CompletableFuture<Unit> drainRequests() {
     draining = true;
     completeIfDrained(count.get());
     return drained;

@@ -9,5 +9,5 @@ public interface Authorizer {
    * Throws a 403 unless the client has {@code access} to everything that {@code indexExpression}
    * (comma-separated names, aliases and wildcards) can name.
    */
-  void authorize(Access access, String indexExpression);
+  void authorizeRequest(Access access, String indexExpression);
 }

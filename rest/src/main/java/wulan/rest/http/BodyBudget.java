@@ -76,7 +76,7 @@ final class BodyBudget {
    * Reserves {@code heapBytes} more for a request that holds {@code heldBytes}. Throws a 413 if the
    * request can never fit, and a 429 if it does not fit beside the others.
    */
-  void reserve(long heldBytes, long heapBytes) {
+  void reserveBytes(long heldBytes, long heapBytes) {
     if (heldBytes + heapBytes > maxHeapBytes) {
       throw createTooLong(
           "the parsed request body would take about "
@@ -86,15 +86,15 @@ final class BodyBudget {
               + " of [wulan.http.max_request_heap_bytes]; send smaller requests");
     }
     if (reservedHeapBytes.addAndGet(heapBytes) > maxHeapBytes) {
-      release(heapBytes);
-      throw WulanException.rejected(
+      releaseBytes(heapBytes);
+      throw WulanException.createRejection(
           "the request bodies in flight would take more than the "
               + maxHeapBytes
               + " bytes of [wulan.http.max_request_heap_bytes]");
     }
   }
 
-  void release(long heapBytes) {
+  void releaseBytes(long heapBytes) {
     reservedHeapBytes.addAndGet(-heapBytes);
   }
 

@@ -24,7 +24,7 @@ public final class FilterPath {
 
   private FilterPath() {}
 
-  public static FilterPath parse(String text) {
+  public static FilterPath parseFilter(String text) {
     FilterPath filter = new FilterPath();
     for (String path : text.split(",")) {
       String trimmed = path.strip();
@@ -52,15 +52,15 @@ public final class FilterPath {
   }
 
   /** Returns whether the value at this path of names would be in the response. */
-  public boolean includes(String... names) {
+  public boolean includesPath(String... names) {
     JsonNode value = TextNode.valueOf("");
     for (String name : List.of(names).reversed()) {
       value = Json.createObject().set(name, value);
     }
-    return !apply(value).isEmpty();
+    return !applyFilter(value).isEmpty();
   }
 
-  JsonNode apply(JsonNode response) {
+  JsonNode applyFilter(JsonNode response) {
     JsonNode filtered = excludes.isEmpty() ? response : filterValue(response, excludes, false);
     if (filtered != null && !includes.isEmpty()) {
       filtered = filterValue(filtered, includes, true);
@@ -92,7 +92,7 @@ public final class FilterPath {
       ObjectNode object = Json.createObject();
       value.forEachEntry(
           (name, child) -> {
-            JsonNode filteredChild = filterValue(child, descend(paths, name), keepMatches);
+            JsonNode filteredChild = filterValue(child, descendPaths(paths, name), keepMatches);
             if (filteredChild != null) {
               object.set(name, filteredChild);
             }
@@ -102,7 +102,7 @@ public final class FilterPath {
     return remainder.isEmpty() ? null : remainder;
   }
 
-  private static Set<List<String>> descend(Collection<List<String>> paths, String name) {
+  private static Set<List<String>> descendPaths(Collection<List<String>> paths, String name) {
     Set<List<String>> remainingPaths = new HashSet<>();
     for (List<String> path : paths) {
       List<String> rest = path;
@@ -110,7 +110,7 @@ public final class FilterPath {
         remainingPaths.add(rest);
         rest = rest.subList(1, rest.size());
       }
-      if (Wildcards.matches(rest.getFirst(), name)) {
+      if (Wildcards.matchesPattern(rest.getFirst(), name)) {
         remainingPaths.add(rest.subList(1, rest.size()));
       }
     }

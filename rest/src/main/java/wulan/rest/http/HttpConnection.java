@@ -125,7 +125,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void abortRequest(ChannelHandlerContext context, HttpExchange exchange, Throwable cause) {
-    exchange.fail(WulanException.illegalArgument("malformed request body: " + cause.getMessage()));
+    exchange.failExchange(
+        WulanException.createIllegalArgument("malformed request body: " + cause.getMessage()));
     HttpUtil.setKeepAlive(exchange.getRequest(), false);
     finishReceiving(context);
   }
@@ -154,7 +155,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (exchange != null) {
       executing = true;
       server.activeRequests().addRequest();
-      exchange.execute(
+      exchange.executeRequest(
           context.executor(),
           context.alloc(),
           response -> sendResponse(context, exchange.getRequest(), response));

@@ -58,7 +58,8 @@ final class HttpExchange {
     } catch (WulanException refusal) {
       failure = refusal;
     } catch (IllegalArgumentException malformed) {
-      failure = WulanException.illegalArgument("malformed request: " + malformed.getMessage());
+      failure =
+          WulanException.createIllegalArgument("malformed request: " + malformed.getMessage());
     }
   }
 
@@ -70,7 +71,7 @@ final class HttpExchange {
     return failure != null;
   }
 
-  void fail(WulanException cause) {
+  void failExchange(WulanException cause) {
     failure = Objects.requireNonNullElse(failure, cause);
     releaseBody();
   }
@@ -84,7 +85,7 @@ final class HttpExchange {
       budget.checkBodySize(newLength);
       reserveHeap((long) chunk.readableBytes() * BodyBudget.HEAP_BYTES_PER_BODY_BYTE);
     } catch (WulanException refusal) {
-      fail(refusal);
+      failExchange(refusal);
       return;
     }
     if (newLength > body.length) {
@@ -100,7 +101,7 @@ final class HttpExchange {
   }
 
   /** Executes the request and passes the response to {@code sender}, on any thread. */
-  void execute(
+  void executeRequest(
       Executor connectionLoop, ByteBufAllocator allocator, Consumer<FullHttpResponse> sender) {
     boolean large = bodyLength > MAX_INLINE_BODY_BYTES;
     Executor renderer = large ? server.parsingExecutor() : connectionLoop;
@@ -112,7 +113,8 @@ final class HttpExchange {
           }
         };
     Callback<RestResponse> callback =
-        Callback.of(respond, cause -> respond.accept(RestResponse.ofFailure(cause.getFailure())));
+        Callback.createCallback(
+            respond, cause -> respond.accept(RestResponse.ofFailure(cause.getFailure())));
     Runnable preparation =
         () ->
             runGuarded(
@@ -121,7 +123,8 @@ final class HttpExchange {
                   RestHandler.Action action = prepareAction();
                   server
                       .dataLoop()
-                      .execute(() -> runGuarded(callback, () -> action.execute(callback)));
+                      .executeTask(
+                          () -> runGuarded(callback, () -> action.executeAction(callback)));
                 });
     if (large) {
       server.parsingExecutor().execute(preparation);
@@ -131,20 +134,20 @@ final class HttpExchange {
   }
 
   void releaseBody() {
-    budget.release(reservedBytes);
+    budget.releaseBytes(reservedBytes);
     reservedBytes = 0;
     body = new byte[0];
     bodyLength = 0;
   }
 
   private void reserveHeap(long heapBytes) {
-    budget.reserve(reservedBytes, heapBytes);
+    budget.reserveBytes(reservedBytes, heapBytes);
     reservedBytes += heapBytes;
   }
 
   private void admitRequest() {
     if (request.decoderResult().isFailure()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "malformed request: " + request.decoderResult().cause().getMessage());
     }
     authorizer = server.guard().admitRequest(request);
@@ -155,7 +158,7 @@ final class HttpExchange {
     String queryIndex = parameters.remove("index");
     route = server.router().findRoute(request.method().name(), path, parameters);
     if (route.access() != null) {
-      authorizer.authorize(route.access(), parameters.getOrDefault("index", "*"));
+      authorizer.authorizeRequest(route.access(), parameters.getOrDefault("index", "*"));
     }
     if (queryIndex != null) {
       parameters.putIfAbsent("index", queryIndex);
@@ -187,8 +190,8 @@ final class HttpExchange {
     RestRequest restRequest =
         new RestRequest(request.method().name(), path, parameters, body, authorizer);
     body = new byte[0];
-    format = ResponseFormat.parse(restRequest);
-    RestHandler.Action action = handler.prepare(restRequest);
+    format = ResponseFormat.parseFormat(restRequest);
+    RestHandler.Action action = handler.prepareAction(restRequest);
     restRequest.checkFullyRead();
     return action;
   }
@@ -203,7 +206,7 @@ final class HttpExchange {
 
   private FullHttpResponse renderResponse(RestResponse response, ByteBufAllocator allocator) {
     try {
-      FullHttpResponse rendered = format.render(response, allocator);
+      FullHttpResponse rendered = format.renderResponse(response, allocator);
       releaseBody();
       server
           .observer()
@@ -229,6 +232,6 @@ final class HttpExchange {
           route == null ? "" : route.path(),
           exception);
     }
-    return WulanException.from(exception);
+    return WulanException.convertException(exception);
   }
 }

@@ -40,7 +40,7 @@ public record HttpServer(
   private static final int MIN_COMPRESSED_RESPONSE_BYTES = 32 * 1024;
 
   /** Starts to accept connections. The port closes with {@code loops}. */
-  public ChannelFuture bind(
+  public ChannelFuture bindAddress(
       NodeAddress address, EventLoopGroup loops, Class<? extends ServerChannel> channelType) {
     BodyBudget budget = new BodyBudget(maxBodyBytes, MAX_REQUEST_HEAP_BYTES);
     ConnectionLimit connectionLimit = new ConnectionLimit();

@@ -50,17 +50,18 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
-  static ResponseFormat parse(RestRequest request) {
+  static ResponseFormat parseFormat(RestRequest request) {
     // Expected failures have no stack trace, and most responses have no human-readable variant.
     request.getBoolean("error_trace", false);
     request.getBoolean("human", false);
     String filterPath = request.getString("filter_path");
     return new ResponseFormat(
         request.getBoolean("pretty", false),
-        filterPath == null ? null : FilterPath.parse(filterPath));
+        filterPath == null ? null : FilterPath.parseFilter(filterPath));
   }
 
-  FullHttpResponse render(RestResponse response, ByteBufAllocator allocator) throws IOException {
+  FullHttpResponse renderResponse(RestResponse response, ByteBufAllocator allocator)
+      throws IOException {
     return switch (response) {
       case RestResponse.RawBody(int status, String contentType, byte[] body) ->
           restrictBrowser(createResponse(status, contentType, Unpooled.wrappedBuffer(body)));
@@ -90,7 +91,7 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
     try (InputStream input = new ByteBufInputStream(compact, true)) {
       tree = EXACT_READER.readTree(input);
     }
-    JsonNode filtered = filter == null ? tree : filter.apply(tree);
+    JsonNode filtered = filter == null ? tree : filter.applyFilter(tree);
     return pretty
         ? Unpooled.copiedBuffer(filtered.toPrettyString() + "\n", UTF_8)
         : Unpooled.wrappedBuffer(Json.toBytes(filtered));

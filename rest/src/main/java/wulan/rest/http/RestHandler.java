@@ -8,14 +8,14 @@ public interface RestHandler {
   /** The second step. Runs on the data loop; a thrown exception becomes the error response. */
   @FunctionalInterface
   interface Action {
-    void execute(Callback<RestResponse> callback);
+    void executeAction(Callback<RestResponse> callback);
   }
 
   /**
    * Parses {@code request}, on any thread. Afterwards, a query parameter that was not read is a
    * 400, and so is a body that was not read.
    */
-  Action prepare(RestRequest request);
+  Action prepareAction(RestRequest request);
 
   /** Returns whether the body's lines are parsed one at a time, which takes far less heap. */
   default boolean parsesBodyByLine() {

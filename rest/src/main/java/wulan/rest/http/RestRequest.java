@@ -64,7 +64,7 @@ public final class RestRequest {
   public String getRequiredString(String name) {
     String value = getString(name);
     if (value == null) {
-      throw WulanException.validation(name + " is missing");
+      throw WulanException.createValidationError(name + " is missing");
     }
     return value;
   }
@@ -83,7 +83,7 @@ public final class RestRequest {
       case "", "true" -> true;
       case "false" -> false;
       default ->
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "Failed to parse value ["
                   + value
                   + "] of parameter ["
@@ -97,7 +97,7 @@ public final class RestRequest {
     try {
       return value == null ? defaultValue : Long.parseLong(value);
     } catch (NumberFormatException _) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Failed to parse integer parameter [" + name + "] with value [" + value + "]");
     }
   }
@@ -105,7 +105,7 @@ public final class RestRequest {
   public int getInt(String name, int defaultValue) {
     long value = getLong(name, defaultValue);
     if (value != (int) value) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "parameter [" + name + "] must fit in 32 bits, but was [" + value + "]");
     }
     return (int) value;
@@ -125,21 +125,21 @@ public final class RestRequest {
 
   /** Returns the body as a JSON object; an absent body is an empty object. */
   public ObjectNode getJsonBody() {
-    JsonNode json = body.length == 0 ? Json.createObject() : Json.parse(getBody());
+    JsonNode json = body.length == 0 ? Json.createObject() : Json.parseJson(getBody());
     if (json.isMissingNode()) {
       return Json.createObject();
     }
     if (json instanceof ObjectNode object) {
       return object;
     }
-    throw WulanException.parsing(
+    throw WulanException.createParsingError(
         "request body must be a JSON object, but was [" + json.getNodeType() + "]");
   }
 
   /** Throws a 400 if the handler has ignored a parameter or the body. */
   void checkFullyRead() {
     if (!unreadParameters.isEmpty()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "request ["
               + path
               + "] contains unrecognized parameter"
@@ -149,7 +149,7 @@ public final class RestRequest {
               + "]");
     }
     if (!bodyRead && body.length > 0) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "request [" + method + " " + path + "] does not support having a body");
     }
   }

@@ -34,7 +34,7 @@ public final class RestRouter {
    * admitted, and the handler calls the request's {@link Authorizer} for each index that it
    * touches.
    */
-  public void register(
+  public void registerRoute(
       String methods, @Nullable Access access, RestHandler handler, String... paths) {
     for (String path : paths) {
       List<String> template = splitPath(path);
@@ -50,7 +50,7 @@ public final class RestRouter {
       for (String method : methods.split(",")) {
         Route previous =
             node.routesByMethod.put(method, new Route(handler, access, path, template));
-        Invariants.check(previous == null, "%s %s is registered twice", method, path);
+        Invariants.checkInvariant(previous == null, "%s %s is registered twice", method, path);
       }
     }
   }
@@ -63,7 +63,7 @@ public final class RestRouter {
     if (route == null) {
       String target = "uri [" + rawPath + "] and method [" + method + "]";
       throw allowedMethods.isEmpty()
-          ? WulanException.illegalArgument("no handler found for " + target)
+          ? WulanException.createIllegalArgument("no handler found for " + target)
           : new WulanException(
               405,
               "method_not_allowed_exception",

@@ -66,20 +66,20 @@ final class AliasParser {
         return List.of(new AliasAction.RemoveIndex(indices));
       }
       default ->
-          throw WulanException.parsing(
+          throw WulanException.createParsingError(
               "alias action must be add, remove or remove_index, but was [" + type + "]");
     }
   }
 
   private static List<String> parseNames(ObjectNode fields, String singular, String plural) {
     if (fields.has(singular) == fields.has(plural)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "exactly one of [" + singular + "] and [" + plural + "] is required");
     }
     String key = fields.has(singular) ? singular : plural;
     List<String> names = JsonFields.parseStrings(fields.path(key), key);
     if (names.isEmpty() || names.contains("")) {
-      throw WulanException.illegalArgument("[" + key + "] can't be empty");
+      throw WulanException.createIllegalArgument("[" + key + "] can't be empty");
     }
     return names;
   }

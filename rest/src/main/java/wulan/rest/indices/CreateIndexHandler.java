@@ -32,7 +32,7 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
   private static final long REPLICA_WAIT_NANOS = Nanos.ofSeconds(2);
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     String name = request.getRequiredString("index");
     IndexNames.validateIndexName(name);
     ObjectNode body = request.getJsonBody();
@@ -41,12 +41,13 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
     ObjectNode mapping = JsonFields.requireObject(body.path("mappings"), "mappings");
     List<Alias> aliases = new ArrayList<>();
     for (var alias : JsonFields.requireObject(body.path("aliases"), "aliases").properties()) {
-      request.getAuthorizer().authorize(Access.ADMIN, alias.getKey());
+      request.getAuthorizer().authorizeRequest(Access.ADMIN, alias.getKey());
       aliases.add(AliasParser.parseAlias(alias.getKey(), alias.getValue(), List.of()));
     }
     int requiredCount =
         parseRequiredCopyCount(
-            request, 1 + IndexSettings.REPLICA_COUNT.get(Settings.EMPTY.applyChanges(settings)));
+            request,
+            1 + IndexSettings.REPLICA_COUNT.getValue(Settings.EMPTY.applyChanges(settings)));
     long timeoutNanos = AdminContext.parseTimeout(request);
     return context.prepareUpdate(
         request,
@@ -83,14 +84,15 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
         .awaitState(
             state -> matchAllShards(state, name, hasRequiredCopies),
             timeoutNanos,
-            Callback.of(
+            Callback.createCallback(
                 _ ->
                     context
                         .clusterView()
                         .awaitState(
                             state -> matchAllShards(state, name, isSettled),
                             Math.min(timeoutNanos, REPLICA_WAIT_NANOS),
-                            Callback.of(_ -> respond.accept(true), _ -> respond.accept(true))),
+                            Callback.createCallback(
+                                _ -> respond.accept(true), _ -> respond.accept(true))),
                 _ -> respond.accept(false)));
   }
 
@@ -106,7 +108,7 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
     String name = "wait_for_active_shards";
     int requiredCount = "all".equals(request.getString(name)) ? copyCount : request.getInt(name, 1);
     if (requiredCount < 0 || requiredCount > copyCount) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "invalid %s[%s]: must be from 0 to the number of shard copies [%s]"
               .formatted(name, requiredCount, copyCount));
     }

@@ -12,10 +12,10 @@ import wulan.state.admin.MetadataRequest;
 /** {@code DELETE /{index}}. */
 public record DeleteIndexHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     List<String> expression = request.getList("index");
     if (expression.isEmpty()) {
-      throw WulanException.validation("index / indices is missing");
+      throw WulanException.createValidationError("index / indices is missing");
     }
     IndexOptions options = IndexParameters.parseOptions(request, IndexOptions.DEFAULT);
     return context.prepareUpdate(

@@ -19,7 +19,7 @@ import wulan.state.IndexState;
 /** {@code GET} and {@code HEAD /{index}/_alias/{name}}. */
 public record GetAliasesHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.STRICT_WITH_HIDDEN);
     List<String> patterns = request.getList("name");
     boolean existenceCheck = request.getMethod().equals("HEAD");

@@ -20,7 +20,7 @@ import wulan.state.mapping.Mapping;
 /** {@code GET _mapping/field/{fields}}. */
 public record GetFieldMappingHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.DEFAULT);
     List<String> patterns = request.getList("fields");
     return context.prepareRead(

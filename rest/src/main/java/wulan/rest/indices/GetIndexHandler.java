@@ -30,7 +30,7 @@ public record GetIndexHandler(AdminContext context, List<Section> sections) impl
   }
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     var resolveIndices =
         IndexParameters.parseIndices(
             request, new IndexOptions(false, !request.getMethod().equals("HEAD"), true, false));
@@ -57,9 +57,10 @@ public record GetIndexHandler(AdminContext context, List<Section> sections) impl
               Settings settings = IndexJson.listSettings(metadata);
               if (human) {
                 settings =
-                    settings.with(
+                    settings.withSetting(
                         "index.creation_date_string",
-                        DateFormat.DEFAULT.formatMillis(IndexSettings.CREATION_DATE.get(settings)));
+                        DateFormat.DEFAULT.formatMillis(
+                            IndexSettings.CREATION_DATE.getValue(settings)));
               }
               json.set("settings", renderMatches(settings, keyPatterns, flat));
               if (includeDefaults) {

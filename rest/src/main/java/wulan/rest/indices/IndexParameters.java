@@ -39,9 +39,9 @@ public final class IndexParameters {
     boolean matched = patterns.isEmpty();
     for (String pattern : patterns) {
       if (pattern.startsWith("-")) {
-        matched &= !Wildcards.matches(pattern.substring(1), name);
+        matched &= !Wildcards.matchesPattern(pattern.substring(1), name);
       } else {
-        matched |= pattern.equals("_all") || Wildcards.matches(pattern, name);
+        matched |= pattern.equals("_all") || Wildcards.matchesPattern(pattern, name);
       }
     }
     return matched;

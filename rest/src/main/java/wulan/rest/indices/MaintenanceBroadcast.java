@@ -75,7 +75,7 @@ final class MaintenanceBroadcast {
     deadlineNanos = context.getScheduler().getNanos() + plan.timeoutNanos();
   }
 
-  void start(ClusterState state, List<IndexState> indices) {
+  void startBroadcast(ClusterState state, List<IndexState> indices) {
     for (CopyView view : CopyView.listCopies(state, indices)) {
       if (view.primary() || !plan.primaryOnly()) {
         totalCount++;
@@ -108,17 +108,17 @@ final class MaintenanceBroadcast {
       }
     }
     tasksByNode.forEach((node, nodeTasks) -> sendCall(state, node, nodeTasks));
-    retryTimer = context.getScheduler().schedule(RETRY_INTERVAL_NANOS, this::sendTasks);
+    retryTimer = context.getScheduler().scheduleTask(RETRY_INTERVAL_NANOS, this::sendTasks);
     respondIfComplete();
   }
 
   /** Takes tasks back from a node that has lost their copies, because it may never answer. */
   private void cancelObsoleteCalls(ClusterState state) {
     for (NodeInfo node : List.copyOf(callsByNode.keySet())) {
-      NodeInfo current = state.getNode(node.id());
+      NodeInfo current = state.getNode(node.getId());
       if (current == null || !current.online() || !current.identity().equals(node.identity())) {
         Call call = requireNonNull(callsByNode.remove(node));
-        call.handle().cancel();
+        call.handle().cancelTask();
         waitingTasks.addAll(call.tasks());
       }
     }
@@ -132,7 +132,7 @@ final class MaintenanceBroadcast {
     ShardCopy copy =
         task.view.primary()
             ? routing.findActivePrimary(state)
-            : routing.findCopy(requireNonNull(task.view.node()).id());
+            : routing.findCopy(requireNonNull(task.view.node()).getId());
     return copy != null && copy.isActive(state) ? state.getNode(copy.nodeId()) : null;
   }
 
@@ -143,11 +143,11 @@ final class MaintenanceBroadcast {
         context
             .getLane()
             .rpc()
-            .call(
-                node.address(),
+            .callNode(
+                node.getAddress(),
                 new MaintenanceRequest(state.version(), timeoutNanos, plan.action(), shardIds),
                 timeoutNanos,
-                Callback.of(
+                Callback.createCallback(
                     response -> completeCall(node, response.shards()),
                     failure ->
                         completeCall(
@@ -193,7 +193,7 @@ final class MaintenanceBroadcast {
 
   private void respondIfComplete() {
     if (waitingTasks.isEmpty() && callsByNode.isEmpty()) {
-      requireNonNull(retryTimer).cancel();
+      requireNonNull(retryTimer).cancelTask();
       int status = failures.isEmpty() ? 200 : failures.getFirst().getValue().status();
       callback.onSuccess(RestResponse.ofJson(status, this::writeResponse));
     }

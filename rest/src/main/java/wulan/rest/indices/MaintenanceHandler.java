@@ -20,14 +20,14 @@ public record MaintenanceHandler(AdminContext context, Function<RestRequest, Pla
   public record Plan(MaintenanceRequest.Action action, boolean primaryOnly, long timeoutNanos) {}
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     Plan plan = parser.apply(request);
     var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.DEFAULT);
     return context.prepareAction(
         request,
         (state, callback) ->
             new MaintenanceBroadcast(context, plan, callback)
-                .start(state, resolveIndices.apply(state)));
+                .startBroadcast(state, resolveIndices.apply(state)));
   }
 
   public static Plan planFlush(RestRequest request) {
@@ -39,12 +39,12 @@ public record MaintenanceHandler(AdminContext context, Function<RestRequest, Pla
 
   public static Plan planForceMerge(RestRequest request) {
     if (!request.getBoolean("wait_for_completion", true)) {
-      throw WulanException.illegalArgument("[wait_for_completion=false] is not supported");
+      throw WulanException.createIllegalArgument("[wait_for_completion=false] is not supported");
     }
     request.getBoolean("flush", true); // A merge is always committed.
     int maxSegmentCount = request.getInt("max_num_segments", -1);
     if (maxSegmentCount == 0 || maxSegmentCount < -1) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[max_num_segments] must be at least 1, but was " + maxSegmentCount);
     }
     if (request.getBoolean("only_expunge_deletes", false)) {

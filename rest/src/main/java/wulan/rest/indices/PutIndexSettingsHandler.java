@@ -13,13 +13,13 @@ import wulan.state.admin.MetadataRequest;
 /** {@code PUT /{index}/_settings}. */
 public record PutIndexSettingsHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     ObjectNode body = request.getJsonBody();
     Settings changes =
         SettingsJson.parseSettings(
             body.size() == 1 && body.has("settings") ? body.path("settings") : body, "index.");
     if (changes.values().isEmpty()) {
-      throw WulanException.validation("no settings to update");
+      throw WulanException.createValidationError("no settings to update");
     }
     var resolveIndices =
         IndexParameters.parseIndices(request, new IndexOptions(false, false, true, false));

@@ -15,7 +15,7 @@ import wulan.state.PutMappingRequest;
 /** {@code PUT /{index}/_mapping}. */
 public record PutMappingHandler(AdminContext context) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     if (request.getBody().length == 0) {
       throw new WulanException(400, "parse_exception", "request body is required");
     }

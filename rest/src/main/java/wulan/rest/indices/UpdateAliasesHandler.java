@@ -20,12 +20,14 @@ import wulan.state.admin.MetadataRequest;
 public record UpdateAliasesHandler(
     AdminContext context, Function<RestRequest, List<AliasAction>> parser) implements RestHandler {
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     List<AliasAction> actions = parser.apply(request);
     for (AliasAction action : actions) {
-      request.getAuthorizer().authorize(Access.ADMIN, String.join(",", action.indexExpression()));
+      request
+          .getAuthorizer()
+          .authorizeRequest(Access.ADMIN, String.join(",", action.indexExpression()));
       if (action instanceof AliasAction.Add add) {
-        request.getAuthorizer().authorize(Access.ADMIN, add.alias().name());
+        request.getAuthorizer().authorizeRequest(Access.ADMIN, add.alias().name());
       }
     }
     return context.prepareUpdate(
@@ -38,7 +40,7 @@ public record UpdateAliasesHandler(
     JsonFields.checkKeys(body, "aliases", List.of("actions"));
     JsonNode elements = body.path("actions");
     if (!elements.isArray() || elements.isEmpty()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "No action specified: [actions] must be a non-empty array");
     }
     List<AliasAction> actions = new ArrayList<>();
@@ -66,7 +68,7 @@ public record UpdateAliasesHandler(
   /** Parses {@code DELETE /{index}/_alias/{name}}. */
   public static List<AliasAction> parseDelete(RestRequest request) {
     if (request.getList("index").isEmpty()) {
-      throw WulanException.validation("index is missing");
+      throw WulanException.createValidationError("index is missing");
     }
     return List.of(new AliasAction.Remove(request.getList("index"), request.getList("name"), null));
   }

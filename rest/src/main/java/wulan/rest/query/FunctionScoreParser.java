@@ -96,7 +96,7 @@ final class FunctionScoreParser {
       JsonOptions options) {
     double decay = options.getDouble("decay", 0.5);
     if (decay <= 0 || decay >= 1) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[decay] must be greater than 0 and less than 1, but was [" + decay + "]");
     }
     Formula formula =

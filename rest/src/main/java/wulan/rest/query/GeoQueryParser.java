@@ -23,7 +23,7 @@ final class GeoQueryParser {
     String distance = options.getString("distance");
     double meters = Distances.parseMeters(distance, options.getString("unit", "m"));
     if (meters <= 0 || !Double.isFinite(meters)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[distance] must be greater than zero, but was [" + distance + "]");
     }
     // As in OpenSearch, both values select by arc distance.
@@ -32,7 +32,7 @@ final class GeoQueryParser {
     boolean ignoreUnmapped = options.getBoolean("ignore_unmapped", false);
     return options.parseField(
         (field, json) -> {
-          GeoPoint center = validatePoint(GeoPoint.parse(json), isStrict);
+          GeoPoint center = validatePoint(GeoPoint.parsePoint(json), isStrict);
           return new Query.GeoDistance(field, center.lat(), center.lon(), meters, ignoreUnmapped);
         });
   }
@@ -45,7 +45,7 @@ final class GeoQueryParser {
         (field, json) -> {
           double[] edges = parseEdges(new JsonOptions("geo_bounding_box", json, "parse_exception"));
           if (edges[0] <= edges[2] || edges[1] == edges[3]) {
-            throw WulanException.illegalArgument(
+            throw WulanException.createIllegalArgument(
                 "[geo_bounding_box] requires top above bottom and left different from right, but"
                     + " [top, left, bottom, right] was "
                     + Arrays.toString(edges));
@@ -91,7 +91,7 @@ final class GeoQueryParser {
     options.checkFullyRead();
     for (int i = 0; i < edges.length; i++) {
       if (!Double.isFinite(edges[i])) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "[geo_bounding_box] requires the [" + edgeNames.get(i) + "] edge");
       }
     }
@@ -108,13 +108,13 @@ final class GeoQueryParser {
     if (point.isInRange()) {
       return point;
     } else if (isStrict || !Double.isFinite(point.lat() + point.lon())) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "latitude must be in [-90, 90] and longitude in [-180, 180], but the point was ["
               + point.lat()
               + ", "
               + point.lon()
               + "]");
     }
-    return point.normalize();
+    return point.normalizePoint();
   }
 }

@@ -57,7 +57,7 @@ public final class HighlightParser {
     List<String> preTags = options.getStrings("pre_tags");
     List<String> postTags = options.getStrings("post_tags");
     if (!preTags.isEmpty() && postTags.isEmpty()) {
-      throw WulanException.parsing("pre_tags are set but post_tags are not set");
+      throw WulanException.createParsingError("pre_tags are set but post_tags are not set");
     }
     boolean isStyled = options.getChoice("tags_schema", "default", "styled").equals("styled");
     String defaultPreTag = isStyled ? "<em class=\"hlt1\">" : defaults.preTag();

@@ -32,7 +32,7 @@ public final class JsonOptions {
 
   public JsonOptions(String context, JsonNode object, String errorType) {
     if (!object.isObject()) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "[" + context + "] must be an object, but was [" + object.getNodeType() + "]");
     }
     this.context = context;
@@ -43,7 +43,7 @@ public final class JsonOptions {
   /** Converts a scalar to a {@code String}, {@code Long}, {@code Double} or {@code Boolean}. */
   public static Object toScalar(String name, JsonNode value) {
     if (!value.isValueNode() || value.isNull()) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "[" + name + "] must be a string, number or boolean, but was [" + value + "]");
     } else if (value.isBoolean()) {
       return value.booleanValue();
@@ -193,7 +193,7 @@ public final class JsonOptions {
     if (keys.size() > 1) {
       throw createFailure("query doesn't support multiple fields, found " + keys);
     } else if (keys.isEmpty() || keys.getFirst().isEmpty()) {
-      throw WulanException.illegalArgument("[" + context + "] field name is null or empty");
+      throw WulanException.createIllegalArgument("[" + context + "] field name is null or empty");
     }
     readKeys.add(keys.getFirst());
     return parser.apply(keys.getFirst(), object.get(keys.getFirst()));
@@ -213,7 +213,7 @@ public final class JsonOptions {
   private WulanException createValueFailure(String key, String expected, Object actual) {
     String reason = "[" + key + "] must be " + expected + ", but was [" + actual + "]";
     return errorType.equals("parsing_exception")
-        ? WulanException.illegalArgument("[" + context + "] " + reason)
+        ? WulanException.createIllegalArgument("[" + context + "] " + reason)
         : createFailure(reason);
   }
 

@@ -24,17 +24,18 @@ public final class QueryParser {
   /** Parses an object such as {@code {"term": {...}}}. */
   public static Query parseQuery(JsonNode json) {
     if (!json.isObject()) {
-      throw WulanException.parsing("[_na] query malformed, must start with start_object");
+      throw WulanException.createParsingError(
+          "[_na] query malformed, must start with start_object");
     } else if (json.isEmpty()) {
-      throw WulanException.illegalArgument("query malformed, empty clause found");
+      throw WulanException.createIllegalArgument("query malformed, empty clause found");
     }
     String type = json.fieldNames().next();
     JsonNode body = json.get(type);
     if (!body.isObject()) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "[" + type + "] query malformed, no start_object after query name");
     } else if (json.size() > 1) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "[" + type + "] malformed query, expected [END_OBJECT] but found [FIELD_NAME]");
     }
     return switch (type) {
@@ -73,7 +74,7 @@ public final class QueryParser {
           parseOptions(type, body, TextQueryParser::parseSimpleQueryString);
       case "geo_distance" -> parseOptions(type, body, GeoQueryParser::parseGeoDistance);
       case "geo_bounding_box" -> parseOptions(type, body, GeoQueryParser::parseGeoBoundingBox);
-      default -> throw WulanException.parsing("unknown query [" + type + "]");
+      default -> throw WulanException.createParsingError("unknown query [" + type + "]");
     };
   }
 
@@ -213,7 +214,7 @@ public final class QueryParser {
     } catch (IllegalArgumentException exception) {
       throw options.createFailure("[query] is not valid Base64: " + exception.getMessage());
     }
-    JsonNode query = Json.parse(json);
+    JsonNode query = Json.parseJson(json);
     // Nested wrappers would multiply the limit on JSON depth.
     if (query.findValue("wrapper") != null) {
       throw options.createFailure("[query] cannot contain another [wrapper]");
@@ -224,14 +225,15 @@ public final class QueryParser {
   private static Query parseTerm(String field, JsonOptions options) {
     Object value = options.findScalar(options.findNode("term") != null ? "term" : "value");
     if (value == null) {
-      throw WulanException.illegalArgument("[term] value of field [" + field + "] cannot be null");
+      throw WulanException.createIllegalArgument(
+          "[term] value of field [" + field + "] cannot be null");
     }
     return new Query.Term(field, value, options.getBoolean("case_insensitive", false));
   }
 
   private static Query parseTerms(String field, JsonNode values) {
     if (!values.isArray()) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "[terms] query requires an array for ["
               + field
               + "]"
@@ -246,7 +248,7 @@ public final class QueryParser {
 
   private static <T> List<T> checkTermCount(List<T> terms) {
     if (terms.size() > MAX_TERM_COUNT) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "The number of terms ["
               + terms.size()
               + "] has exceeded the allowed maximum of ["

@@ -53,14 +53,15 @@ final class TextQueryParser {
             && type != MultiMatchType.PHRASE_PREFIX;
     String typeName = type.name().toLowerCase(Locale.ROOT);
     if (fuzziness != null && !allowsFuzziness) {
-      throw WulanException.parsing("Fuzziness not allowed for type [" + typeName + "]");
+      throw WulanException.createParsingError("Fuzziness not allowed for type [" + typeName + "]");
     }
     int slop = options.getInt("slop", 0, 0);
     if (slop != 0 && type == MultiMatchType.BOOL_PREFIX) {
-      throw WulanException.parsing("[slop] not allowed for type [" + typeName + "]");
+      throw WulanException.createParsingError("[slop] not allowed for type [" + typeName + "]");
     }
     if (options.findNode("cutoff_frequency") != null) {
-      throw WulanException.parsing("[cutoff_frequency] not allowed for type [" + typeName + "]");
+      throw WulanException.createParsingError(
+          "[cutoff_frequency] not allowed for type [" + typeName + "]");
     }
     return new Query.MultiMatch(
         parseFields(options.getStrings("fields")),
@@ -87,7 +88,7 @@ final class TextQueryParser {
     List<String> fields = options.getStrings("fields");
     String defaultField = options.findString("default_field");
     if (defaultField != null && !fields.isEmpty()) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "cannot use [fields] parameter in conjunction with [default_field]");
     }
     if (!options.getBoolean("enable_position_increments", true)) {
@@ -208,7 +209,7 @@ final class TextQueryParser {
     } else if (distance.matches("\\d{1,9}(\\.\\d*)?")) {
       return fuzziness.withFixedEdits((int) Double.parseDouble(distance));
     }
-    throw WulanException.illegalArgument(
+    throw WulanException.createIllegalArgument(
         "[fuzziness] must be a distance, AUTO or AUTO:low,high, but was [" + distance + "]");
   }
 
@@ -217,7 +218,7 @@ final class TextQueryParser {
     for (String field : fields) {
       Matcher matcher = FIELD_WITH_BOOST.matcher(field);
       if (!matcher.matches()) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "[fields] must contain NAME or NAME^BOOST with a boost of at least 0, but had ["
                 + field
                 + "]");

@@ -29,7 +29,7 @@ final class ContextHandlers {
   }
 
   Action prepareContinueScroll(RestRequest request) {
-    SearchResponseWriter writer = SearchResponseWriter.parse(request);
+    SearchResponseWriter writer = SearchResponseWriter.parseParameters(request);
     JsonOptions options =
         new JsonOptions("scroll", request.getJsonBody(), "illegal_argument_exception");
     String idText = options.getString("scroll_id", request.getString("scroll_id", ""));
@@ -37,7 +37,7 @@ final class ContextHandlers {
         Units.parseNanos("scroll", options.getString("scroll", request.getString("scroll", "-1")));
     options.checkFullyRead();
     if (idText.isEmpty()) {
-      throw WulanException.validation("scrollId is missing");
+      throw WulanException.createValidationError("scrollId is missing");
     }
     ContextId id = parseAuthorizedId(request, idText);
     return callback ->
@@ -77,7 +77,7 @@ final class ContextHandlers {
                             200,
                             generator -> {
                               generator.writeStartObject();
-                              generator.writeStringField("pit_id", context.id().format());
+                              generator.writeStringField("pit_id", context.id().formatId());
                               SearchResponseWriter.writeShards(
                                   generator, context.shardCount(), List.of());
                               generator.writeNumberField("creation_time", context.creationMillis());
@@ -106,7 +106,7 @@ final class ContextHandlers {
     // As in OpenSearch, closing a point in time that is already closed succeeds.
     ObjectNode response = Json.createObject();
     ArrayNode entries = response.putArray("pits");
-    ids.forEach(id -> entries.addObject().put("successful", true).put("pit_id", id.format()));
+    ids.forEach(id -> entries.addObject().put("successful", true).put("pit_id", id.formatId()));
     return callback ->
         coordinator.selectContexts(
             new SelectContexts(false, ids, true),
@@ -125,7 +125,7 @@ final class ContextHandlers {
                   contexts.forEach(
                       context ->
                           addFields.accept(
-                              context, entries.addObject().put("pit_id", context.id().format())));
+                              context, entries.addObject().put("pit_id", context.id().formatId())));
                   callback.onSuccess(RestResponse.ofJson(200, response));
                 }));
   }
@@ -138,17 +138,17 @@ final class ContextHandlers {
     List<String> texts = options.findNode(key) == null ? urlIds : options.getStrings(key);
     options.checkFullyRead();
     if (texts.isEmpty()) {
-      throw WulanException.validation("no [" + key + "] specified");
+      throw WulanException.createValidationError("no [" + key + "] specified");
     } else if (texts.equals(List.of("_all"))) {
-      request.getAuthorizer().authorize(Access.ADMIN, "*");
+      request.getAuthorizer().authorizeRequest(Access.ADMIN, "*");
       return null;
     }
     return texts.stream().map(text -> parseAuthorizedId(request, text)).toList();
   }
 
   private static ContextId parseAuthorizedId(RestRequest request, String text) {
-    ContextId id = ContextId.parse(text);
-    request.getAuthorizer().authorize(Access.READ, id.indexExpression());
+    ContextId id = ContextId.parseId(text);
+    request.getAuthorizer().authorizeRequest(Access.READ, id.indexExpression());
     return id;
   }
 }

@@ -22,13 +22,13 @@ final class CountHandler implements RestHandler {
   }
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     ObjectNode json = request.getJsonBody();
     json.fieldNames()
         .forEachRemaining(
             key -> {
               if (!key.equals("query")) {
-                throw WulanException.parsing("request does not support [" + key + "]");
+                throw WulanException.createParsingError("request does not support [" + key + "]");
               }
             });
     json.put("size", 0)
@@ -44,10 +44,10 @@ final class CountHandler implements RestHandler {
             SearchParameters.parseScope(request),
             SearchBodyParser.parseBody(json, uriQuery, true).body(),
             SearchRequest.DEFAULT_TIMEOUT_NANOS,
-            !SearchResponseWriter.parse(request).hidesFailures(),
+            !SearchResponseWriter.parseParameters(request).hidesFailures(),
             false);
     return callback ->
-        coordinator.search(
+        coordinator.executeSearch(
             search,
             callback.onResult(
                 response ->

@@ -22,7 +22,7 @@ public final class HitsParser {
     HitsRequest request = parseHitsRequest(options, 3);
     long window = (long) request.from() + request.size();
     if (window > MAX_INNER_RESULT_WINDOW) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Inner result window is too large, from + size must be less than or equal to: ["
               + MAX_INNER_RESULT_WINDOW
               + "] but was ["
@@ -48,7 +48,7 @@ public final class HitsParser {
   private static int parseCount(JsonOptions options, String key, int defaultValue) {
     int count = options.getInt(key, defaultValue, Integer.MIN_VALUE);
     if (count < 0) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[" + key + "] parameter cannot be negative, found [" + count + "]");
     }
     return count;
@@ -60,7 +60,7 @@ public final class HitsParser {
     boolean includeId = !storedFields.contains("_none_");
     SourceFilter source;
     if (sourceJson != null) {
-      source = SourceFilter.parse(sourceJson);
+      source = SourceFilter.parseFilter(sourceJson);
     } else {
       source =
           options.findNode("stored_fields") == null || storedFields.contains("_source")
@@ -68,7 +68,7 @@ public final class HitsParser {
               : SourceFilter.NONE;
     }
     if (!includeId && (source.enabled() || storedFields.size() > 1)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[stored_fields] cannot be [_none_] if [_source] or another stored field is requested");
     }
     JsonNode highlight = options.findNode("highlight");

@@ -51,17 +51,17 @@ final class MultiSearchHandler implements RestHandler {
   }
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     List<JsonNode> lines = parseLines(request.getBody());
     return lookups.prepareSearch(request, lines, () -> prepareSearches(request, lines));
   }
 
   private Action prepareSearches(RestRequest request, List<JsonNode> lines) {
-    SearchResponseWriter writer = SearchResponseWriter.parse(request, "responses");
+    SearchResponseWriter writer = SearchResponseWriter.parseParameters(request, "responses");
     SearchParameters.checkExecutionHints(request);
     int concurrency = request.getInt("max_concurrent_searches", MAX_CONCURRENT_SEARCHES);
     if (concurrency < 1) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[max_concurrent_searches] must be positive, but was " + concurrency);
     }
 
@@ -75,9 +75,9 @@ final class MultiSearchHandler implements RestHandler {
               SearchParameters.parseRequest(applyHeader(request, lines.get(i)), parsed, writer)));
     }
     if (items.isEmpty()) {
-      throw WulanException.validation("no requests added");
+      throw WulanException.createValidationError("no requests added");
     } else if (lines.size() % 2 == 1 && !lines.getLast().isEmpty()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the last header line of the msearch request has no body line");
     }
     return callback ->
@@ -88,7 +88,7 @@ final class MultiSearchHandler implements RestHandler {
   /** Parses each line; a blank line is an empty object, except at the start and the end. */
   private static List<JsonNode> parseLines(byte[] body) {
     if (body.length > 0 && body[body.length - 1] != '\n') {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "The msearch request must be terminated by a newline [\\n]");
     }
     int length = body.length;
@@ -101,10 +101,10 @@ final class MultiSearchHandler implements RestHandler {
       while (body[end] != '\n') {
         end++;
       }
-      JsonNode line = Json.parse(body, start, end - start);
+      JsonNode line = Json.parseJson(body, start, end - start);
       lines.add(line.isMissingNode() ? Json.createObject() : line);
       if (lines.size() > 2 * MAX_SEARCH_COUNT) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "an msearch request can have at most " + MAX_SEARCH_COUNT + " searches");
       }
       start = end + 1;
@@ -169,7 +169,7 @@ final class MultiSearchHandler implements RestHandler {
             coordinator,
             item.parsed(),
             item.search(),
-            Callback.of(
+            Callback.createCallback(
                 response -> acceptResponse(index, response),
                 failure -> failSearch(index, failure)));
       }

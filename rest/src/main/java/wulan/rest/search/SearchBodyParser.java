@@ -78,13 +78,14 @@ public final class SearchBodyParser {
     JsonNode pointInTime = options.findNode("pit");
     if (pointInTime != null) {
       JsonOptions pointInTimeOptions = new JsonOptions("pit", pointInTime);
-      pointInTimeId = ContextId.parse(pointInTimeOptions.getString("id"));
+      pointInTimeId = ContextId.parseId(pointInTimeOptions.getString("id"));
       keepAliveNanos =
           Units.parseNanos("keep_alive", pointInTimeOptions.getString("keep_alive", "-1"));
       pointInTimeOptions.checkFullyRead();
     }
     if (body.collapse() != null && json.has("rescore")) {
-      throw WulanException.illegalArgument("cannot use `collapse` in conjunction with `rescore`");
+      throw WulanException.createIllegalArgument(
+          "cannot use `collapse` in conjunction with `rescore`");
     }
     options.checkFullyRead();
     checkCollapsedPaging(body);
@@ -156,10 +157,10 @@ public final class SearchBodyParser {
           default -> options.getInt("track_total_hits", 0, Integer.MIN_VALUE);
         };
     if (limit < SearchBody.COUNT_NONE) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[track_total_hits] parameter must be positive or equals to -1, got " + limit);
     } else if (exactTotal && limit != SearchBody.COUNT_ALL && limit != SearchBody.COUNT_NONE) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[rest_total_hits_as_int] cannot be used if the tracking of total hits is not accurate, got "
               + limit);
     }
@@ -170,7 +171,7 @@ public final class SearchBodyParser {
     if (json == null) {
       return null;
     } else if (!json.isArray() || json.isEmpty()) {
-      throw WulanException.parsing(
+      throw WulanException.createParsingError(
           "[search_after] must be an array with at least one value, but was [" + json + "]");
     }
     List<@Nullable Object> values = new ArrayList<>();
@@ -208,7 +209,7 @@ public final class SearchBodyParser {
       innerOptions.findBoolean("ignore_unmapped"); // The collapse field is always mapped.
       String name = innerOptions.getString("name", collapse.field());
       if (collapse.innerHits().put(name, HitsParser.parseInnerHits(innerOptions)) != null) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "[inner_hits] already contains an entry for key [" + name + "]");
       }
       innerOptions.checkFullyRead();
@@ -232,7 +233,7 @@ public final class SearchBodyParser {
   /** Returns a 400 in the form of the errors that OpenSearch detects on the shards. */
   static WulanException createShardsFailure(String reason) {
     return new Failure(400, "search_phase_execution_exception", "all shards failed")
-        .withCause(WulanException.illegalArgument(reason).getFailure())
+        .withCause(WulanException.createIllegalArgument(reason).getFailure())
         .toException();
   }
 }

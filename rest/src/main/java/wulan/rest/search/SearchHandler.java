@@ -24,13 +24,13 @@ final class SearchHandler implements RestHandler {
   }
 
   @Override
-  public Action prepare(RestRequest request) {
+  public Action prepareAction(RestRequest request) {
     ObjectNode json = request.getJsonBody().setAll(SearchParameters.parseBodyOverrides(request));
     return lookups.prepareSearch(request, List.of(json), () -> prepareSearch(request, json));
   }
 
   private Action prepareSearch(RestRequest request, ObjectNode json) {
-    SearchResponseWriter writer = SearchResponseWriter.parse(request);
+    SearchResponseWriter writer = SearchResponseWriter.parseParameters(request);
     boolean scroll = request.getString("scroll") != null;
 
     ParsedBody parsed =
@@ -58,7 +58,7 @@ final class SearchHandler implements RestHandler {
       SearchRequest search,
       Callback<SearchResponse> callback) {
     if (parsed.pointInTimeId() == null) {
-      coordinator.search(search, callback);
+      coordinator.executeSearch(search, callback);
     } else {
       coordinator.searchPointInTime(
           parsed.pointInTimeId(), parsed.pointInTimeKeepAliveNanos(), search, callback);
@@ -68,16 +68,18 @@ final class SearchHandler implements RestHandler {
   private static void checkScroll(RestRequest request, ParsedBody parsed) {
     SearchBody body = parsed.body();
     if (body.totalHitsLimit() != SearchBody.COUNT_ALL) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "disabling [track_total_hits] is not allowed in a scroll context");
     } else if (body.hits().from() > 0) {
-      throw WulanException.validation("using [from] is not allowed in a scroll context");
+      throw WulanException.createValidationError("using [from] is not allowed in a scroll context");
     } else if (body.hits().size() == 0) {
-      throw WulanException.validation("[size] cannot be [0] in a scroll context");
+      throw WulanException.createValidationError("[size] cannot be [0] in a scroll context");
     } else if (request.getBoolean("request_cache", false)) {
-      throw WulanException.validation("[request_cache] cannot be used in a scroll context");
+      throw WulanException.createValidationError(
+          "[request_cache] cannot be used in a scroll context");
     } else if (parsed.pointInTimeId() != null) {
-      throw WulanException.validation("using [point in time] is not allowed in a scroll context");
+      throw WulanException.createValidationError(
+          "using [point in time] is not allowed in a scroll context");
     } else if (body.collapse() != null) {
       throw SearchBodyParser.createShardsFailure("cannot use `collapse` in a scroll context");
     } else if (body.searchAfter() != null) {

@@ -77,7 +77,7 @@ public final class SearchParameters {
         request.getList("index"),
         IndexParameters.parseOptions(request, IndexOptions.DEFAULT),
         request.getList("routing"),
-        Preference.parse(request.getString("preference")));
+        Preference.parsePreference(request.getString("preference")));
   }
 
   /** Combines {@code parsed} with the parameters, and checks the client's access to the indices. */
@@ -85,18 +85,18 @@ public final class SearchParameters {
       RestRequest request, ParsedBody parsed, SearchResponseWriter writer) {
     SearchScope scope = parseScope(request);
     ContextId pointInTimeId = parsed.pointInTimeId();
-    if (pointInTimeId != null && !scope.equals(SearchScope.of(List.of()))) {
-      throw WulanException.validation(
+    if (pointInTimeId != null && !scope.equals(SearchScope.createScope(List.of()))) {
+      throw WulanException.createValidationError(
           "[indices], [indicesOptions], [routing] and [preference] cannot be used with point in time");
     }
     request
         .getAuthorizer()
-        .authorize(
+        .authorizeRequest(
             Access.READ,
             pointInTimeId != null ? pointInTimeId.indexExpression() : scope.toIndexExpression());
     if (pointInTimeId == null
         && parsed.body().hits().sort().stream().anyMatch(SortKey.ShardDoc.class::isInstance)) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "_shard_doc is only supported with point-in-time (PIT). Add a PIT or remove _shard_doc.");
     }
     checkExecutionHints(request);
@@ -105,7 +105,7 @@ public final class SearchParameters {
           case "query_then_fetch" -> false;
           case "dfs_query_then_fetch" -> true;
           default ->
-              throw WulanException.illegalArgument(
+              throw WulanException.createIllegalArgument(
                   "Unsupported search type [" + request.getString("search_type") + "]");
         };
     return new SearchRequest(
@@ -130,7 +130,7 @@ public final class SearchParameters {
   private static void checkMinimum(RestRequest request, String name, int minimum) {
     int value = request.getInt(name, minimum);
     if (value < minimum) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[" + name + "] must be >= " + minimum + ", but was " + value);
     }
   }

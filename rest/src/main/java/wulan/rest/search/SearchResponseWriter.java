@@ -22,12 +22,12 @@ import wulan.runtime.Callback;
  */
 record SearchResponseWriter(boolean typedKeys, boolean totalAsInteger, boolean hidesFailures) {
   /** Reads the format parameters; {@code parentPath} leads to a search response in the body. */
-  static SearchResponseWriter parse(RestRequest request, String... parentPath) {
+  static SearchResponseWriter parseParameters(RestRequest request, String... parentPath) {
     String filterPath = request.getString("filter_path");
     boolean hidesFailures =
         filterPath != null
-            && !FilterPath.parse(filterPath)
-                .includes(
+            && !FilterPath.parseFilter(filterPath)
+                .includesPath(
                     Stream.concat(Arrays.stream(parentPath), Stream.of("_shards", "failed"))
                         .toArray(String[]::new));
     return new SearchResponseWriter(

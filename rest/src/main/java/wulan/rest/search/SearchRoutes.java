@@ -9,18 +9,18 @@ import wulan.rest.http.RestRouter;
 public final class SearchRoutes {
   private SearchRoutes() {}
 
-  public static void register(
+  public static void registerRoutes(
       RestRouter router, SearchCoordinator coordinator, DocumentCoordinator documents) {
     TermsLookups lookups = new TermsLookups(documents);
-    router.register(
+    router.registerRoute(
         "GET,POST", null, new SearchHandler(coordinator, lookups), "/_search", "/{index}/_search");
-    router.register(
+    router.registerRoute(
         "GET,POST",
         null,
         new MultiSearchHandler(coordinator, lookups),
         "/_msearch",
         "/{index}/_msearch");
-    router.register(
+    router.registerRoute(
         "GET,POST",
         Access.READ,
         new CountHandler(coordinator, lookups),
@@ -28,17 +28,18 @@ public final class SearchRoutes {
         "/{index}/_count");
     ContextHandlers contexts = new ContextHandlers(coordinator);
     String[] scrollPaths = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
-    router.register("GET,POST", null, contexts::prepareContinueScroll, scrollPaths);
-    router.register("DELETE", null, contexts::prepareClearScroll, scrollPaths);
-    router.register(
+    router.registerRoute("GET,POST", null, contexts::prepareContinueScroll, scrollPaths);
+    router.registerRoute("DELETE", null, contexts::prepareClearScroll, scrollPaths);
+    router.registerRoute(
         "POST", Access.READ, contexts::prepareOpenPointInTime, "/{index}/_search/point_in_time");
-    router.register("DELETE", null, contexts::prepareClosePointsInTime, "/_search/point_in_time");
-    router.register(
+    router.registerRoute(
+        "DELETE", null, contexts::prepareClosePointsInTime, "/_search/point_in_time");
+    router.registerRoute(
         "GET",
         Access.ADMIN,
         _ -> contexts.prepareListPointsInTime(),
         "/_search/point_in_time/_all");
-    router.register(
+    router.registerRoute(
         "DELETE",
         Access.ADMIN,
         _ -> contexts.prepareCloseAllPointsInTime(),

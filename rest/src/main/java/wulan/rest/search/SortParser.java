@@ -31,12 +31,12 @@ public final class SortParser {
       } else if (element.isObject()) {
         element.properties().forEach(entry -> keys.add(parseKey(entry.getKey(), entry.getValue())));
       } else {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "malformed sort format, within the sort array, an object, or an actual string are allowed");
       }
     }
     if (keys.size() > MAX_KEY_COUNT) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "[sort] can have at most " + MAX_KEY_COUNT + " keys, but had " + keys.size());
     }
     return keys;
@@ -75,7 +75,7 @@ public final class SortParser {
           case "_shard_doc" -> new SortKey.ShardDoc(descending);
           case "_geo_distance", "_geoDistance" -> parseGeoDistance(options, descending);
           case "_script" ->
-              throw WulanException.illegalArgument("sorting by [_script] is not supported");
+              throw WulanException.createIllegalArgument("sorting by [_script] is not supported");
           default ->
               new SortKey.Field(
                   name,
@@ -113,7 +113,7 @@ public final class SortParser {
   private static SortKey parseGeoDistance(JsonOptions options, boolean descending) {
     SortKey.Mode mode = parseMode(options, descending);
     if (mode == SortKey.Mode.SUM) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "sort_mode [sum] isn't supported for sorting by geo distance");
     }
     double metersPerUnit = Distances.getMetersPerUnit(options.getString("unit", "m"));
@@ -139,15 +139,15 @@ public final class SortParser {
   }
 
   private static SortKey.Point parseOrigin(JsonNode json, String validation) {
-    GeoPoint point = GeoPoint.parse(json);
+    GeoPoint point = GeoPoint.parsePoint(json);
     if (!point.isInRange()) {
       if (validation.equals("strict")) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "[_geo_distance] latitude must be within 90 degrees and longitude within 180, but the point was ["
                 + json
                 + "]");
       }
-      point = point.normalize();
+      point = point.normalizePoint();
     }
     return new SortKey.Point(point.lat(), point.lon());
   }

@@ -47,14 +47,14 @@ record TermsLookups(DocumentCoordinator coordinator) {
       return action;
     }
     if (lookups.size() > Query.MAX_CLAUSE_COUNT) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "a request can have at most "
               + Query.MAX_CLAUSE_COUNT
               + " terms lookups, but had "
               + lookups.size());
     }
     lookups.forEach(
-        lookup -> request.getAuthorizer().authorize(Access.READ, lookup.read().index()));
+        lookup -> request.getAuthorizer().authorizeRequest(Access.READ, lookup.read().index()));
     return callback ->
         coordinator.readDocuments(
             lookups.stream().map(Lookup::read).toList(),
@@ -65,10 +65,10 @@ record TermsLookups(DocumentCoordinator coordinator) {
                     fillValues(lookups, outcomes);
                     resolvedAction = preparer.get();
                   } catch (RuntimeException exception) {
-                    callback.onFailure(WulanException.from(exception));
+                    callback.onFailure(WulanException.convertException(exception));
                     return;
                   }
-                  resolvedAction.execute(callback);
+                  resolvedAction.executeAction(callback);
                 }));
   }
 
@@ -110,13 +110,13 @@ record TermsLookups(DocumentCoordinator coordinator) {
       if (outcome.document() != null) {
         Lookup lookup = lookups.get(i);
         SourcePaths.findValues(
-                Json.parse(requireNonNull(outcome.document().source())), lookup.path())
+                Json.parseJson(requireNonNull(outcome.document().source())), lookup.path())
             .stream()
             .filter(value -> !value.isNull())
             .forEach(lookup.values()::add);
         valueCount += lookup.values().size();
         if (valueCount > MAX_VALUE_COUNT) {
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "the terms lookups of a request can return at most " + MAX_VALUE_COUNT + " values");
         }
       }

@@ -31,16 +31,17 @@ public record CredentialRoutes(
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(30);
   private static final int MAX_BODY_BYTES = 4096;
 
-  public void register(RestRouter router) {
-    router.register("PUT", Access.ADMIN, this::prepareCreate, "/_security/credentials/{name}");
-    router.register("DELETE", Access.ADMIN, this::prepareDelete, "/_security/credentials/{name}");
-    router.register("GET", Access.ADMIN, _ -> this::listCredentials, "/_security/credentials");
+  public void registerRoutes(RestRouter router) {
+    router.registerRoute("PUT", Access.ADMIN, this::prepareCreate, "/_security/credentials/{name}");
+    router.registerRoute(
+        "DELETE", Access.ADMIN, this::prepareDelete, "/_security/credentials/{name}");
+    router.registerRoute("GET", Access.ADMIN, _ -> this::listCredentials, "/_security/credentials");
   }
 
   private RestHandler.Action prepareCreate(RestRequest request) {
     String name = parseName(request);
     if (request.getBody().length > MAX_BODY_BYTES) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "the grants of a credential take at most " + MAX_BODY_BYTES + " bytes");
     }
     String secret = Secrets.generateSecret();
@@ -91,7 +92,7 @@ public record CredentialRoutes(
       @Nullable Credential credential,
       JsonNode response,
       Callback<RestResponse> callback) {
-    masterClient.submit(
+    masterClient.submitRequest(
         new PutCredentialRequest(Ids.generateId(dataLoop.getRandom()), name, credential),
         MasterClient.Completion.ACKNOWLEDGED,
         TIMEOUT_NANOS,
@@ -101,7 +102,7 @@ public record CredentialRoutes(
   private static String parseName(RestRequest request) {
     String name = request.getRequiredString("name");
     if (!name.matches("[A-Za-z0-9_.@-]{1,64}") || name.equals(CredentialGuard.ADMIN_NAME)) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "a credential's name has 1 to 64 letters, digits or [_.@-] and is not [admin], but was ["
               + name
               + "]");
@@ -120,7 +121,7 @@ public record CredentialRoutes(
                   .valueStream()
                   .allMatch(
                       pattern -> pattern.isTextual() && pattern.asText().matches("[^,\\s]+"))) {
-            throw WulanException.parsing(
+            throw WulanException.createParsingError(
                 "["
                     + role
                     + "] must be read, write or admin, with an array of index patterns without commas or spaces");
@@ -133,7 +134,7 @@ public record CredentialRoutes(
                           pattern.asText())));
         });
     if (grants.isEmpty()) {
-      throw WulanException.validation(
+      throw WulanException.createValidationError(
           "a credential needs at least one index pattern under read, write or admin");
     }
     return grants;

@@ -29,12 +29,12 @@ record ShardMap(ClusterState state, Health health, byte[] json, List<Recovery> r
   record Recovery(CopyView view, NodeInfo target) {}
 
   /** Takes time proportional to the number of copies, so it must not run on an event loop. */
-  static ShardMap build(ClusterState state) {
+  static ShardMap buildMap(ClusterState state) {
     ObjectNode json = Json.createObject().put("version", state.version());
     ArrayNode nodeNames = json.putArray("nodes");
     Map<NodeId, Integer> nodeIndices = new HashMap<>();
     for (NodeInfo node : state.nodes().values()) {
-      nodeIndices.put(node.id(), nodeNames.size());
+      nodeIndices.put(node.getId(), nodeNames.size());
       nodeNames.add(node.name());
     }
     List<Recovery> recoveries = new ArrayList<>();
@@ -49,7 +49,7 @@ record ShardMap(ClusterState state, Health health, byte[] json, List<Recovery> r
         ArrayNode nodes = nodesByShard.addArray();
         for (CopyView view : CopyView.listCopies(state, index, number)) {
           states.append(view.state().name().charAt(0));
-          nodes.add(view.node() == null ? -1 : nodeIndices.getOrDefault(view.node().id(), -1));
+          nodes.add(view.node() == null ? -1 : nodeIndices.getOrDefault(view.node().getId(), -1));
           NodeInfo target =
               view.state() == CopyView.State.INITIALIZING ? view.node() : view.relocationTarget();
           if (target != null && recoveries.size() < MAX_RECOVERY_COUNT) {

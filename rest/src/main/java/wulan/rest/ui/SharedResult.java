@@ -34,7 +34,7 @@ final class SharedResult<T> {
     waitingCallbacks.add(callback);
     if (waitingCallbacks.size() == 1) {
       loader.accept(
-          Callback.of(
+          Callback.createCallback(
               newResult -> {
                 result = newResult;
                 resultNanos = scheduler.getNanos();

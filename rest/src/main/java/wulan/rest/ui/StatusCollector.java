@@ -79,8 +79,8 @@ final class StatusCollector {
       callback.onSuccess(latestShardMap);
       return;
     }
-    executor.submit(
-        () -> ShardMap.build(state),
+    executor.submitTask(
+        () -> ShardMap.buildMap(state),
         callback.onResult(
             map -> {
               latestShardMap = map;
@@ -105,7 +105,7 @@ final class StatusCollector {
     pollNodes(
         recoveries.stream()
             .map(ShardMap.Recovery::target)
-            .filter(node -> versions.containsKey(node.id()))
+            .filter(node -> versions.containsKey(node.getId()))
             .distinct()
             .toList(),
         new CopyStatsRequest(
@@ -121,7 +121,7 @@ final class StatusCollector {
                   context.masterReachable().getAsBoolean(),
                   versions,
                   copyStats);
-          executor.submit(() -> Json.toBytes(report.renderJson()), callback);
+          executor.submitTask(() -> Json.toBytes(report.renderJson()), callback);
         });
   }
 
@@ -144,14 +144,14 @@ final class StatusCollector {
       pendingOffsets.add(offset);
       context
           .getScheduler()
-          .schedule(
+          .scheduleTask(
               offset / POLL_BATCH_SIZE * POLL_BATCH_INTERVAL_NANOS,
               () ->
                   context.collectResponses(
                       batch,
                       request,
                       NODE_TIMEOUT_NANOS,
-                      Callback.of(addResponses, _ -> addResponses.accept(Map.of()))));
+                      Callback.createCallback(addResponses, _ -> addResponses.accept(Map.of()))));
     }
   }
 }

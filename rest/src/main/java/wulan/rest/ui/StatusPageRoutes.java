@@ -28,17 +28,17 @@ public final class StatusPageRoutes {
   private StatusPageRoutes() {}
 
   /** Registers the routes, and the handler by which other nodes read this node's state version. */
-  public static void register(RestRouter router, AdminContext context) {
+  public static void registerRoutes(RestRouter router, AdminContext context) {
     registerAsset(router, "/_ui", "index.html");
     ASSET_NAMES.forEach(name -> registerAsset(router, "/_ui/" + name, name));
     StatusCollector collector = new StatusCollector(context);
-    router.register("GET", Access.READ, _ -> collector::sendStatus, "/_ui/status");
-    router.register("GET", Access.READ, _ -> collector::sendShardMap, "/_ui/shards");
+    router.registerRoute("GET", Access.READ, _ -> collector::sendStatus, "/_ui/status");
+    router.registerRoute("GET", Access.READ, _ -> collector::sendShardMap, "/_ui/shards");
   }
 
   private static void registerAsset(RestRouter router, String path, String name) {
     RestResponse response = new RestResponse.RawBody(200, getContentType(name), readAsset(name));
-    router.register("GET", Access.READ, _ -> callback -> callback.onSuccess(response), path);
+    router.registerRoute("GET", Access.READ, _ -> callback -> callback.onSuccess(response), path);
   }
 
   private static String getContentType(String name) {

@@ -37,7 +37,7 @@ record StatusReport(
             .put("unassignedCount", health.unassignedCount());
     ArrayNode nodes = json.putArray("nodes");
     for (NodeInfo node : state.nodes().values()) {
-      StatusCollector.AppliedVersion applied = versions.get(node.id());
+      StatusCollector.AppliedVersion applied = versions.get(node.getId());
       nodes
           .addObject()
           .put("name", node.name())
@@ -65,7 +65,7 @@ record StatusReport(
   }
 
   private @Nullable CopyStats findStats(ShardMap.Recovery recovery) {
-    CopyStatsResponse response = copyStats.get(recovery.target().id());
+    CopyStatsResponse response = copyStats.get(recovery.target().getId());
     return response == null
         ? null
         : response.copies().stream()

@@ -12,9 +12,9 @@ import org.junit.jupiter.api.Timeout;
 import wulan.runtime.Json;
 
 class ResponseFormatTest {
-  private static String render(ResponseFormat format, JsonNode body) throws IOException {
+  private static String renderResponse(ResponseFormat format, JsonNode body) throws IOException {
     FullHttpResponse response =
-        format.render(RestResponse.ofJson(200, body), UnpooledByteBufAllocator.DEFAULT);
+        format.renderResponse(RestResponse.ofJson(200, body), UnpooledByteBufAllocator.DEFAULT);
     try {
       return response.content().toString(UTF_8);
     } finally {
@@ -26,8 +26,9 @@ class ResponseFormatTest {
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void treatsRepeatedDepthWildcardsAsOne() throws IOException {
     ResponseFormat format =
-        new ResponseFormat(false, FilterPath.parse("**.".repeat(5_000) + "price"));
-    assertThat(render(format, Json.parse("{\"a\":{\"b\":{\"price\":1,\"c\":2}},\"d\":3}")))
+        new ResponseFormat(false, FilterPath.parseFilter("**.".repeat(5_000) + "price"));
+    assertThat(
+            renderResponse(format, Json.parseJson("{\"a\":{\"b\":{\"price\":1,\"c\":2}},\"d\":3}")))
         .isEqualTo("{\"a\":{\"b\":{\"price\":1}}}");
   }
 
@@ -35,7 +36,7 @@ class ResponseFormatTest {
   void printsLongStringOfStoredDocumentPretty() throws IOException {
     String text = "x".repeat(21_000_000);
     assertThat(
-            render(new ResponseFormat(true, null), Json.createObject().put("a", text))
+            renderResponse(new ResponseFormat(true, null), Json.createObject().put("a", text))
                 .contains(text))
         .isTrue();
   }

@@ -60,7 +60,7 @@ public final class BinaryWriter {
   }
 
   /** Discards everything after the first {@code newSize} bytes. */
-  public void truncate(int newSize) {
+  public void truncateBuffer(int newSize) {
     size = Math.min(size, newSize);
   }
 

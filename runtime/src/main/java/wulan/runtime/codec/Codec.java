@@ -5,22 +5,22 @@ import java.util.function.Function;
 
 /** Converts values to and from bytes. Implementations are stateless and thread-safe. */
 public interface Codec<T> {
-  void write(BinaryWriter writer, T value);
+  void writeValue(BinaryWriter writer, T value);
 
   /** Reads one value; malformed input throws a {@link RuntimeException}. */
-  T read(BinaryReader reader);
+  T readValue(BinaryReader reader);
 
-  default byte[] encode(T value) {
+  default byte[] encodeValue(T value) {
     BinaryWriter writer = new BinaryWriter();
-    write(writer, value);
+    writeValue(writer, value);
     return writer.toByteArray();
   }
 
-  default T decode(byte[] bytes) {
-    return read(new BinaryReader(bytes));
+  default T decodeValue(byte[] bytes) {
+    return readValue(new BinaryReader(bytes));
   }
 
-  static <T> Codec<T> of(
+  static <T> Codec<T> createCodec(
       BiConsumer<BinaryWriter, T> writeFunction, Function<BinaryReader, T> readFunction) {
     return new FunctionCodec<>(writeFunction, readFunction);
   }
@@ -30,12 +30,12 @@ public interface Codec<T> {
       BiConsumer<BinaryWriter, T> writeFunction, Function<BinaryReader, T> readFunction)
       implements Codec<T> {
     @Override
-    public void write(BinaryWriter writer, T value) {
+    public void writeValue(BinaryWriter writer, T value) {
       writeFunction.accept(writer, value);
     }
 
     @Override
-    public T read(BinaryReader reader) {
+    public T readValue(BinaryReader reader) {
       return readFunction.apply(reader);
     }
   }

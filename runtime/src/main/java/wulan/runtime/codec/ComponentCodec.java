@@ -28,7 +28,7 @@ final class ComponentCodec implements Codec<Object> {
   }
 
   @Override
-  public void write(BinaryWriter writer, Object value) {
+  public void writeValue(BinaryWriter writer, Object value) {
     try {
       getHandles().write.invokeExact(writer, value);
     } catch (Throwable exception) {
@@ -37,7 +37,7 @@ final class ComponentCodec implements Codec<Object> {
   }
 
   @Override
-  public Object read(BinaryReader reader) {
+  public Object readValue(BinaryReader reader) {
     reader.enterNestedValue();
     try {
       return (Object) getHandles().read.invokeExact(reader);
@@ -72,7 +72,7 @@ final class ComponentCodec implements Codec<Object> {
               : MethodHandles.lookup()
                   .findVirtual(
                       Codec.class,
-                      "write",
+                      "writeValue",
                       methodType(void.class, BinaryWriter.class, Object.class))
                   .bindTo(RecordCodec.ofDeclaredType(component.getAnnotatedType()));
       MethodHandle writeComponent =
@@ -103,7 +103,8 @@ final class ComponentCodec implements Codec<Object> {
                       componentType == int.class ? "readInt" : "readLong",
                       methodType(componentType))
               : MethodHandles.lookup()
-                  .findVirtual(Codec.class, "read", methodType(Object.class, BinaryReader.class))
+                  .findVirtual(
+                      Codec.class, "readValue", methodType(Object.class, BinaryReader.class))
                   .bindTo(RecordCodec.ofDeclaredType(components[i].getAnnotatedType()));
       readComponents[i] = readValue.asType(methodType(componentType, BinaryReader.class));
     }

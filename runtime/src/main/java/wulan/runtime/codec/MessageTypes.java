@@ -23,7 +23,7 @@ public final class MessageTypes {
           List<Class<?>> concreteTypes = RecordCodec.listConcreteTypes(type);
           for (Class<?> concreteType : concreteTypes) {
             Class<?> previous = TYPES_BY_ID.put(computeTypeId(concreteType), concreteType);
-            Invariants.check(
+            Invariants.checkInvariant(
                 previous == null || previous == concreteType,
                 "%s and %s have the same type ID; rename one",
                 previous,
@@ -38,10 +38,10 @@ public final class MessageTypes {
 
   /** Encodes any message as its 4-byte type ID and its components. */
   public static final Codec<Message> CODEC =
-      Codec.of(
+      Codec.createCodec(
           (writer, message) -> {
             writer.writeFixedInt(computeTypeId(message.getClass()));
-            RecordCodec.ofAnyClass(message.getClass()).write(writer, message);
+            RecordCodec.ofAnyClass(message.getClass()).writeValue(writer, message);
           },
           reader -> {
             int typeId = reader.readFixedInt();
@@ -49,7 +49,7 @@ public final class MessageTypes {
             if (type == null) {
               throw new UnregisteredTypeException(typeId);
             }
-            return (Message) RecordCodec.ofAnyClass(type).read(reader);
+            return (Message) RecordCodec.ofAnyClass(type).readValue(reader);
           });
 
   /** A message, or one nested in it, has a type that this process has not registered. */
@@ -71,7 +71,7 @@ public final class MessageTypes {
   }
 
   /** Registers {@code type}, or a sealed type's leaves, with their response types; returns them. */
-  public static List<Class<?>> register(Class<?> type) {
+  public static List<Class<?>> registerTypes(Class<?> type) {
     return REGISTRATIONS.get(type);
   }
 
@@ -80,7 +80,7 @@ public final class MessageTypes {
       if (supertype instanceof ParameterizedType parameterized) {
         if (parameterized.getActualTypeArguments()[0] instanceof Class<?> argument
             && Message.class.isAssignableFrom(argument)) {
-          register(argument);
+          registerTypes(argument);
         }
         registerResponseTypes((Class<?>) parameterized.getRawType());
       } else {

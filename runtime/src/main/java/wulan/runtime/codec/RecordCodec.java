@@ -48,7 +48,7 @@ public final class RecordCodec {
   private RecordCodec() {}
 
   @SuppressWarnings("unchecked")
-  public static <T> Codec<T> of(Class<T> type) {
+  public static <T> Codec<T> getCodec(Class<T> type) {
     return (Codec<T>) CODECS.get(type);
   }
 
@@ -79,7 +79,7 @@ public final class RecordCodec {
   private static Codec<?> createNonNullCodec(AnnotatedType declaredType) {
     Type type = declaredType.getType();
     if (type instanceof Class<?> plainClass) {
-      return of(plainClass);
+      return getCodec(plainClass);
     }
     if (!(type instanceof ParameterizedType parameterizedType)) {
       throw new IllegalArgumentException("no codec for type " + type);
@@ -101,7 +101,7 @@ public final class RecordCodec {
       return ValueCodecs.createMap(
           ofDeclaredType(arguments[0]), ofDeclaredType(arguments[1]), TreeMap::new);
     }
-    return of(rawType);
+    return getCodec(rawType);
   }
 
   private static Codec<?> createCodec(Class<?> type) {
@@ -113,7 +113,7 @@ public final class RecordCodec {
       return codec;
     } else if (type.isEnum()) {
       Object[] constants = type.getEnumConstants();
-      return Codec.of(
+      return Codec.createCodec(
           (writer, value) -> writer.writeLong(((Enum<?>) value).ordinal()),
           reader -> constants[reader.readInt()]);
     } else if (type.isRecord()) {
@@ -148,22 +148,24 @@ public final class RecordCodec {
       short tag = (short) subtype.getSimpleName().hashCode();
       Subtype entry = new Subtype(subtype, tag, ofAnyClass(subtype));
       Subtype collision = subtypesByTag.put(tag, entry);
-      Invariants.check(
+      Invariants.checkInvariant(
           collision == null, "%s and %s have the same tag; rename one", subtype, collision);
       subtypesByClass.put(subtype, entry);
     }
-    return Codec.of(
+    return Codec.createCodec(
         (writer, value) -> {
           Class<?> subtype =
               value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
           Subtype entry = requireNonNull(subtypesByClass.get(subtype));
           writer.writeByte(entry.tag >> 8);
           writer.writeByte(entry.tag);
-          entry.codec.write(writer, value);
+          entry.codec.writeValue(writer, value);
         },
         reader -> {
           short tag = (short) ((reader.readByte() << 8) | (reader.readByte() & 0xFF));
-          return requireNonNull(subtypesByTag.get(tag), "unknown subtype tag").codec.read(reader);
+          return requireNonNull(subtypesByTag.get(tag), "unknown subtype tag")
+              .codec
+              .readValue(reader);
         });
   }
 }

@@ -30,20 +30,20 @@ final class ValueCodecs {
   private static final Map<Class<?>, Codec<?>> BUILT_INS = new HashMap<>();
 
   static {
-    define(
+    defineCodec(
         Boolean.class,
         (writer, value) -> writer.writeByte(value ? 1 : 0),
         reader -> reader.readByte() != 0);
-    define(
+    defineCodec(
         Integer.class,
         (writer, value) -> writer.writeLong(value.longValue()),
         BinaryReader::readInt);
-    define(Long.class, BinaryWriter::writeLong, BinaryReader::readLong);
-    define(Float.class, ValueCodecs::writeFloat, ValueCodecs::readFloat);
-    define(Double.class, ValueCodecs::writeDouble, ValueCodecs::readDouble);
-    define(String.class, BinaryWriter::writeString, BinaryReader::readString);
-    define(byte[].class, BinaryWriter::writeBytes, BinaryReader::readBytes);
-    define(
+    defineCodec(Long.class, BinaryWriter::writeLong, BinaryReader::readLong);
+    defineCodec(Float.class, ValueCodecs::writeFloat, ValueCodecs::readFloat);
+    defineCodec(Double.class, ValueCodecs::writeDouble, ValueCodecs::readDouble);
+    defineCodec(String.class, BinaryWriter::writeString, BinaryReader::readString);
+    defineCodec(byte[].class, BinaryWriter::writeBytes, BinaryReader::readBytes);
+    defineCodec(
         int[].class,
         (writer, values) -> {
           writer.writeLong(values.length);
@@ -56,7 +56,7 @@ final class ValueCodecs {
           Arrays.setAll(values, _ -> reader.readInt());
           return values;
         });
-    define(
+    defineCodec(
         long[].class,
         (writer, values) -> {
           writer.writeLong(values.length);
@@ -69,7 +69,7 @@ final class ValueCodecs {
           Arrays.setAll(values, _ -> reader.readLong());
           return values;
         });
-    define(
+    defineCodec(
         float[].class,
         (writer, values) -> {
           writer.writeLong(values.length);
@@ -84,7 +84,7 @@ final class ValueCodecs {
           }
           return values;
         });
-    define(
+    defineCodec(
         double[].class,
         (writer, values) -> {
           writer.writeLong(values.length);
@@ -97,7 +97,7 @@ final class ValueCodecs {
           Arrays.setAll(values, _ -> readDouble(reader));
           return values;
         });
-    define(
+    defineCodec(
         Object.class,
         (writer, value) -> {
           int tag = DYNAMIC_TYPES.indexOf(value.getClass());
@@ -106,18 +106,18 @@ final class ValueCodecs {
                 "an Object component cannot hold a " + value.getClass().getName());
           }
           writer.writeByte(tag);
-          RecordCodec.ofAnyClass(value.getClass()).write(writer, value);
+          RecordCodec.ofAnyClass(value.getClass()).writeValue(writer, value);
         },
-        reader -> RecordCodec.ofAnyClass(DYNAMIC_TYPES.get(reader.readByte())).read(reader));
+        reader -> RecordCodec.ofAnyClass(DYNAMIC_TYPES.get(reader.readByte())).readValue(reader));
   }
 
   private ValueCodecs() {}
 
   static @Nullable Codec<?> findBuiltIn(Class<?> type) {
     if (JsonNode.class.isAssignableFrom(type)) {
-      return Codec.<JsonNode>of(
+      return Codec.<JsonNode>createCodec(
           (writer, node) -> writer.writeBytes(Json.toBytes(node)),
-          reader -> Json.parse(reader.readBytes()));
+          reader -> Json.parseJson(reader.readBytes()));
     }
     return BUILT_INS.get(MethodType.methodType(type).wrap().returnType());
   }
@@ -125,30 +125,30 @@ final class ValueCodecs {
   // The codec of a @Nullable component is the one place where a codec returns null.
   @SuppressWarnings("NullAway")
   static Codec<Object> createNullable(Codec<Object> codec) {
-    return Codec.of(
+    return Codec.createCodec(
         (writer, value) -> {
           writer.writeByte(value == null ? 0 : 1);
           if (value != null) {
-            codec.write(writer, value);
+            codec.writeValue(writer, value);
           }
         },
-        reader -> reader.readByte() == 0 ? null : codec.read(reader));
+        reader -> reader.readByte() == 0 ? null : codec.readValue(reader));
   }
 
   static Codec<Collection<Object>> createCollection(
       Codec<Object> elementCodec, IntFunction<Collection<Object>> factory) {
-    return Codec.of(
+    return Codec.createCodec(
         (writer, elements) -> {
           writer.writeLong(elements.size());
           for (Object element : elements) {
-            elementCodec.write(writer, element);
+            elementCodec.writeValue(writer, element);
           }
         },
         reader -> {
           int size = reader.readLength();
           Collection<Object> elements = factory.apply(size);
           for (int i = 0; i < size; i++) {
-            elements.add(elementCodec.read(reader));
+            elements.add(elementCodec.readValue(reader));
           }
           return elements;
         });
@@ -156,29 +156,29 @@ final class ValueCodecs {
 
   static Codec<Map<Object, Object>> createMap(
       Codec<Object> keyCodec, Codec<Object> valueCodec, Supplier<Map<Object, Object>> factory) {
-    return Codec.of(
+    return Codec.createCodec(
         (writer, map) -> {
           writer.writeLong(map.size());
           map.forEach(
               (key, value) -> {
-                keyCodec.write(writer, key);
-                valueCodec.write(writer, value);
+                keyCodec.writeValue(writer, key);
+                valueCodec.writeValue(writer, value);
               });
         },
         reader -> {
           Map<Object, Object> map = factory.get();
           for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            map.put(keyCodec.read(reader), valueCodec.read(reader));
+            map.put(keyCodec.readValue(reader), valueCodec.readValue(reader));
           }
           return map;
         });
   }
 
-  private static <T> void define(
+  private static <T> void defineCodec(
       Class<T> type,
       BiConsumer<BinaryWriter, T> writeFunction,
       Function<BinaryReader, T> readFunction) {
-    BUILT_INS.put(type, Codec.of(writeFunction, readFunction));
+    BUILT_INS.put(type, Codec.createCodec(writeFunction, readFunction));
   }
 
   private static void writeFloat(BinaryWriter writer, float value) {

@@ -22,7 +22,7 @@ class RecordCodecTest {
   record Branch(List<Tree> children, Map<String, @Nullable Object> values, TimeUnit unit)
       implements Tree {}
 
-  private static final Codec<Tree> TREES = RecordCodec.of(Tree.class);
+  private static final Codec<Tree> TREES = RecordCodec.getCodec(Tree.class);
 
   @Property
   void decodesWhatItEncoded(@ForAll long number, @ForAll String text, @ForAll double fraction) {
@@ -34,31 +34,31 @@ class RecordCodecTest {
             List.of(new Leaf(number, text, null), new Branch(List.of(), Map.of(), TimeUnit.DAYS)),
             values,
             TimeUnit.SECONDS);
-    assertThat(TREES.decode(TREES.encode(tree))).isEqualTo(tree);
+    assertThat(TREES.decodeValue(TREES.encodeValue(tree))).isEqualTo(tree);
   }
 
   @Test
   void keepsItsByteLayout() {
-    assertThat(HexFormat.of().formatHex(TREES.encode(new Leaf(-65, "é", new byte[] {7}))))
+    assertThat(HexFormat.of().formatHex(TREES.encodeValue(new Leaf(-65, "é", new byte[] {7}))))
         .isEqualTo("137e" + "8101" + "0104c3a9" + "010207");
   }
 
   @Test
   void refusesEveryTruncation() {
     byte[] encoded =
-        TREES.encode(
+        TREES.encodeValue(
             new Branch(
                 List.of(new Leaf(1L << 40, "abc", new byte[3])), Map.of("a", 1.5f), TimeUnit.DAYS));
     for (int length = 0; length < encoded.length; length++) {
       byte[] truncated = Arrays.copyOf(encoded, length);
-      assertThatThrownBy(() -> TREES.decode(truncated)).isInstanceOf(RuntimeException.class);
+      assertThatThrownBy(() -> TREES.decodeValue(truncated)).isInstanceOf(RuntimeException.class);
     }
   }
 
   @Test
   void refusesLengthBeyondInputBeforeAllocating() {
-    byte[] hugeLength = RecordCodec.of(Integer.class).encode(Integer.MAX_VALUE);
-    assertThatThrownBy(() -> RecordCodec.of(long[].class).decode(hugeLength))
+    byte[] hugeLength = RecordCodec.getCodec(Integer.class).encodeValue(Integer.MAX_VALUE);
+    assertThatThrownBy(() -> RecordCodec.getCodec(long[].class).decodeValue(hugeLength))
         .isInstanceOf(IndexOutOfBoundsException.class);
   }
 }

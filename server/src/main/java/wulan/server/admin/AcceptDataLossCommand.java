@@ -41,7 +41,7 @@ final class AcceptDataLossCommand implements Callable<Integer> {
         .put("shard", shard)
         .put("node", node)
         .put("accept_data_loss", true);
-    client.send("POST", "/_cluster/reroute", body);
+    client.sendRequest("POST", "/_cluster/reroute", body);
     System.out.println(
         "The primary of shard " + shard + " of " + index + " starts on " + node + ".");
     return 0;

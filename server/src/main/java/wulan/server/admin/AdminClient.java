@@ -32,7 +32,7 @@ final class AdminClient {
 
   private @Nullable NodeClient client;
 
-  JsonNode send(String method, String path, @Nullable JsonNode body)
+  JsonNode sendRequest(String method, String path, @Nullable JsonNode body)
       throws IOException, InterruptedException {
     if (!url.matches("https?://.+")) {
       throw new IllegalArgumentException(
@@ -42,7 +42,7 @@ final class AdminClient {
       client = new NodeClient(caCertificate);
     }
     NodeClient.Response response =
-        client.send(method, url.replaceAll("/+$", "") + path, body, TIMEOUT);
+        client.sendRequest(method, url.replaceAll("/+$", "") + path, body, TIMEOUT);
     if (response.status() >= 300) {
       throw new IOException(
           "status "

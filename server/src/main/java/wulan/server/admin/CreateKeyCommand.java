@@ -51,7 +51,7 @@ final class CreateKeyCommand implements Callable<Integer> {
             Map.of("read", readPatterns, "write", writePatterns, "admin", adminPatterns));
     System.out.println(
         client
-            .send("PUT", "/_security/credentials/" + AdminClient.encodeSegment(name), grants)
+            .sendRequest("PUT", "/_security/credentials/" + AdminClient.encodeSegment(name), grants)
             .toPrettyString());
     return 0;
   }

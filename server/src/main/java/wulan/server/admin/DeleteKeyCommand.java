@@ -18,7 +18,7 @@ final class DeleteKeyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    client.send("DELETE", "/_security/credentials/" + AdminClient.encodeSegment(name), null);
+    client.sendRequest("DELETE", "/_security/credentials/" + AdminClient.encodeSegment(name), null);
     return 0;
   }
 }

@@ -53,7 +53,7 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   private void updateExcludedNames() throws IOException, InterruptedException {
-    JsonNode settings = client.send("GET", "/_cluster/settings?flat_settings=true", null);
+    JsonNode settings = client.sendRequest("GET", "/_cluster/settings?flat_settings=true", null);
     // A transient value hides the persistent one.
     String scope = settings.path("transient").has(EXCLUDE_SETTING) ? "transient" : "persistent";
     JsonNode current = settings.path(scope).path(EXCLUDE_SETTING);
@@ -68,13 +68,13 @@ final class DrainCommand implements Callable<Integer> {
     }
     ObjectNode update = Json.createObject();
     update.putObject(scope).put(EXCLUDE_SETTING, names.isEmpty() ? null : String.join(",", names));
-    client.send("PUT", "/_cluster/settings", update);
+    client.sendRequest("PUT", "/_cluster/settings", update);
   }
 
   /** A relocating copy's node column starts with its source's name, followed by {@code ->}. */
   private long countRows(String path, String column) throws IOException, InterruptedException {
     return client
-        .send("GET", path, null)
+        .sendRequest("GET", path, null)
         .valueStream()
         .filter(row -> row.path(column).asText().split(" -> ")[0].equals(nodeName))
         .count();

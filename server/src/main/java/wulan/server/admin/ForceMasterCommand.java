@@ -37,7 +37,7 @@ final class ForceMasterCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--data-dir must be the data directory of a master, but was " + path);
     }
-    try (DataDirectory directory = DataDirectory.open(path)) {
+    try (DataDirectory directory = DataDirectory.openDirectory(path)) {
       long version =
           UnsafeRecovery.forceSoleVoter(directory.disk(), directory.bootRecord().nodeId());
       System.out.println(

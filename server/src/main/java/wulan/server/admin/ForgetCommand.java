@@ -19,7 +19,7 @@ final class ForgetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    client.send("DELETE", "/_nodes/" + AdminClient.encodeSegment(node), null);
+    client.sendRequest("DELETE", "/_nodes/" + AdminClient.encodeSegment(node), null);
     System.out.println("Removed " + node + " from the cluster.");
     return 0;
   }

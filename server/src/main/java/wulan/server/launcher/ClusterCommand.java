@@ -30,7 +30,7 @@ public final class ClusterCommand {
           "Kills the nodes. Acknowledged writes are already durable, and their data stays.")
   void stopCluster(@Option(names = "--dir", required = true, paramLabel = "DIR") Path directory)
       throws IOException {
-    Manifest.read(directory).killAll();
+    Manifest.readManifest(directory).killAll();
   }
 
   @Command(
@@ -40,7 +40,7 @@ public final class ClusterCommand {
       throws IOException, InterruptedException {
     Optional<JsonNode> health = Optional.empty();
     int exitStatus = 0;
-    for (NodeProcess node : Manifest.read(directory).nodes()) {
+    for (NodeProcess node : Manifest.readManifest(directory).nodes()) {
       Optional<ProcessHandle> process = node.findProcess();
       System.out.printf(
           "%-16s %-12s %-26s %s%n",

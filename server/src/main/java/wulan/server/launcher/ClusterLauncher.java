@@ -20,19 +20,19 @@ public final class ClusterLauncher {
   /** Starts the nodes and writes the manifest. If one fails to join, all are killed. */
   public static Manifest startCluster(ClusterOptions options)
       throws IOException, InterruptedException {
-    Manifest manifest = Manifest.plan(options);
+    Manifest manifest = Manifest.planCluster(options);
     if (Files.exists(Manifest.getPath(options.directory))
-        && Manifest.read(options.directory).nodes().stream()
+        && Manifest.readManifest(options.directory).nodes().stream()
             .anyMatch(node -> node.findProcess().isPresent())) {
       throw new IOException(
           "a cluster is already running in " + options.directory + "; stop it first");
     }
     Files.createDirectories(options.directory);
-    manifest.write(options.directory);
+    manifest.writeManifest(options.directory);
     Map<NodeProcess, Process> processes = new LinkedHashMap<>();
     try {
       for (NodeProcess node : manifest.nodes()) {
-        processes.put(node, node.start());
+        processes.put(node, node.startProcess());
       }
       if (!options.noWait) {
         awaitJoins(processes);

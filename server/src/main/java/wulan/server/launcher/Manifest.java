@@ -23,12 +23,12 @@ public record Manifest(List<NodeProcess> nodes) {
     return directory.resolve(FILE_NAME);
   }
 
-  public static Manifest read(Path directory) throws IOException {
+  public static Manifest readManifest(Path directory) throws IOException {
     return MAPPER.readValue(Files.readAllBytes(getPath(directory)), Manifest.class);
   }
 
   /** Replaces the file atomically, so that power loss leaves the old or the new content. */
-  public void write(Path directory) throws IOException {
+  public void writeManifest(Path directory) throws IOException {
     Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
     Files.write(
         temporaryPath,
@@ -40,7 +40,7 @@ public record Manifest(List<NodeProcess> nodes) {
   }
 
   /** Lays out the nodes that {@code options} describe, without starting them. */
-  public static Manifest plan(ClusterOptions options) {
+  public static Manifest planCluster(ClusterOptions options) {
     int nodeCount = options.masterCount + options.dataNodeCount;
     if (options.masterCount < 0
         || options.dataNodeCount < 0

@@ -43,7 +43,7 @@ public final class NodeClient {
     this.credential = credential;
   }
 
-  public Response send(String method, String url, @Nullable JsonNode body, Duration timeout)
+  public Response sendRequest(String method, String url, @Nullable JsonNode body, Duration timeout)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url))
@@ -62,7 +62,7 @@ public final class NodeClient {
     try {
       HttpResponse<byte[]> response =
           client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-      return new Response(response.statusCode(), Json.parse(response.body()));
+      return new Response(response.statusCode(), Json.parseJson(response.body()));
     } catch (IOException | WulanException exception) {
       throw new IOException(
           method + " " + url + " failed: " + describeFailure(exception), exception);
@@ -85,7 +85,8 @@ public final class NodeClient {
     Response response;
     try {
       response =
-          send("GET", node.http() + "/_cluster/health?timeout=1s", null, Duration.ofSeconds(2));
+          sendRequest(
+              "GET", node.http() + "/_cluster/health?timeout=1s", null, Duration.ofSeconds(2));
     } catch (IOException _) {
       return Optional.empty();
     }

@@ -29,7 +29,7 @@ public record NodeProcess(
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(10);
 
   /** Starts the process, appending its output to the log file. */
-  public Process start() throws IOException {
+  public Process startProcess() throws IOException {
     Path log = Path.of(logFile);
     Files.createDirectories(requireNonNull(log.getParent()));
     Process process =
@@ -63,7 +63,7 @@ public record NodeProcess(
   }
 
   /** Sends SIGKILL and waits for the exit. */
-  public void kill() {
+  public void killProcess() {
     findProcess().ifPresent(ProcessHandle::destroyForcibly);
     awaitExit();
   }

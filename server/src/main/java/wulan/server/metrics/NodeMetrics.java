@@ -193,7 +193,7 @@ public final class NodeMetrics implements RequestObserver {
   }
 
   public void registerRoute(RestRouter router) {
-    router.register(
+    router.registerRoute(
         "GET",
         Access.READ,
         _ ->

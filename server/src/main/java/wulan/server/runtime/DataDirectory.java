@@ -14,8 +14,8 @@ import wulan.runtime.BootRecord;
 public record DataDirectory(FileDisk disk, BootRecord bootRecord, FileChannel lockChannel)
     implements Closeable {
   /** Locks the directory, creating it if absent, checks its format version and counts this boot. */
-  public static DataDirectory open(Path path) throws IOException {
-    FileDisk disk = FileDisk.create(path);
+  public static DataDirectory openDirectory(Path path) throws IOException {
+    FileDisk disk = FileDisk.createDisk(path);
     FileChannel lockChannel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {

@@ -17,11 +17,11 @@ import wulan.runtime.DiskFile;
 /** A directory of the real file system. */
 public record FileDisk(Path directory) implements Disk {
   /** Durably creates {@code directory} and its missing ancestors. */
-  public static FileDisk create(Path directory) throws IOException {
+  public static FileDisk createDisk(Path directory) throws IOException {
     Path absolute = directory.toAbsolutePath().normalize();
     Path parent = absolute.getParent();
     if (parent != null && !Files.isDirectory(absolute)) {
-      FileDisk parentDisk = create(parent);
+      FileDisk parentDisk = createDisk(parent);
       Files.createDirectories(absolute);
       parentDisk.syncDirectory();
     }
@@ -90,7 +90,7 @@ public record FileDisk(Path directory) implements Disk {
     }
 
     @Override
-    public byte[] read(long position, int length) throws IOException {
+    public byte[] readBytes(long position, int length) throws IOException {
       byte[] bytes = new byte[length];
       for (int offset = 0; offset < length; ) {
         int count =
@@ -107,7 +107,7 @@ public record FileDisk(Path directory) implements Disk {
     }
 
     @Override
-    public void write(long position, ByteBuffer source) throws IOException {
+    public void writeBytes(long position, ByteBuffer source) throws IOException {
       for (long offset = position; source.hasRemaining(); ) {
         int count =
             channel.write(
@@ -119,13 +119,13 @@ public record FileDisk(Path directory) implements Disk {
     }
 
     @Override
-    public void truncate(long size) throws IOException {
+    public void truncateFile(long size) throws IOException {
       channel.truncate(size);
     }
 
     /** This is fdatasync, which also covers the file's size. */
     @Override
-    public void sync() throws IOException {
+    public void syncFile() throws IOException {
       channel.force(false);
     }
 

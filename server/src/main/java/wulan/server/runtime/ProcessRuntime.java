@@ -117,14 +117,14 @@ public final class ProcessRuntime implements NodeRuntime {
     Executor executor = getPool(pool);
     return new BlockingExecutor() {
       @Override
-      public <T> void submit(Task<T> task, Callback<T> callback) {
-        executor.execute(() -> callbackLoop.execute(runTask(task, callback)));
+      public <T> void submitTask(Task<T> task, Callback<T> callback) {
+        executor.execute(() -> callbackLoop.executeTask(runTask(task, callback)));
       }
     };
   }
 
   @Override
-  public void halt(String reason) {
+  public void haltNode(String reason) {
     LOG.error("stopping this node: {}", reason);
     haltAction.run();
   }
@@ -147,19 +147,19 @@ public final class ProcessRuntime implements NodeRuntime {
 
   private <T> Runnable runTask(BlockingExecutor.Task<T> task, Callback<T> callback) {
     try {
-      T result = task.run();
+      T result = task.runTask();
       return () -> callback.onSuccess(result);
     } catch (IOException | RuntimeException | StackOverflowError exception) {
       if (!(exception instanceof WulanException || exception instanceof IOException)) {
         LOG.error("a task failed unexpectedly", exception);
       }
-      return () -> callback.onFailure(WulanException.from(exception));
+      return () -> callback.onFailure(WulanException.convertException(exception));
     }
   }
 
   private LoopScheduler createScheduler(String name, SecureRandom random) {
     LoopScheduler scheduler = new LoopScheduler(name, random.nextLong(), this::handleDefect);
-    scheduler.execute(started::join);
+    scheduler.executeTask(started::join);
     return scheduler;
   }
 
@@ -187,6 +187,6 @@ public final class ProcessRuntime implements NodeRuntime {
 
   private void handleDefect(Throwable defect) {
     LOG.error("uncaught exception", defect);
-    halt(defect.toString());
+    haltNode(defect.toString());
   }
 }

@@ -54,14 +54,14 @@ class ExactTermsAndLimitsTest {
   @Test
   void returnsTheTrueTopTermsOfAnEvenDistribution() {
     checkTopTags(
-        search("{'aggs': {'tags': {'terms': {'field': 'tags'}}}}").at("/aggregations/tags"),
+        sendSearch("{'aggs': {'tags': {'terms': {'field': 'tags'}}}}").at("/aggregations/tags"),
         DOCUMENTS);
   }
 
   @Test
   void returnsTheTrueTopTermsUnderEachParentBucket() {
     JsonNode cities =
-        search(
+        sendSearch(
                 "{'aggs': {'cities': {'terms': {'field': 'city'}, 'aggs': {'tags': {'terms': {'field': 'tags'}}}}}}")
             .at("/aggregations/cities/buckets");
     assertThat(cities).hasSize(3);
@@ -83,7 +83,7 @@ class ExactTermsAndLimitsTest {
                     document -> document.get("tags").asText(),
                     Collectors.summingLong(document -> document.get("price").asLong())));
     JsonNode response =
-        search(
+        sendSearch(
             "{'aggs': {'tags': {'terms': {'field': 'tags', 'order': {'total': 'desc'}}, 'aggs': {'total': {'sum': {'field': 'price'}}}}}}");
     assertThat(response.at("/aggregations/tags/buckets").findValuesAsText("key"))
         .isEqualTo(listTopKeys(sums));
@@ -92,7 +92,7 @@ class ExactTermsAndLimitsTest {
   @Test
   void estimatesAHighCardinalityWithinThreePercent() {
     long count =
-        search("{'aggs': {'ids': {'cardinality': {'field': 'id'}}}}")
+        sendSearch("{'aggs': {'ids': {'cardinality': {'field': 'id'}}}}")
             .at("/aggregations/ids/value")
             .asLong();
     assertThat(count).isBetween(DOCUMENT_COUNT * 97L / 100, DOCUMENT_COUNT * 103L / 100);
@@ -177,12 +177,12 @@ class ExactTermsAndLimitsTest {
   }
 
   private static void checkRefusal(String body, String expectedReason) {
-    JsonNode response = search(body);
+    JsonNode response = sendSearch(body);
     assertThat(response.path("status").asInt()).as("%s", response).isBetween(400, 429);
     assertThat(response.get("error").toString()).contains(expectedReason);
   }
 
-  private static JsonNode search(String body) {
-    return server.send("POST", "/" + INDEX + "/_search?size=0", body.replace('\'', '"'));
+  private static JsonNode sendSearch(String body) {
+    return server.sendRequest("POST", "/" + INDEX + "/_search?size=0", body.replace('\'', '"'));
   }
 }

@@ -101,7 +101,7 @@ class FeatureTimingTest {
       for (int i = 0; i < servers.size(); i++) {
         long startNanos = System.nanoTime();
         JsonNode response =
-            servers.get(i).send("POST", "/" + index + "/_search?request_cache=false", body);
+            servers.get(i).sendRequest("POST", "/" + index + "/_search?request_cache=false", body);
         nanos[i][round] = System.nanoTime() - startNanos;
         totals.add(response.required("hits").at("/total/value").asText());
       }

@@ -53,10 +53,10 @@ final class JsonComparison {
             : expected.equals(actual);
     return isEqual
         ? null
-        : path + ": expected " + abbreviate(expected) + ", but was " + abbreviate(actual);
+        : path + ": expected " + abbreviateValue(expected) + ", but was " + abbreviateValue(actual);
   }
 
-  private static String abbreviate(JsonNode value) {
+  private static String abbreviateValue(JsonNode value) {
     String text = value.isMissingNode() ? "nothing" : value.toString();
     return text.substring(0, Math.min(text.length(), 200));
   }

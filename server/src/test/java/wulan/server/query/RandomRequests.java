@@ -67,17 +67,17 @@ final class RandomRequests {
         Object value =
             switch (field) {
               case "title" -> createText(6);
-              case "body" -> String.join(". ", repeat(6, () -> "Ada " + createText(14)));
-              case "note" -> repeat(2, () -> createText(4));
-              case "tags", "sizes" -> repeat(3, () -> createValue(field));
+              case "body" -> String.join(". ", generateList(6, () -> "Ada " + createText(14)));
+              case "note" -> generateList(2, () -> createText(4));
+              case "tags", "sizes" -> generateList(3, () -> createValue(field));
               case "location" -> createPoint();
               case "parts" ->
-                  repeat(
+                  generateList(
                       3,
                       () ->
                           createObject(
                               "name",
-                              pick(CITIES),
+                              pickChoice(CITIES),
                               "text",
                               createText(3),
                               "count",
@@ -108,7 +108,7 @@ final class RandomRequests {
         "size",
         0,
         "query",
-        maybe(createObject("match", createObject("body", createText(1)))),
+        pickOrNull(createObject("match", createObject("body", createText(1)))),
         "aggs",
         createAggregations(2));
   }
@@ -117,17 +117,17 @@ final class RandomRequests {
     ObjectNode options =
         createObject(
             "fragment_size",
-            maybe(pick(0, 10, 30, 60)),
+            pickOrNull(pickChoice(0, 10, 30, 60)),
             "number_of_fragments",
-            maybe(pick(0, 1, 2)),
+            pickOrNull(pickChoice(0, 1, 2)),
             "no_match_size",
-            maybe(20),
+            pickOrNull(20),
             "require_field_match",
-            maybe(false),
+            pickOrNull(false),
             "order",
-            maybe("score"),
+            pickOrNull("score"),
             "boundary_scanner",
-            maybe(pick("sentence", "sentence", "word")));
+            pickOrNull(pickChoice("sentence", "sentence", "word")));
     return createObject(
         "size",
         5,
@@ -152,16 +152,18 @@ final class RandomRequests {
           createCompound(
               "bool",
               "must",
-              maybe(repeat(2, child)),
+              pickOrNull(generateList(2, child)),
               "should",
-              maybe(repeat(3, child)),
+              pickOrNull(generateList(3, child)),
               "filter",
-              maybe(child.get()),
+              pickOrNull(child.get()),
               "must_not",
-              maybe(child.get()),
+              pickOrNull(child.get()),
               "minimum_should_match",
-              maybe(pick("1", "2", "50%", "-1")));
-      case 8 -> createCompound("dis_max", "queries", repeat(3, child), "tie_breaker", maybe(0.3));
+              pickOrNull(pickChoice("1", "2", "50%", "-1")));
+      case 8 ->
+          createCompound(
+              "dis_max", "queries", generateList(3, child), "tie_breaker", pickOrNull(0.3));
       case 9 ->
           random.nextBoolean()
               ? createCompound("constant_score", "filter", child.get())
@@ -179,65 +181,65 @@ final class RandomRequests {
               "path",
               "parts",
               "score_mode",
-              maybe(pick("sum", "min", "max", "none")),
+              pickOrNull(pickChoice("sum", "min", "max", "none")),
               "query",
-              pick(
+              pickChoice(
                   createObject("match", createObject("parts.text", createText(2))),
-                  createObject("term", createObject("parts.name", pick(CITIES)))));
+                  createObject("term", createObject("parts.name", pickChoice(CITIES)))));
       default ->
           createCompound(
               "function_score",
               "query",
-              maybe(child.get()),
+              pickOrNull(child.get()),
               "functions",
-              repeat(3, this::createScoreFunction),
+              generateList(3, this::createScoreFunction),
               "score_mode",
-              maybe(pick("sum", "avg", "first", "max", "min")),
+              pickOrNull(pickChoice("sum", "avg", "first", "max", "min")),
               "boost_mode",
-              maybe(pick("replace", "sum", "avg", "max", "min")),
+              pickOrNull(pickChoice("replace", "sum", "avg", "max", "min")),
               "max_boost",
-              maybe(2.5),
+              pickOrNull(2.5),
               "min_score",
-              maybe(maybe(0.77)));
+              pickOrNull(pickOrNull(0.77)));
     };
   }
 
   private ObjectNode createTextQuery() {
-    String field = pick("title", "title", "body", "note");
-    String word = pick(WORDS);
+    String field = pickChoice("title", "title", "body", "note");
+    String word = pickChoice(WORDS);
     List<String> fields =
         Stream.of("title^2", "body", "note", "city").filter(_ -> random.nextInt(3) > 0).toList();
-    String operator = maybe("and");
+    String operator = pickOrNull("and");
     return switch (random.nextInt(11)) {
       case 0, 1 ->
           createLeaf(
               "match",
-              random.nextInt(6) > 0 ? field : pick(KEYWORD_FIELDS),
+              random.nextInt(6) > 0 ? field : pickChoice(KEYWORD_FIELDS),
               "query",
               createText(4),
               "operator",
               operator,
               "minimum_should_match",
-              maybe(pick("2", "75%", "2<-1")),
+              pickOrNull(pickChoice("2", "75%", "2<-1")),
               "fuzziness",
-              maybe(maybe(pick("AUTO", "1"))),
+              pickOrNull(pickOrNull(pickChoice("AUTO", "1"))),
               "zero_terms_query",
-              maybe("all"));
-      case 2 -> createLeaf("match_phrase", field, "query", createText(3), "slop", maybe(2));
+              pickOrNull("all"));
+      case 2 -> createLeaf("match_phrase", field, "query", createText(3), "slop", pickOrNull(2));
       case 3 ->
           createLeaf(
               "match_phrase_prefix",
               field,
               "query",
-              pick("", createText(2) + " ") + word.substring(0, 2),
+              pickChoice("", createText(2) + " ") + word.substring(0, 2),
               "slop",
-              field.equals("title") ? null : maybe(1));
+              field.equals("title") ? null : pickOrNull(1));
       case 4 ->
           createLeaf(
               "match_bool_prefix",
               field,
               "query",
-              createText(2) + " " + word.substring(0, 2) + pick("", "", " "),
+              createText(2) + " " + word.substring(0, 2) + pickChoice("", "", " "),
               "operator",
               operator);
       case 5, 6 ->
@@ -250,7 +252,7 @@ final class RandomRequests {
               "operator",
               operator,
               "type",
-              pick(
+              pickChoice(
                   "best_fields",
                   "most_fields",
                   "cross_fields",
@@ -258,9 +260,9 @@ final class RandomRequests {
                   "phrase_prefix",
                   "bool_prefix"),
               "tie_breaker",
-              maybe(0.3),
+              pickOrNull(0.3),
               "minimum_should_match",
-              maybe("2"));
+              pickOrNull("2"));
       case 7 ->
           createCompound(
               "query_string",
@@ -271,11 +273,11 @@ final class RandomRequests {
               "default_operator",
               operator,
               "analyze_wildcard",
-              maybe(true),
+              pickOrNull(true),
               "minimum_should_match",
-              maybe(maybe("2")),
+              pickOrNull(pickOrNull("2")),
               "type",
-              maybe(pick("most_fields", "cross_fields")));
+              pickOrNull(pickChoice("most_fields", "cross_fields")));
       case 8 ->
           createCompound(
               "simple_query_string",
@@ -286,30 +288,30 @@ final class RandomRequests {
               "default_operator",
               operator,
               "analyze_wildcard",
-              maybe(true),
+              pickOrNull(true),
               "minimum_should_match",
-              maybe(maybe("2")));
+              pickOrNull(pickOrNull("2")));
       case 9 ->
           createLeaf(
               "fuzzy",
-              pick(field, "tags"),
+              pickChoice(field, "tags"),
               "value",
               word.replace('e', 'a'),
               "fuzziness",
-              maybe(1),
+              pickOrNull(1),
               "prefix_length",
-              maybe(1));
+              pickOrNull(1));
       default -> {
-        String type = pick("prefix", "wildcard", "regexp", "term");
-        String text = pick(word, pick(CITIES));
+        String type = pickChoice("prefix", "wildcard", "regexp", "term");
+        String text = pickChoice(word, pickChoice(CITIES));
         String suffix = type.equals("wildcard") ? "?*" : type.equals("regexp") ? "[a-m].*" : "";
         yield createLeaf(
             type,
-            pick(field, pick("city", "city.folded", "tags")),
+            pickChoice(field, pickChoice("city", "city.folded", "tags")),
             "value",
             type.equals("term") ? text : text.substring(0, 2) + suffix,
             "case_insensitive",
-            maybe(true));
+            pickOrNull(true));
       }
     };
   }
@@ -317,50 +319,55 @@ final class RandomRequests {
   private String createSyntax(boolean isLuceneSyntax) {
     Supplier<String> clause =
         () ->
-            pick("", "", "", "+", "-")
-                + (isLuceneSyntax ? pick("", "", "", "title:", "body:", "city:") : "")
-                + pick(
-                    pick(WORDS),
-                    pick(WORDS),
-                    '"' + createText(2) + '"' + pick("", "~1"),
-                    pick(WORDS).substring(0, 2) + "*",
-                    pick(WORDS) + "~1",
+            pickChoice("", "", "", "+", "-")
+                + (isLuceneSyntax ? pickChoice("", "", "", "title:", "body:", "city:") : "")
+                + pickChoice(
+                    pickChoice(WORDS),
+                    pickChoice(WORDS),
+                    '"' + createText(2) + '"' + pickChoice("", "~1"),
+                    pickChoice(WORDS).substring(0, 2) + "*",
+                    pickChoice(WORDS) + "~1",
                     "(" + createText(2) + ")",
-                    isLuceneSyntax ? pick("k?me*", "*", "[m TO n}", "meja^3") : "12");
+                    isLuceneSyntax ? pickChoice("k?me*", "*", "[m TO n}", "meja^3") : "12");
     return String.join(
-            isLuceneSyntax ? pick(" ", " ", " AND ", " OR ") : pick(" ", " | ", " + "),
-            repeat(3, clause))
-        + (isLuceneSyntax ? pick("", "", " price:>=500", " _exists_:tags") : "");
+            isLuceneSyntax ? pickChoice(" ", " ", " AND ", " OR ") : pickChoice(" ", " | ", " + "),
+            generateList(3, clause))
+        + (isLuceneSyntax ? pickChoice("", "", " price:>=500", " _exists_:tags") : "");
   }
 
   private ObjectNode createValueQuery() {
     String field = pickValueField();
     return switch (random.nextInt(9)) {
       case 0, 1 -> createLeaf("term", field, "value", createValue(field));
-      case 2 -> createCompound("terms", field, repeat(4, () -> createValue(field)));
+      case 2 -> createCompound("terms", field, generateList(4, () -> createValue(field)));
       case 3, 4 ->
           createLeaf(
               "range",
               field,
-              pick("gt", "gte"),
-              maybe(createValue(field)),
-              pick("lt", "lte"),
+              pickChoice("gt", "gte"),
+              pickOrNull(createValue(field)),
+              pickChoice("lt", "lte"),
               createValue(field));
       case 5 ->
           createLeaf(
               "range",
               "posted",
-              pick("gt", "gte", "lt", "lte"),
-              "2025-0%d-11".formatted(1 + random.nextInt(9)) + pick("", "||/M", "||-3d/w"),
+              pickChoice("gt", "gte", "lt", "lte"),
+              "2025-0%d-11".formatted(1 + random.nextInt(9)) + pickChoice("", "||/M", "||-3d/w"),
               "time_zone",
-              maybe(pick(ZONES)));
+              pickOrNull(pickChoice(ZONES)));
       case 6 ->
-          pick(
-              createCompound("exists", "field", pick(field, "title", "parts", "location", "c*")),
+          pickChoice(
+              createCompound(
+                  "exists", "field", pickChoice(field, "title", "parts", "location", "c*")),
               createCompound("ids", "values", List.of("d0003", "d0017", "none")));
       case 7 ->
           createCompound(
-              "geo_distance", "location", createPoint(), "distance", pick("20km", "30mi", "50000"));
+              "geo_distance",
+              "location",
+              createPoint(),
+              "distance",
+              pickChoice("20km", "30mi", "50000"));
       default ->
           createCompound(
               "geo_bounding_box",
@@ -374,7 +381,7 @@ final class RandomRequests {
   }
 
   private ObjectNode createScoreFunction() {
-    String curve = pick("gauss", "exp", "linear");
+    String curve = pickChoice("gauss", "exp", "linear");
     ObjectNode function =
         switch (random.nextInt(5)) {
           case 0 -> createObject("weight", 3);
@@ -383,25 +390,27 @@ final class RandomRequests {
                   "field_value_factor",
                   createObject(
                       "field",
-                      pick(NUMBER_FIELDS),
+                      pickChoice(NUMBER_FIELDS),
                       "missing",
                       2,
                       "factor",
-                      maybe(1.5),
+                      pickOrNull(1.5),
                       "modifier",
-                      maybe(pick("log1p", "ln2p", "sqrt", "square"))));
+                      pickOrNull(pickChoice("log1p", "ln2p", "sqrt", "square"))));
           case 2 ->
               createObject(
                   curve,
                   createObject(
                       "posted",
-                      createObject("origin", "2025-05-01", "scale", "60d", "offset", maybe("5d"))));
+                      createObject(
+                          "origin", "2025-05-01", "scale", "60d", "offset", pickOrNull("5d"))));
           case 3 ->
               createObject(
                   curve,
                   createObject(
                       "location",
-                      createObject("origin", createPoint(), "scale", "40km", "decay", maybe(0.2))));
+                      createObject(
+                          "origin", createPoint(), "scale", "40km", "decay", pickOrNull(0.2))));
           default ->
               createObject(
                   curve,
@@ -409,9 +418,10 @@ final class RandomRequests {
                       "sizes",
                       createObject("origin", 5, "scale", 4),
                       "multi_value_mode",
-                      maybe(pick("max", "avg", "sum"))));
+                      pickOrNull(pickChoice("max", "avg", "sum"))));
         };
-    return function.setAll(createObject("weight", maybe(1.5), "filter", maybe(createValueQuery())));
+    return function.setAll(
+        createObject("weight", pickOrNull(1.5), "filter", pickOrNull(createValueQuery())));
   }
 
   private ObjectNode createSortKey() {
@@ -419,38 +429,38 @@ final class RandomRequests {
         pickValueField(),
         createObject(
             "order",
-            pick("asc", "desc"),
+            pickChoice("asc", "desc"),
             "missing",
-            maybe("_first"),
+            pickOrNull("_first"),
             "mode",
-            maybe(pick("min", "max"))));
+            pickOrNull(pickChoice("min", "max"))));
   }
 
   private ObjectNode createAggregations(int depth) {
-    return createObject("a", createAggregation(depth), "b", maybe(createAggregation(0)));
+    return createObject("a", createAggregation(depth), "b", pickOrNull(createAggregation(0)));
   }
 
   private ObjectNode createAggregation(int depth) {
     String field = pickValueField();
-    String number = pick(NUMBER_FIELDS);
+    String number = pickChoice(NUMBER_FIELDS);
     int scale = number.equals("price") ? 100 : 1;
     int choice = random.nextInt(depth == 0 ? 3 : 13);
     ObjectNode aggregation =
         switch (choice) {
           case 0 -> {
-            String metricField = pick(number, number, "posted");
+            String metricField = pickChoice(number, number, "posted");
             yield createObject(
-                pick("min", "max", "sum", "avg", "stats"),
+                pickChoice("min", "max", "sum", "avg", "stats"),
                 createObject(
                     "field",
                     metricField,
                     "missing",
-                    metricField.equals(number) ? maybe(pick(3, 2.5)) : null));
+                    metricField.equals(number) ? pickOrNull(pickChoice(3, 2.5)) : null));
           }
           case 1 ->
               createObject(
-                  pick("value_count", "cardinality"),
-                  createObject("field", pick(field, field, "absent")));
+                  pickChoice("value_count", "cardinality"),
+                  createObject("field", pickChoice(field, field, "absent")));
           case 2 ->
               createObject(
                   "top_hits",
@@ -458,7 +468,7 @@ final class RandomRequests {
                       "size",
                       2,
                       "from",
-                      maybe(1),
+                      pickOrNull(1),
                       "_source",
                       "price",
                       "sort",
@@ -470,19 +480,20 @@ final class RandomRequests {
                       "field",
                       field.equals("rating") ? "weight" : field,
                       "size",
-                      maybe(3),
+                      pickOrNull(3),
                       "shard_size",
                       1000,
                       "min_doc_count",
-                      maybe(depth == 2 ? pick(0, 3) : 3),
+                      pickOrNull(depth == 2 ? pickChoice(0, 3) : 3),
                       "missing",
-                      maybe(createValue(field)),
+                      pickOrNull(createValue(field)),
                       "order",
-                      maybe(createObject(pick("_key", "_count"), pick("asc", "desc"))),
-                      pick("include", "exclude"),
+                      pickOrNull(
+                          createObject(pickChoice("_key", "_count"), pickChoice("asc", "desc"))),
+                      pickChoice("include", "exclude"),
                       field.equals("tags")
-                          ? maybe("[km].*")
-                          : maybe(maybe(repeat(3, () -> createValue(field))))));
+                          ? pickOrNull("[km].*")
+                          : pickOrNull(pickOrNull(generateList(3, () -> createValue(field))))));
           case 6 ->
               createObject(
                   "range",
@@ -490,11 +501,11 @@ final class RandomRequests {
                       "field",
                       number,
                       "keyed",
-                      maybe(true),
+                      pickOrNull(true),
                       "ranges",
                       List.of(
                           createObject("from", 2.1 * scale, "to", 4.3 * scale),
-                          createObject("to", 3 * scale, "key", maybe("low")),
+                          createObject("to", 3 * scale, "key", pickOrNull("low")),
                           createObject("from", 3 * scale))));
           case 7 ->
               createObject(
@@ -503,15 +514,20 @@ final class RandomRequests {
                       "field",
                       number,
                       "interval",
-                      pick(1, 2.5).doubleValue() * scale,
+                      pickChoice(1, 2.5).doubleValue() * scale,
                       "offset",
-                      maybe(0.5),
+                      pickOrNull(0.5),
                       "min_doc_count",
-                      maybe(2),
+                      pickOrNull(2),
                       "keyed",
-                      maybe(true),
+                      pickOrNull(true),
                       "extended_bounds",
-                      maybe(createObject("min", pick(-3, 1) * scale, "max", pick(4, 12) * scale))));
+                      pickOrNull(
+                          createObject(
+                              "min",
+                              pickChoice(-3, 1) * scale,
+                              "max",
+                              pickChoice(4, 12) * scale))));
           case 8 -> {
             boolean isCalendar = random.nextBoolean();
             yield createObject(
@@ -521,28 +537,28 @@ final class RandomRequests {
                     "posted",
                     isCalendar ? "calendar_interval" : "fixed_interval",
                     isCalendar
-                        ? pick("week", "month", "quarter", "1y", "day")
-                        : pick("30d", "100h"),
+                        ? pickChoice("week", "month", "quarter", "1y", "day")
+                        : pickChoice("30d", "100h"),
                     "time_zone",
-                    maybe(pick(ZONES)),
+                    pickOrNull(pickChoice(ZONES)),
                     "offset",
-                    maybe(pick("+6h", "-1d")),
+                    pickOrNull(pickChoice("+6h", "-1d")),
                     "min_doc_count",
-                    maybe(1),
+                    pickOrNull(1),
                     "format",
-                    maybe("yyyy-MM-dd"),
+                    pickOrNull("yyyy-MM-dd"),
                     "extended_bounds",
                     depth < 2
                         ? null
-                        : maybe(
+                        : pickOrNull(
                             createObject(
                                 "min",
-                                pick("2024-11-05", "2025-02-10"),
+                                pickChoice("2024-11-05", "2025-02-10"),
                                 "max",
-                                pick("2025-08-01", "2026-03-02")))));
+                                pickChoice("2025-08-01", "2026-03-02")))));
           }
           case 9 ->
-              pick(
+              pickChoice(
                   createObject("filter", createValueQuery()),
                   createObject("missing", createObject("field", field)));
           case 10 ->
@@ -550,10 +566,10 @@ final class RandomRequests {
                   "filters",
                   createObject(
                       "other_bucket",
-                      maybe(true),
+                      pickOrNull(true),
                       "filters",
-                      pick(
-                          repeat(2, this::createValueQuery),
+                      pickChoice(
+                          generateList(2, this::createValueQuery),
                           createObject("y", createValueQuery(), "x", createValueQuery()))));
           case 11 ->
               createObject(
@@ -562,7 +578,7 @@ final class RandomRequests {
                       "field",
                       "posted",
                       "time_zone",
-                      maybe(pick(ZONES)),
+                      pickOrNull(pickChoice(ZONES)),
                       "ranges",
                       List.of(
                           createObject("to", "2025-04-02||/M"),
@@ -580,7 +596,7 @@ final class RandomRequests {
                                   "field",
                                   "parts.name",
                                   "order",
-                                  maybe(createObject("total", "desc"))),
+                                  pickOrNull(createObject("total", "desc"))),
                           "aggs",
                               createObject(
                                   "total",
@@ -598,7 +614,10 @@ final class RandomRequests {
   }
 
   private String pickValueField() {
-    return pick(pick(KEYWORD_FIELDS), pick(NUMBER_FIELDS), pick("sold", "posted", "address"));
+    return pickChoice(
+        pickChoice(KEYWORD_FIELDS),
+        pickChoice(NUMBER_FIELDS),
+        pickChoice("sold", "posted", "address"));
   }
 
   private Object createValue(String field) {
@@ -611,9 +630,9 @@ final class RandomRequests {
           Instant.parse("2025-01-01T00:00:00Z")
               .plus(Duration.ofMinutes(random.nextInt(500_000)))
               .toString();
-      case "address" -> pick("10.0.0.", "192.168.1.", "2001:db8::") + (1 + random.nextInt(5));
-      case "tags" -> pick(WORDS);
-      default -> pick(CITIES);
+      case "address" -> pickChoice("10.0.0.", "192.168.1.", "2001:db8::") + (1 + random.nextInt(5));
+      case "tags" -> pickChoice(WORDS);
+      default -> pickChoice(CITIES);
     };
   }
 
@@ -624,9 +643,12 @@ final class RandomRequests {
   private String createText(int maxWordCount) {
     return String.join(
         " ",
-        repeat(
+        generateList(
             maxWordCount,
-            () -> random.nextInt(12) > 0 ? pick(WORDS) : pick("rice cooker", "penanak nasi")));
+            () ->
+                random.nextInt(12) > 0
+                    ? pickChoice(WORDS)
+                    : pickChoice("rice cooker", "penanak nasi")));
   }
 
   private ObjectNode createLeaf(String type, String field, Object... keysAndValues) {
@@ -635,7 +657,8 @@ final class RandomRequests {
 
   private ObjectNode createCompound(String type, Object... keysAndValues) {
     return createObject(
-        type, createObject(keysAndValues).setAll(createObject("boost", maybe(maybe(2.5)))));
+        type,
+        createObject(keysAndValues).setAll(createObject("boost", pickOrNull(pickOrNull(2.5)))));
   }
 
   /** Omits the keys whose value is null. */
@@ -649,16 +672,16 @@ final class RandomRequests {
     return object;
   }
 
-  private <T> List<T> repeat(int maxCount, Supplier<T> supplier) {
+  private <T> List<T> generateList(int maxCount, Supplier<T> supplier) {
     return Stream.generate(supplier).limit(1L + random.nextInt(maxCount)).toList();
   }
 
-  private <T> T maybe(T value) {
+  private <T> T pickOrNull(T value) {
     return random.nextInt(3) == 0 ? value : null;
   }
 
   @SafeVarargs
-  private <T> T pick(T... choices) {
+  private <T> T pickChoice(T... choices) {
     return choices[random.nextInt(choices.length)];
   }
 }

@@ -19,17 +19,18 @@ class RecordedRequestsTest {
   void answersAsOpenSearchDoes(@TempDir Path directory) throws IOException {
     try (InputStream input = getClass().getResourceAsStream("recorded-requests.json");
         TestCluster cluster = new TestCluster(directory, 2)) {
-      for (JsonNode step : Json.parse(input.readAllBytes())) {
+      for (JsonNode step : Json.parseJson(input.readAllBytes())) {
         JsonNode body = step.path("body");
         TestCluster.Response response =
-            cluster.send(
+            cluster.sendRequest(
                 step.get("method").asText(),
                 step.get("path").asText(),
                 body.isObject() ? body.toString() : body.asText());
         assertThat(response.status())
             .as("%s: %s", step, response.body())
             .isEqualTo(step.get("status").asInt());
-        assertThat(JsonComparison.findDifference("", step.get("expected"), response.json(), true))
+        assertThat(
+                JsonComparison.findDifference("", step.get("expected"), response.parseJson(), true))
             .as("%s", step)
             .isNull();
       }

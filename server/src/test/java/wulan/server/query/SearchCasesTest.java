@@ -31,7 +31,7 @@ class SearchCasesTest {
   @BeforeAll
   static void loadIndex(@TempDir Path directory) throws IOException {
     try (InputStream input = SearchCasesTest.class.getResourceAsStream("search-cases.json")) {
-      file = Json.parse(input.readAllBytes());
+      file = Json.parseJson(input.readAllBytes());
     }
     cluster = new TestCluster(directory, 1);
     SERVERS.add(new SearchServer(cluster.getUri(0)));

@@ -32,7 +32,7 @@ import wulan.server.TestCluster;
 class SearchFuzzTest {
   private static final String INDEX = "wulan-test-fuzz";
   private static final JsonNode ODD_VALUES =
-      Json.parse(
+      Json.parseJson(
           """
           [null, true, 0, -1, 0.5, 1e-300, 1e300, -1e300, 2147483647, 9223372036854775807, -9223372036854775808,
            99999999999999999999, "", " ", "*", "\\\\", "NaN", "Infinity", "1e-999999999", "-1", "0", "1ms", "0s", "36500d",
@@ -110,7 +110,7 @@ class SearchFuzzTest {
   }
 
   private static String findServerFailure(String body) {
-    JsonNode response = server.send("POST", "/" + INDEX + "/_search", body);
+    JsonNode response = server.sendRequest("POST", "/" + INDEX + "/_search", body);
     boolean failed =
         response.path("status").asInt() >= 500
             || response.at("/_shards/failures").toString().contains("internal_error");

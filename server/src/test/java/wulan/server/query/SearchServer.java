@@ -28,8 +28,8 @@ record SearchServer(URI uri) {
 
   /** Recreates an index with documents whose IDs are in the field {@code id}. */
   void loadIndex(String index, String definition, List<? extends JsonNode> documents) {
-    send("DELETE", "/" + index, "");
-    assertThat(send("PUT", "/" + index, definition).path("error").toString()).isEmpty();
+    sendRequest("DELETE", "/" + index, "");
+    assertThat(sendRequest("PUT", "/" + index, definition).path("error").toString()).isEmpty();
     for (int start = 0; start < documents.size(); start += BULK_SIZE) {
       StringBuilder bulk = new StringBuilder();
       for (JsonNode document :
@@ -41,7 +41,7 @@ record SearchServer(URI uri) {
             .append('\n');
       }
       assertThat(
-              send("POST", "/" + index + "/_bulk?refresh=true", bulk.toString())
+              sendRequest("POST", "/" + index + "/_bulk?refresh=true", bulk.toString())
                   .path("errors")
                   .asBoolean(true))
           .isFalse();
@@ -54,7 +54,8 @@ record SearchServer(URI uri) {
    * {@code highlight} and {@code matched} queries. With a sort, {@code order} lists the IDs.
    */
   JsonNode summarizeSearch(String index, JsonNode body) {
-    JsonNode response = send("POST", "/" + index + "/_search?typed_keys=true", body.toString());
+    JsonNode response =
+        sendRequest("POST", "/" + index + "/_search?typed_keys=true", body.toString());
     ObjectNode summary = Json.createObject();
     if (response.has("error")) {
       return summary
@@ -96,7 +97,7 @@ record SearchServer(URI uri) {
     return summary;
   }
 
-  JsonNode send(String method, String path, String body) {
+  JsonNode sendRequest(String method, String path, String body) {
     HttpRequest request =
         HttpRequest.newBuilder(uri.resolve(path))
             .header("Content-Type", "application/json")

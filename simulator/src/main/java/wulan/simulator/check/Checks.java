@@ -7,7 +7,7 @@ public final class Checks {
   private Checks() {}
 
   /** Throws an {@link AssertionError} with {@code message} unless {@code condition} holds. */
-  public static void check(boolean condition, Supplier<String> message) {
+  public static void checkCondition(boolean condition, Supplier<String> message) {
     if (!condition) {
       throw new AssertionError(message.get());
     }

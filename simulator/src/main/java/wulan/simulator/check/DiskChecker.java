@@ -21,7 +21,7 @@ final class DiskChecker {
     if (previous != null
         && process.node().isDataNode()
         && !damage.isDamaged(previous.getIdentity().bootId())) {
-      Checks.check(
+      Checks.checkCondition(
           getWalPosition(process) >= getWalPosition(previous),
           () -> "P1: " + process.node() + " has lost synced WAL records");
     }

@@ -72,6 +72,6 @@ final class DocumentModel {
   }
 
   static @Nullable ObjectNode parseSource(byte @Nullable [] source) {
-    return source == null ? null : (ObjectNode) Json.parse(source);
+    return source == null ? null : (ObjectNode) Json.parseJson(source);
   }
 }

@@ -33,7 +33,7 @@ final class DurabilityChecker {
       if (process.isRunning() && copy.inSyncBootId() == process.getIdentity().bootId()) {
         long durableSeqNo =
             requireNonNull(process.services().getReplicationService()).getDurableSeqNo(shardId);
-        Checks.check(
+        Checks.checkCondition(
             durableSeqNo >= committedSeqNo,
             () ->
                 "P1: shard %s has committed seqNo %d, but its in-sync copy on %s is durable only up to %d"

@@ -1,6 +1,6 @@
 package wulan.simulator.check;
 
-import static wulan.simulator.check.Checks.check;
+import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -41,8 +41,8 @@ final class LinearizabilityChecker {
       int minPosition = computeMinPosition(call);
       int position =
           call instanceof WriteCall write
-              ? placeWrite(write, minPosition)
-              : placeGet((GetCall) call, minPosition);
+              ? linearizeWrite(write, minPosition)
+              : linearizeGet((GetCall) call, minPosition);
       positions.put(call, position);
     }
   }
@@ -61,7 +61,7 @@ final class LinearizabilityChecker {
     return minPosition;
   }
 
-  private int placeGet(GetCall get, int minPosition) {
+  private int linearizeGet(GetCall get, int minPosition) {
     StoredDocument document = get.getDocument();
     return findPosition(
         get,
@@ -76,7 +76,7 @@ final class LinearizabilityChecker {
                     && Arrays.equals(latest.source(), document.source()));
   }
 
-  private int placeWrite(WriteCall write, int minPosition) {
+  private int linearizeWrite(WriteCall write, int minPosition) {
     for (int index = 0; index < operations.size(); index++) {
       if (write.getToken().equals(operations.get(index).routing())) {
         checkAppliedWrite(write, index, minPosition);
@@ -95,7 +95,7 @@ final class LinearizabilityChecker {
                       && DocumentModel.computeEffect(write.getItem(), latest)
                           instanceof DocumentModel.Unchanged);
       case WriteResult.Success success -> {
-        check(
+        checkCondition(
             history.isAbandoned() && success.seqNo() >= history.getOperations().size(),
             () -> describeViolation("P1: an acknowledged write is lost", write));
         yield operations.size() + 1;
@@ -114,7 +114,7 @@ final class LinearizabilityChecker {
 
   private void checkAppliedWrite(WriteCall write, int index, int minPosition) {
     Operation operation = operations.get(index);
-    check(
+    checkCondition(
         index >= minPosition,
         () ->
             describeViolation(
@@ -126,11 +126,11 @@ final class LinearizabilityChecker {
       throw new AssertionError(describeViolation("the model expects " + effect, write));
     }
     WriteResult result = write.getResult();
-    check(
+    checkCondition(
         !(result instanceof WriteResult.Failed),
         () -> describeViolation("a write that was reported as failed was applied", write));
     if (result instanceof WriteResult.Success success) {
-      check(
+      checkCondition(
           success.kind() == written.kind()
               && success.version() == operation.version()
               && success.seqNo() == operation.seqNo()
@@ -147,7 +147,7 @@ final class LinearizabilityChecker {
         return position;
       }
     }
-    check(
+    checkCondition(
         history.isAbandoned(),
         () ->
             describeViolation(

@@ -1,7 +1,7 @@
 package wulan.simulator.check;
 
 import static java.util.Objects.requireNonNull;
-import static wulan.simulator.check.Checks.check;
+import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.Arrays;
 import java.util.List;
@@ -54,7 +54,7 @@ final class SearchChecker {
 
   void checkSearch(SearchCall search) {
     SearchResponse response = search.getResponse();
-    check(
+    checkCondition(
         response.shardCount() == search.getIndex().shardCount()
             && response.hits().totalCount() == response.hits().hits().size(),
         () -> "P5: the shard count or the hit count is wrong: " + search);
@@ -65,7 +65,7 @@ final class SearchChecker {
             .filter(hit -> hit.shardOrdinal() == shardId.number())
             .toList();
     if (failureCount > 0) {
-      check(
+      checkCondition(
           failureCount == 1 && hits.isEmpty() && search.isPartialResultsAllowed(),
           () -> "P5: the failure of shard " + shardId + " is reported wrongly: " + search);
       return;
@@ -74,13 +74,13 @@ final class SearchChecker {
     for (Hit hit : hits) {
       HitContent content = requireNonNull(hit.content());
       Operation operation = history.getOperations().get((int) hit.seqNo());
-      check(
+      checkCondition(
           seqNosById.put(content.id(), hit.seqNo()) == null
               && Arrays.equals(operation.source(), content.source()),
           () -> "P4: the hit " + hit + " is repeated or was never committed: " + search);
     }
     long minSeqNo = findMaxBefore(visibleSeqNosByTick, search.getStartTick());
-    check(
+    checkCondition(
         history.hasSnapshot(seqNosById, minSeqNo),
         () ->
             "P4 or P5: shard "

@@ -1,7 +1,7 @@
 package wulan.simulator.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static wulan.simulator.check.Checks.check;
+import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +49,7 @@ final class ShardHistory {
     return abandoned;
   }
 
-  void abandon() {
+  void abandonHistory() {
     abandoned = true;
   }
 
@@ -62,7 +62,7 @@ final class ShardHistory {
       return operations.add(operation);
     }
     Operation known = operations.get((int) operation.seqNo());
-    check(
+    checkCondition(
         known.primaryTerm() == operation.primaryTerm()
             && Objects.equals(known.routing(), operation.routing())
             && known.version() == operation.version()

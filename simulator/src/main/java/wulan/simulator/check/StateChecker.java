@@ -1,6 +1,6 @@
 package wulan.simulator.check;
 
-import static wulan.simulator.check.Checks.check;
+import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.HashMap;
 import java.util.List;
@@ -44,18 +44,18 @@ public final class StateChecker {
   /** Checks one applied state, and returns whether it is the latest so far. */
   public boolean checkState(
       ClusterState previous, ClusterState current, @Nullable List<StateChange> changes) {
-    check(
+    checkCondition(
         changes == null
             ? current.version() > previous.version()
             : current.version() == previous.version() + 1,
         () -> "P3: version " + current.version() + " was applied after " + previous.version());
     long hash = hashesByVersion.computeIfAbsent(current.version(), _ -> current.hash());
-    check(
+    checkCondition(
         hash == current.hash(), () -> "P3: two different states have version " + current.version());
     if (current.version() <= latestState.version()) {
       return false;
     }
-    check(
+    checkCondition(
         current.term() >= latestState.term()
             && (latestState.clusterUuid() == 0
                 || current.clusterUuid() == latestState.clusterUuid()),
@@ -84,13 +84,13 @@ public final class StateChecker {
   private void checkRoutingChange(ShardId shardId, ShardRouting before, ShardRouting after) {
     Supplier<String> description =
         () -> "shard " + shardId + " changed from " + before + " to " + after;
-    check(
+    checkCondition(
         after.primaryTerm() >= before.primaryTerm() && after.epoch() >= before.epoch(),
         () -> "P2: a term or an epoch fell: " + description.get());
-    check(
+    checkCondition(
         after.copies().stream().map(ShardCopy::nodeId).distinct().count() == after.copies().size(),
         () -> "two copies share a node: " + description.get());
-    check(
+    checkCondition(
         before.copies().stream().noneMatch(damage::isIntact)
             || after.copies().stream().anyMatch(ShardCopy::isInSync),
         () ->
@@ -102,7 +102,7 @@ public final class StateChecker {
       return;
     }
     ShardCopy promoted = before.findAllocation(after.primaryAllocationId());
-    check(
+    checkCondition(
         promoted != null && promoted.isInSync() && after.primaryTerm() > before.primaryTerm(),
         () ->
             "P2: a copy was promoted from outside the in-sync set or without a new term: "

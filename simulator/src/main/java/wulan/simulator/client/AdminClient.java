@@ -1,7 +1,7 @@
 package wulan.simulator.client;
 
 import static java.util.Objects.requireNonNull;
-import static wulan.simulator.check.Checks.check;
+import static wulan.simulator.check.Checks.checkCondition;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -55,8 +55,8 @@ public final class AdminClient {
         new IndexUuid(Ids.generateId(random)),
         name,
         settings
-            .with(IndexSettings.SHARD_COUNT.key(), shardCount)
-            .with(IndexSettings.REPLICA_COUNT.key(), replicaCount),
+            .withSetting(IndexSettings.SHARD_COUNT.key(), shardCount)
+            .withSetting(IndexSettings.REPLICA_COUNT.key(), replicaCount),
         mapping,
         List.of());
   }
@@ -107,7 +107,7 @@ public final class AdminClient {
     submitRequest(
         process,
         new MetadataRequest.UpdateIndexSettings(
-            Ids.generateId(random), List.of(uuid), Settings.EMPTY.with(key, value), false),
+            Ids.generateId(random), List.of(uuid), Settings.EMPTY.withSetting(key, value), false),
         _ -> {});
   }
 
@@ -115,7 +115,7 @@ public final class AdminClient {
     submitRequest(
         process,
         new MetadataRequest.UpdateClusterSettings(
-            Ids.generateId(random), Settings.EMPTY.with(key, value), Settings.EMPTY),
+            Ids.generateId(random), Settings.EMPTY.withSetting(key, value), Settings.EMPTY),
         _ -> {});
   }
 
@@ -127,8 +127,9 @@ public final class AdminClient {
         callback ->
             process
                 .getMasterClient()
-                .submit(request, MasterClient.Completion.ACKNOWLEDGED, TIMEOUT_NANOS, callback),
-        Callback.of(onAcknowledged, _ -> {}));
+                .submitRequest(
+                    request, MasterClient.Completion.ACKNOWLEDGED, TIMEOUT_NANOS, callback),
+        Callback.createCallback(onAcknowledged, _ -> {}));
   }
 
   /**
@@ -141,13 +142,13 @@ public final class AdminClient {
         process,
         "metadata read",
         callback -> process.getClusterView().awaitLease(Nanos.ofSeconds(5), callback),
-        Callback.<ClusterState>of(
+        Callback.<ClusterState>createCallback(
             state ->
                 facts
                     .subList(0, factCount)
                     .forEach(
                         fact ->
-                            check(
+                            checkCondition(
                                 fact.condition.test(state),
                                 () ->
                                     "P3: "

@@ -29,7 +29,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Unit;
 import wulan.simulator.check.Checks;
-import wulan.simulator.check.PromiseChecker;
+import wulan.simulator.check.GuaranteeChecker;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.history.ClientHistory;
 import wulan.simulator.history.GetCall;
@@ -47,12 +47,12 @@ public final class DocumentClient {
   private static final Logger LOG = LoggerFactory.getLogger(DocumentClient.class);
 
   private final ClientHistory history;
-  private final PromiseChecker checker;
+  private final GuaranteeChecker checker;
   private final RandomGenerator random;
   private final WriteGenerator generator;
   private final List<Failure> failures = new ArrayList<>();
 
-  public DocumentClient(ClientHistory history, PromiseChecker checker, RandomGenerator random) {
+  public DocumentClient(ClientHistory history, GuaranteeChecker checker, RandomGenerator random) {
     this.checker = checker;
     this.history = history;
     this.random = random;
@@ -96,7 +96,7 @@ public final class DocumentClient {
                 .services()
                 .getDocumentCoordinator()
                 .readDocuments(toReads(index, ids), callback),
-        Callback.<List<ReadOutcome>>of(
+        Callback.<List<ReadOutcome>>createCallback(
             outcomes -> {
               for (int i = 0; i < ids.size(); i++) {
                 recordGet(index, startTick, ids.get(i), outcomes.get(i));
@@ -117,7 +117,7 @@ public final class DocumentClient {
                 .services()
                 .getDocumentCoordinator()
                 .refreshShards(toReads(index, ids), callback),
-        Callback.<Unit>of(
+        Callback.<Unit>createCallback(
             _ -> {
               ids.forEach(
                   id ->
@@ -153,7 +153,8 @@ public final class DocumentClient {
     SearchRequest request =
         new SearchRequest(
             new SearchScope(List.of(index.name()), IndexOptions.DEFAULT, List.of(), preference),
-            SearchBody.of(Query.MATCH_ALL, new HitsRequest(0, 10_000, List.of(), false, fetch)),
+            SearchBody.createBody(
+                Query.MATCH_ALL, new HitsRequest(0, 10_000, List.of(), false, fetch)),
             timeoutNanos,
             allowPartialResults,
             random.nextInt(8) == 0);
@@ -161,8 +162,8 @@ public final class DocumentClient {
     history.sendRequest(
         process,
         "search",
-        callback -> process.services().getSearchCoordinator().search(request, callback),
-        Callback.<SearchResponse>of(
+        callback -> process.services().getSearchCoordinator().executeSearch(request, callback),
+        Callback.<SearchResponse>createCallback(
             response -> {
               response.failures().forEach(failure -> recordFailure(failure.reason()));
               history.addCall(
@@ -201,7 +202,7 @@ public final class DocumentClient {
         "write",
         callback ->
             process.services().getDocumentCoordinator().writeDocuments(writes, options, callback),
-        Callback.<List<WriteOutcome>>of(
+        Callback.<List<WriteOutcome>>createCallback(
             outcomes -> {
               for (int i = 0; i < calls.size(); i++) {
                 recordWrite(calls.get(i), outcomes.get(i).result(), options.refresh());
@@ -218,7 +219,7 @@ public final class DocumentClient {
   }
 
   private void recordWrite(WriteCall call, WriteResult result, RefreshPolicy refresh) {
-    call.complete(history.advanceTick(), result);
+    call.completeCall(history.advanceTick(), result);
     LOG.info("completed {}", call);
     String id = call.getItem().id();
     switch (result) {
@@ -262,10 +263,11 @@ public final class DocumentClient {
     LOG.info("the client receives {}", failure);
     for (Failure cause = failure; cause != null; cause = cause.cause()) {
       String type = cause.type();
-      Checks.check(
+      Checks.checkCondition(
           !type.equals(IndexResolver.INDEX_NOT_FOUND),
           () -> "P3: an acknowledged index is missing: " + failure);
-      Checks.check(!type.equals("internal_error"), () -> "a request hit a defect: " + failure);
+      Checks.checkCondition(
+          !type.equals("internal_error"), () -> "a request hit a defect: " + failure);
     }
   }
 

@@ -70,7 +70,7 @@ public final class RandomWorkload {
               "index-" + i,
               random.nextInt(1, 4),
               drawReplicaCount(),
-              Settings.EMPTY.with(
+              Settings.EMPTY.withSetting(
                   IndexSettings.REFRESH_INTERVAL.key(), cluster.drawElement(REFRESH_INTERVALS))));
     }
     addDocumentActions();
@@ -82,12 +82,12 @@ public final class RandomWorkload {
     return List.copyOf(indices);
   }
 
-  public void start() {
+  public void startClients() {
     scheduleNextRequest();
     createNextIndex();
   }
 
-  public void stop() {
+  public void stopClients() {
     stopped = true;
   }
 
@@ -97,7 +97,7 @@ public final class RandomWorkload {
    */
   public void sendBurst(long spanNanos) {
     for (int i = random.nextInt(8); i > 0; i--) {
-      cluster.getSimulation().schedule(random.nextLong(spanNanos), this::sendRequest);
+      cluster.getSimulation().scheduleEvent(random.nextLong(spanNanos), this::sendRequest);
     }
   }
 
@@ -195,7 +195,9 @@ public final class RandomWorkload {
             }
           });
     }
-    cluster.getSimulation().schedule(random.nextLong(Nanos.ofSeconds(3)), this::createNextIndex);
+    cluster
+        .getSimulation()
+        .scheduleEvent(random.nextLong(Nanos.ofSeconds(3)), this::createNextIndex);
   }
 
   private void scheduleNextRequest() {
@@ -203,7 +205,7 @@ public final class RandomWorkload {
       sendRequest();
       cluster
           .getSimulation()
-          .schedule(
+          .scheduleEvent(
               (long) (random.nextExponential() * meanIntervalNanos), this::scheduleNextRequest);
     }
   }
@@ -223,7 +225,7 @@ public final class RandomWorkload {
     documents.searchIndex(
         process,
         index,
-        Preference.parse(cluster.drawElement(PREFERENCES)),
+        Preference.parsePreference(cluster.drawElement(PREFERENCES)),
         drawTimeoutNanos(),
         random.nextBoolean());
   }

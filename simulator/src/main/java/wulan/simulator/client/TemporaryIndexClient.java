@@ -1,7 +1,7 @@
 package wulan.simulator.client;
 
 import static java.util.Objects.requireNonNull;
-import static wulan.simulator.check.Checks.check;
+import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
-import wulan.simulator.check.PromiseChecker;
+import wulan.simulator.check.GuaranteeChecker;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.history.ClientCall;
 import wulan.simulator.history.ClientHistory;
@@ -39,13 +39,13 @@ public final class TemporaryIndexClient {
 
   private final ClientHistory history;
   private final AdminClient admin;
-  private final PromiseChecker checker;
+  private final GuaranteeChecker checker;
   private final List<Document> documents = new ArrayList<>();
 
   /** When the deletion of each index was first acknowledged, or {@link ClientCall#NEVER}. */
   private final Map<IndexUuid, Long> deletionTicks = new TreeMap<>();
 
-  public TemporaryIndexClient(ClientHistory history, AdminClient admin, PromiseChecker checker) {
+  public TemporaryIndexClient(ClientHistory history, AdminClient admin, GuaranteeChecker checker) {
     this.history = history;
     this.admin = admin;
     this.checker = checker;
@@ -83,10 +83,10 @@ public final class TemporaryIndexClient {
                 .services()
                 .getDocumentCoordinator()
                 .writeDocuments(List.of(write), WriteOptions.DEFAULT, callback),
-        Callback.<List<WriteOutcome>>of(
+        Callback.<List<WriteOutcome>>createCallback(
             outcomes -> {
               WriteResult result = outcomes.getFirst().result();
-              check(
+              checkCondition(
                   !(result instanceof WriteResult.Failed(Failure failure)
                       && failure.status() == 409),
                   () -> "the creation of " + id + " conflicted with its own retry");
@@ -112,7 +112,7 @@ public final class TemporaryIndexClient {
                 .services()
                 .getDocumentCoordinator()
                 .readDocuments(List.of(new DocumentRead(NAME, document.id, null, true)), callback),
-        Callback.<List<ReadOutcome>>of(
+        Callback.<List<ReadOutcome>>createCallback(
             outcomes -> checkOutcome(document, startTick, outcomes.getFirst()), _ -> {}));
   }
 
@@ -120,7 +120,7 @@ public final class TemporaryIndexClient {
     IndexMetadata index = outcome.index();
     Failure failure = outcome.failure();
     if (outcome.document() != null) {
-      check(
+      checkCondition(
           deletionTicks.getOrDefault(requireNonNull(index).uuid(), ClientCall.NEVER) > startTick,
           () -> "P3: " + document + " was read from a deleted index");
     } else if (failure == null || failure.type().equals(IndexResolver.INDEX_NOT_FOUND)) {
@@ -131,7 +131,7 @@ public final class TemporaryIndexClient {
               && !checker.isChecked(
                   new ShardId(
                       index.uuid(), DocumentRouting.computeShardNumber(index, document.id)));
-      check(
+      checkCondition(
           mayBeDeleted || mayBeRolledBack,
           () -> "P1 or P3: " + document + " is missing, but its index was not deleted: " + outcome);
     }

@@ -20,7 +20,7 @@ public record ClusterShape(
   /**
    * Returns three dedicated masters and {@code dataNodeCount} data nodes with small WAL segments.
    */
-  public static ClusterShape of(int dataNodeCount, int zoneCount) {
+  public static ClusterShape createShape(int dataNodeCount, int zoneCount) {
     return new ClusterShape(
         3,
         dataNodeCount,

@@ -40,7 +40,7 @@ public record NodeProcess(
   }
 
   /** Queues {@code task} on the data loop, where client requests arrive. */
-  public void execute(Runnable task) {
-    services.getRuntime().getLane(Lane.Kind.DATA).scheduler().execute(task);
+  public void executeTask(Runnable task) {
+    services.getRuntime().getLane(Lane.Kind.DATA).scheduler().executeTask(task);
   }
 }

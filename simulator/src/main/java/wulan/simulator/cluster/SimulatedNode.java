@@ -92,13 +92,13 @@ public final class SimulatedNode {
   }
 
   /** Starts a process, unless one runs. A disk fault can make the start fail. */
-  public void start() {
+  public void startNode() {
     if (machine.isRunning()) {
       return;
     }
     diskUnreadable = false;
     try {
-      process = createProcess(machine.start());
+      process = createProcess(machine.startProcess());
       cluster.getObserver().onProcessStarted(process);
       LOG.info("started {} as {}", getName(), identities.getLast());
     } catch (SimulatedDisk.PowerLoss _) {
@@ -109,7 +109,7 @@ public final class SimulatedNode {
       diskUnreadable =
           failure instanceof CorruptDataException
               || failure.getCause() instanceof CorruptDataException;
-      machine.kill();
+      machine.killProcess();
     }
   }
 

@@ -30,7 +30,7 @@ public final class FlatDocuments implements DocumentProcessor {
   /** Throws unless the mapping, at the operation's version, has each field with the right type. */
   static void checkIndexable(IndexMetadata index, Operation operation) {
     Mapping mapping = index.mapping();
-    Invariants.check(
+    Invariants.checkInvariant(
         mapping.version() >= operation.mappingVersion(),
         "%s is applied with mapping version %s",
         operation,
@@ -43,9 +43,9 @@ public final class FlatDocuments implements DocumentProcessor {
     if (source == null) {
       return;
     }
-    for (Map.Entry<String, JsonNode> property : Json.parse(source).properties()) {
+    for (Map.Entry<String, JsonNode> property : Json.parseJson(source).properties()) {
       FieldMapping field = operationMapping.getField(property.getKey());
-      Invariants.check(
+      Invariants.checkInvariant(
           field != null && field.type() == inferType(property.getValue()),
           "%s has %s, which is mapped as %s",
           operation,
@@ -57,7 +57,7 @@ public final class FlatDocuments implements DocumentProcessor {
   @Override
   public @Nullable JsonNode validateDocument(IndexMetadata index, String id, byte[] source) {
     List<JsonNode> patches = new ArrayList<>();
-    for (Map.Entry<String, JsonNode> property : Json.parse(source).properties()) {
+    for (Map.Entry<String, JsonNode> property : Json.parseJson(source).properties()) {
       FieldMapping field = index.mapping().getField(property.getKey());
       FieldType type = inferType(property.getValue());
       if (field == null) {
@@ -87,8 +87,8 @@ public final class FlatDocuments implements DocumentProcessor {
 
   @Override
   public byte @Nullable [] mergeSource(byte[] source, byte[] partial) {
-    ObjectNode original = (ObjectNode) Json.parse(source);
-    ObjectNode merged = original.deepCopy().setAll((ObjectNode) Json.parse(partial));
+    ObjectNode original = (ObjectNode) Json.parseJson(source);
+    ObjectNode merged = original.deepCopy().setAll((ObjectNode) Json.parseJson(partial));
     return merged.equals(original) ? null : Json.toBytes(merged);
   }
 

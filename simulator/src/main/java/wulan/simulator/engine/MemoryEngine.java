@@ -79,7 +79,7 @@ public final class MemoryEngine implements ShardStoreProvider {
         new MemoryStore(
             this,
             shardId,
-            Objects.requireNonNullElse(getFile(shardId).read(), MemoryStore.Content.EMPTY));
+            Objects.requireNonNullElse(getFile(shardId).readRecord(), MemoryStore.Content.EMPTY));
     openStores.put(shardId, store);
     return store;
   }
@@ -99,7 +99,7 @@ public final class MemoryEngine implements ShardStoreProvider {
       public void writeChunk(ShardStore.StoreFile file, long offset, byte[] chunk)
           throws IOException {
         throwInjectedFailure();
-        Invariants.check(
+        Invariants.checkInvariant(
             offset == 0 && MemoryStore.describeFile(file.name(), chunk).equals(file),
             "the chunk at offset %s is not the content of %s",
             offset,
@@ -114,7 +114,8 @@ public final class MemoryEngine implements ShardStoreProvider {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         commitFiles.forEach(file -> bytes.writeBytes(requireNonNull(files.get(file))));
         getFile(shardId)
-            .write(RecordCodec.of(MemoryStore.Content.class).decode(bytes.toByteArray()));
+            .writeRecord(
+                RecordCodec.getCodec(MemoryStore.Content.class).decodeValue(bytes.toByteArray()));
         files.clear();
       }
 
@@ -156,7 +157,7 @@ public final class MemoryEngine implements ShardStoreProvider {
   }
 
   private void checkClosed(ShardId shardId) {
-    Invariants.check(
+    Invariants.checkInvariant(
         !openStores.containsKey(shardId), "the store of shard %s is still open", shardId);
   }
 }

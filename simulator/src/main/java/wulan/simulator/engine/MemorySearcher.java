@@ -27,13 +27,13 @@ public final class MemorySearcher implements NodeSearcher {
     }
 
     @Override
-    public void retain() {
+    public void retainReference() {
       checkOpen();
       referenceCount++;
     }
 
     @Override
-    public void release() {
+    public void releaseReference() {
       checkOpen();
       openReaderCount -= --referenceCount == 0 ? 1 : 0;
     }
@@ -44,7 +44,7 @@ public final class MemorySearcher implements NodeSearcher {
     }
 
     private void checkOpen() {
-      Invariants.check(referenceCount > 0, "a reader is used after its last release");
+      Invariants.checkInvariant(referenceCount > 0, "a reader is used after its last release");
     }
   }
 
@@ -66,7 +66,7 @@ public final class MemorySearcher implements NodeSearcher {
   }
 
   @Override
-  public PartialResult search(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+  public PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
       throws IOException {
     List<Hit> hits = new ArrayList<>();
     for (Shard shard : shards) {
@@ -83,7 +83,7 @@ public final class MemorySearcher implements NodeSearcher {
   }
 
   @Override
-  public List<Hit> fetch(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
+  public List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
     engine.throwInjectedFailure();
     List<Hit> fetchedHits = new ArrayList<>();
     for (Hit hit : hits) {
@@ -109,6 +109,6 @@ public final class MemorySearcher implements NodeSearcher {
 
   @Override
   public ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) {
-    return ScoreStatistics.sum(List.of());
+    return ScoreStatistics.sumStatistics(List.of());
   }
 }

@@ -71,7 +71,7 @@ final class MemoryStore implements ShardStore {
   public void applyOperations(IndexMetadata index, List<Operation> operations) throws IOException {
     for (Operation operation : operations) {
       beginOperation();
-      Invariants.check(
+      Invariants.checkInvariant(
           operation.seqNo() == appliedSeqNo + 1,
           "shard %s applies seqNo %s after %s",
           shardId,
@@ -85,7 +85,7 @@ final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public void refresh() throws IOException {
+  public void refreshReader() throws IOException {
     beginOperation();
     visibleDocuments = listLiveDocuments();
   }
@@ -96,10 +96,10 @@ final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public Commit commit(byte[] metadata) throws IOException {
+  public Commit commitStore(byte[] metadata) throws IOException {
     beginOperation();
     Content content = new Content(new Commit(appliedSeqNo, metadata), new TreeMap<>(documents));
-    engine.getFile(shardId).write(content);
+    engine.getFile(shardId).writeRecord(content);
     committed = content;
     return content.commit;
   }
@@ -114,7 +114,7 @@ final class MemoryStore implements ShardStore {
   public PinnedCommit pinLastCommit() throws IOException {
     beginOperation();
     Commit commit = committed.commit;
-    byte[] bytes = RecordCodec.of(Content.class).encode(committed);
+    byte[] bytes = RecordCodec.getCodec(Content.class).encodeValue(committed);
     SortedMap<String, byte[]> files = new TreeMap<>();
     for (int i = 0; i < PINNED_FILE_COUNT; i++) {
       files.put(
@@ -175,7 +175,8 @@ final class MemoryStore implements ShardStore {
   }
 
   private void beginOperation() throws IOException {
-    Invariants.check(!closed, "the store of shard %s is used after it was closed", shardId);
+    Invariants.checkInvariant(
+        !closed, "the store of shard %s is used after it was closed", shardId);
     engine.throwInjectedFailure();
   }
 }

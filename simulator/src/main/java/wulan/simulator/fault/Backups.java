@@ -22,7 +22,7 @@ import wulan.state.NodeReport;
  */
 final class Backups {
   /** Observations are 500 ms apart; this many cover a heartbeat and the masters' storing of it. */
-  private static final int CALM_OBSERVATION_COUNT = 4;
+  private static final int FAULT_FREE_OBSERVATION_COUNT = 4;
 
   /**
    * A copy of a disk.
@@ -34,7 +34,7 @@ final class Backups {
 
   private final SimulatedCluster cluster;
   private final Map<SimulatedNode, Backup> backups = new HashMap<>();
-  private final Deque<Map<NodeIdentity, Long>> calmWalPositions = new ArrayDeque<>();
+  private final Deque<Map<NodeIdentity, Long>> faultFreeWalPositions = new ArrayDeque<>();
   private Map<NodeIdentity, Long> storedWalPositions = Map.of();
 
   Backups(SimulatedCluster cluster) {
@@ -42,10 +42,10 @@ final class Backups {
   }
 
   /**
-   * {@code calm} is whether the cluster has been healthy and without faults since the previous
+   * {@code faultFree} is whether the cluster has been healthy and without faults since the previous
    * call.
    */
-  void observeCluster(boolean calm) {
+  void observeCluster(boolean faultFree) {
     Map<NodeIdentity, Long> positions = new HashMap<>();
     for (SimulatedNode node : cluster.listNodes()) {
       NodeProcess process = node.findProcess();
@@ -60,20 +60,20 @@ final class Backups {
         backups.put(
             node,
             new Backup(
-                node.getMachine().getDisk().copy(),
+                node.getMachine().getDisk().copyDisk(),
                 node.listIdentities(),
                 report != null && report.oldestPendingSyncNanos() == 0
                     ? report.walPosition()
                     : Long.MAX_VALUE));
       }
     }
-    if (!calm) {
-      calmWalPositions.clear();
+    if (!faultFree) {
+      faultFreeWalPositions.clear();
       return;
     }
-    calmWalPositions.add(positions);
-    if (calmWalPositions.size() > CALM_OBSERVATION_COUNT) {
-      storedWalPositions = calmWalPositions.remove();
+    faultFreeWalPositions.add(positions);
+    if (faultFreeWalPositions.size() > FAULT_FREE_OBSERVATION_COUNT) {
+      storedWalPositions = faultFreeWalPositions.remove();
     }
   }
 
@@ -93,7 +93,7 @@ final class Backups {
   boolean isDetectable(SimulatedNode node, Backup backup, ClusterState state) {
     NodeInfo registered = state.getNode(node.listIdentities().getLast().id());
     return registered != null
-        && registered.id().equals(backup.processes.getLast().id())
+        && registered.getId().equals(backup.processes.getLast().id())
         && (!backup.processes.contains(registered.identity())
             || storedWalPositions.getOrDefault(registered.identity(), 0L) > backup.walPosition);
   }

@@ -14,7 +14,7 @@ import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedDisk;
-import wulan.simulator.check.PromiseChecker;
+import wulan.simulator.check.GuaranteeChecker;
 import wulan.simulator.cluster.ClusterHealth;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
@@ -42,7 +42,7 @@ final class DestructiveFaults {
 
   private final SimulatedCluster cluster;
   private final NodeSupervisor supervisor;
-  private final PromiseChecker checker;
+  private final GuaranteeChecker checker;
   private final ClusterHealth health;
   private final RandomGenerator random;
   private final Consumer<String> eventCounter;
@@ -53,7 +53,7 @@ final class DestructiveFaults {
   DestructiveFaults(
       SimulatedCluster cluster,
       NodeSupervisor supervisor,
-      PromiseChecker checker,
+      GuaranteeChecker checker,
       Consumer<String> eventCounter) {
     this.cluster = cluster;
     this.supervisor = supervisor;
@@ -78,10 +78,10 @@ final class DestructiveFaults {
   }
 
   /**
-   * Notices recoveries, and takes backups. {@code calm} is whether no fault was active since the
-   * previous call.
+   * Notices recoveries, and takes backups. {@code faultFree} is whether no fault was active since
+   * the previous call.
    */
-  void observeCluster(boolean calm) {
+  void observeCluster(boolean faultFree) {
     boolean mastersHealthy = health.findMasterProblem() == null;
     boolean healthy =
         mastersHealthy
@@ -89,7 +89,7 @@ final class DestructiveFaults {
             && health.findNodeProblem() == null;
     masterRecovering &= !mastersHealthy;
     dataNodeRecovering &= !healthy;
-    backups.observeCluster(calm && healthy);
+    backups.observeCluster(faultFree && healthy);
   }
 
   private void addFault(Map<String, Fault> faults, String name, Destruction destruction) {
@@ -126,7 +126,7 @@ final class DestructiveFaults {
         || node.isMasterEligible()
         || !name.equals("corrupt WAL")
         || random.nextBoolean()) {
-      node.getMachine().kill();
+      node.getMachine().killProcess();
       node.getMachine().replaceDisk(replacement.disk);
     }
     masterRecovering = node.isMasterEligible();
@@ -149,10 +149,10 @@ final class DestructiveFaults {
     for (SimulatedNode peer : node.isDataNode() ? cluster.listDataNodes() : cluster.listMasters()) {
       if (peer != node && (stopsAll || random.nextBoolean())) {
         LOG.warn("{} stops as well", peer);
-        peer.getMachine().kill();
+        peer.getMachine().killProcess();
         cluster
             .getSimulation()
-            .schedule(
+            .scheduleEvent(
                 random.nextLong(Nanos.ofSeconds(random.nextBoolean() ? 10 : 50)),
                 supervisor.holdNode(peer));
       }

@@ -15,18 +15,20 @@ final class DiskFaults {
   }
 
   void addFaults(Map<String, Fault> faults) {
-    faults.put("stalled disk", node -> ProcessFaults.toggle(node.getMachine()::setDiskStalled));
+    faults.put(
+        "stalled disk", node -> ProcessFaults.toggleFault(node.getMachine()::setDiskStalled));
     faults.put(
         "full disk",
         node -> {
           supervisor.expectDiskErrors(node);
-          return ProcessFaults.toggle(node.getMachine().getDisk()::setFull);
+          return ProcessFaults.toggleFault(node.getMachine().getDisk()::setFull);
         });
     faults.put(
         "failed fsync",
         node -> {
           supervisor.expectDiskErrors(node);
-          Runnable disarm = ProcessFaults.toggle(node.getMachine().getDisk()::setNextSyncFails);
+          Runnable disarm =
+              ProcessFaults.toggleFault(node.getMachine().getDisk()::setNextSyncFails);
           // What a failed fsync did not write stays in the page cache until the power fails.
           return random.nextBoolean()
               ? disarm

@@ -6,5 +6,5 @@ import wulan.simulator.cluster.SimulatedNode;
 @FunctionalInterface
 interface Fault {
   /** Starts the fault on or around {@code node}, and returns the action that ends it. */
-  Runnable inject(SimulatedNode node);
+  Runnable injectFault(SimulatedNode node);
 }

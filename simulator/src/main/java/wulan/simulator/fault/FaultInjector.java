@@ -15,7 +15,7 @@ import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.simulation.Simulation;
-import wulan.simulator.check.PromiseChecker;
+import wulan.simulator.check.GuaranteeChecker;
 import wulan.simulator.client.RandomWorkload;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
@@ -46,14 +46,14 @@ public final class FaultInjector {
   private @Nullable String triggerKind;
 
   /** Whether no fault has been active since the last observation. */
-  private boolean calm;
+  private boolean faultFree;
 
   private boolean stopped;
 
   public FaultInjector(
       SimulatedCluster cluster,
       NodeSupervisor supervisor,
-      PromiseChecker checker,
+      GuaranteeChecker checker,
       RandomWorkload workload,
       Consumer<String> eventCounter) {
     this.cluster = cluster;
@@ -83,32 +83,32 @@ public final class FaultInjector {
     return messageKinds.listKinds();
   }
 
-  public void start() {
+  public void startFaults() {
     LOG.warn("enabled faults: {}", enabledNames);
-    simulation.schedule(
+    simulation.scheduleEvent(
         destructive ? random.nextLong(Nanos.ofSeconds(5)) : 0, this::scheduleNextFault);
     observeCluster();
   }
 
   /** Ends all active faults, and starts no more. */
-  public void stop() {
+  public void stopFaults() {
     stopped = true;
     List.copyOf(activeFaultEndings).forEach(Runnable::run);
   }
 
   private void observeCluster() {
     if (!stopped) {
-      destructiveFaults.observeCluster(calm);
-      calm =
+      destructiveFaults.observeCluster(faultFree);
+      faultFree =
           activeFaultEndings.isEmpty()
               && simulation.getNetwork().getLastArrivalNanos()
                   < simulation.getNanos() + Nanos.ofMillis(10);
-      simulation.schedule(Nanos.ofMillis(500), this::observeCluster);
+      simulation.scheduleEvent(Nanos.ofMillis(500), this::observeCluster);
     }
   }
 
   private void scheduleNextFault() {
-    simulation.schedule(
+    simulation.scheduleEvent(
         (long) (random.nextExponential() * meanIntervalNanos),
         () -> {
           if (stopped) {
@@ -119,7 +119,7 @@ public final class FaultInjector {
           if (random.nextInt(3) == 0 && !listMessageKinds().isEmpty()) {
             triggerKind = cluster.drawElement(listMessageKinds());
           } else {
-            simulation.schedule(burstNanos, () -> injectFault(drawTarget()));
+            simulation.scheduleEvent(burstNanos, () -> injectFault(drawTarget()));
           }
           scheduleNextFault();
         });
@@ -130,7 +130,7 @@ public final class FaultInjector {
     if (triggerKind != null && triggerKind.equals(MessageKinds.computeKind(message))) {
       triggerKind = null;
       SimulatedNode node = cluster.getNode(random.nextBoolean() ? source : destination);
-      simulation.schedule(
+      simulation.scheduleEvent(
           random.nextBoolean() ? 0 : random.nextLong(Nanos.ofMillis(3)), () -> injectFault(node));
     }
     return true;
@@ -149,10 +149,10 @@ public final class FaultInjector {
     if (stopped) {
       return;
     }
-    calm = false;
+    faultFree = false;
     String name = cluster.drawElement(enabledNames);
     LOG.warn("fault begins: {} on {}", name, node);
-    Runnable undo = requireNonNull(faults.get(name)).inject(node);
+    Runnable undo = requireNonNull(faults.get(name)).injectFault(node);
     Runnable ending =
         new Runnable() {
           @Override
@@ -165,10 +165,11 @@ public final class FaultInjector {
           }
         };
     activeFaultEndings.add(ending);
-    simulation.schedule(
+    simulation.scheduleEvent(
         random.nextLong(Nanos.ofMillis(cluster.drawElement(MAX_DURATIONS_MILLIS))), ending);
     if (random.nextInt(5) == 0) {
-      simulation.schedule(random.nextLong(Nanos.ofMillis(30)), () -> injectFault(drawTarget()));
+      simulation.scheduleEvent(
+          random.nextLong(Nanos.ofMillis(30)), () -> injectFault(drawTarget()));
     }
   }
 }

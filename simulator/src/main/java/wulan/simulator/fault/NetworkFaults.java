@@ -79,7 +79,7 @@ final class NetworkFaults {
           Predicate<Message> selected = drawMessageKind();
           return network.addFilter(
                   (_, _, message) -> !selected.test(message) || random.nextInt(8) == 0)
-              ::cancel;
+              ::cancelTask;
         });
     faults.put(
         "delay of one message kind",
@@ -88,7 +88,7 @@ final class NetworkFaults {
           return network.addDelayRule(
                   (_, _, message) ->
                       selected.test(message) && random.nextBoolean() ? drawLongDelay() : 0)
-              ::cancel;
+              ::cancelTask;
         });
     faults.put(
         "late requests to the master",
@@ -100,7 +100,7 @@ final class NetworkFaults {
                                 && call.request() instanceof MasterCalls.Submit
                             ? random.nextLong(Nanos.ofSeconds(30))
                             : 0)
-                ::cancel);
+                ::cancelTask);
     faults.put(
         "slow node",
         node ->
@@ -109,7 +109,7 @@ final class NetworkFaults {
                         source.equals(node.getAddress()) && random.nextBoolean()
                             ? drawLongDelay()
                             : 0)
-                ::cancel);
+                ::cancelTask);
   }
 
   private Runnable separateGroup(List<SimulatedNode> group) {
@@ -132,7 +132,7 @@ final class NetworkFaults {
     partition.run();
     return () -> {
       partitions.remove(partition);
-      network.heal();
+      network.healPartitions();
       partitions.forEach(Runnable::run);
     };
   }
@@ -156,7 +156,7 @@ final class NetworkFaults {
         network.addDelayRule(
             (_, _, _) -> deliveryCount.incrementAndGet() % 2 == 0 ? drawLongDelay() : 0);
     return () -> {
-      rule.cancel();
+      rule.cancelTask();
       network.setConditions(SimulatedNetwork.Conditions.RELIABLE);
     };
   }

@@ -30,7 +30,8 @@ public final class NodeSupervisor {
   public void superviseNodes() {
     cluster.listNodes().forEach(this::startNode);
     Simulation simulation = cluster.getSimulation();
-    simulation.schedule(simulation.getRandom().nextLong(Nanos.ofSeconds(3)), this::superviseNodes);
+    simulation.scheduleEvent(
+        simulation.getRandom().nextLong(Nanos.ofSeconds(3)), this::superviseNodes);
   }
 
   /** Keeps {@code node} from being restarted until the result is run. */
@@ -54,16 +55,17 @@ public final class NodeSupervisor {
 
   private void startNode(SimulatedNode node) {
     String haltReason = node.getMachine().getHaltReason();
-    Checks.check(
+    Checks.checkCondition(
         haltReason == null
             || (nodesWithDiskErrors.contains(node) && haltReason.contains("IOException")),
         () -> node + " halted: " + haltReason);
     if (node.isDiskUnreadable()) {
-      Checks.check(nodesWithCorruptMetadata.contains(node), () -> node + " cannot read its disk");
+      Checks.checkCondition(
+          nodesWithCorruptMetadata.contains(node), () -> node + " cannot read its disk");
       node.getMachine().replaceDisk(new SimulatedDisk());
     }
     if (!heldNodes.contains(node)) {
-      node.start();
+      node.startNode();
     }
   }
 }

@@ -30,7 +30,7 @@ final class ProcessFaults {
   }
 
   void addFaults(Map<String, Fault> faults) {
-    faults.put("kill", node -> stopNode(node, SimulatedMachine::kill));
+    faults.put("kill", node -> stopNode(node, SimulatedMachine::killProcess));
     faults.put("power loss", node -> stopNode(node, SimulatedMachine::losePower));
     faults.put("power loss in a task", this::armPowerLoss);
     faults.put(
@@ -40,20 +40,21 @@ final class ProcessFaults {
         "power loss of the data nodes",
         _ -> stopNodes(cluster.listDataNodes(), SimulatedMachine::losePower));
     faults.put(
-        "kill of the masters", _ -> stopNodes(cluster.listMasters(), SimulatedMachine::kill));
+        "kill of the masters",
+        _ -> stopNodes(cluster.listMasters(), SimulatedMachine::killProcess));
     faults.put("graceful stop", this::stopGracefully);
-    faults.put("pause", node -> toggle(node.getMachine()::setPaused));
+    faults.put("pause", node -> toggleFault(node.getMachine()::setPaused));
     faults.put(
         "stalled loop",
         node -> {
           Lane.Kind lane = cluster.drawElement(List.of(Lane.Kind.values()));
-          return toggle(stalled -> node.getMachine().setLoopStalled(lane, stalled));
+          return toggleFault(stalled -> node.getMachine().setLoopStalled(lane, stalled));
         });
     faults.put(
         "stalled pool",
         node -> {
           NodeRuntime.Pool pool = cluster.drawElement(List.of(NodeRuntime.Pool.values()));
-          return toggle(stalled -> node.getMachine().setPoolStalled(pool, stalled));
+          return toggleFault(stalled -> node.getMachine().setPoolStalled(pool, stalled));
         });
     faults.put(
         "wall clock jump",
@@ -64,7 +65,7 @@ final class ProcessFaults {
   }
 
   /** Turns a condition on, and returns the action that turns it off. */
-  static Runnable toggle(Consumer<Boolean> setter) {
+  static Runnable toggleFault(Consumer<Boolean> setter) {
     setter.accept(true);
     return () -> setter.accept(false);
   }
@@ -80,7 +81,7 @@ final class ProcessFaults {
     long spanNanos = Nanos.ofMillis(cluster.drawElement(List.of(10, 1_000, 10_000)));
     return () ->
         restarts.forEach(
-            restart -> cluster.getSimulation().schedule(random.nextLong(spanNanos), restart));
+            restart -> cluster.getSimulation().scheduleEvent(random.nextLong(spanNanos), restart));
   }
 
   private Runnable armPowerLoss(SimulatedNode node) {
@@ -95,19 +96,19 @@ final class ProcessFaults {
     if (process == null) {
       return () -> {};
     }
-    process.execute(
+    process.executeTask(
         () ->
             process
                 .getMasterClient()
-                .submit(
+                .submitRequest(
                     new MarkShuttingDownRequest(),
                     MasterClient.Completion.APPLIED_LOCALLY,
                     Nanos.ofSeconds(5),
-                    Callback.of(_ -> {}, _ -> {})));
+                    Callback.createCallback(_ -> {}, _ -> {})));
     MasterService master = process.services().getMasterService();
     if (master != null) {
-      master.handOverLeadership(() -> {});
+      master.transferMastership(() -> {});
     }
-    return () -> stopNode(node, SimulatedMachine::kill).run();
+    return () -> stopNode(node, SimulatedMachine::killProcess).run();
   }
 }

@@ -55,10 +55,10 @@ public final class ClientHistory {
     long requestTick = advanceTick();
     pendingRequests.put(requestTick, new PendingRequest(process, name));
     LOG.info("tick {}: {} is sent to {}", requestTick, name, process.node());
-    process.execute(
+    process.executeTask(
         () ->
             request.accept(
-                Callback.of(
+                Callback.createCallback(
                     result -> {
                       finishRequest(requestTick, name, "succeeded");
                       callback.onSuccess(result);

@@ -40,7 +40,7 @@ public final class WriteCall extends ClientCall {
     return result;
   }
 
-  public void complete(long tick, WriteResult newResult) {
+  public void completeCall(long tick, WriteResult newResult) {
     if (!(newResult instanceof WriteResult.Failed(Failure failure)
         && failure.type().equals(ShardFailures.UNKNOWN_OUTCOME))) {
       result = newResult;

@@ -109,7 +109,7 @@ class LinearizabilityCheckerTest {
             startTick,
             new WriteItem("id", token, new WriteItem.Index(SOURCE), WriteItem.Condition.NONE),
             null);
-    write.complete(endTick, result);
+    write.completeCall(endTick, result);
     return write;
   }
 

@@ -27,18 +27,18 @@ public final class DateFormat {
               .toList();
     } catch (IllegalArgumentException | ClassCastException exception) {
       // The JDK throws the latter for a padded number that is adjacent to another number.
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "Invalid format: [" + pattern + "]: " + exception.getMessage());
     }
   }
 
   /** Compiles {@code pattern}; throws a 400 if it is invalid. */
-  public static DateFormat of(String pattern) {
-    return of(pattern, null);
+  public static DateFormat compilePattern(String pattern) {
+    return compilePattern(pattern, null);
   }
 
   /** Compiles {@code pattern} with the month and day names of a locale such as {@code id_ID}. */
-  public static DateFormat of(String pattern, @Nullable String locale) {
+  public static DateFormat compilePattern(String pattern, @Nullable String locale) {
     if (locale == null) {
       return pattern.equals(DEFAULT_PATTERN) ? DEFAULT : new DateFormat(pattern, Locale.ROOT);
     }
@@ -63,13 +63,13 @@ public final class DateFormat {
   public long parseMillis(String text, ZoneId zone, boolean roundUp) {
     long millis = tryParseMillis(text, zone, roundUp);
     if (millis == DateSyntax.NO_MATCH) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "failed to parse date field [" + text + "] with format [" + pattern + "]");
     }
     return millis;
   }
 
-  public boolean matches(String text) {
+  public boolean matchesText(String text) {
     return tryParseMillis(text, ZoneOffset.UTC, false) != DateSyntax.NO_MATCH;
   }
 

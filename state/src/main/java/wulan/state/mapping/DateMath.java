@@ -23,7 +23,7 @@ public final class DateMath {
     try {
       return ZoneId.of(text);
     } catch (DateTimeException exception) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "invalid time_zone [" + text + "]: " + exception.getMessage());
     }
   }

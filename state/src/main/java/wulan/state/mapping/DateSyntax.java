@@ -189,7 +189,7 @@ sealed interface DateSyntax {
             Instant.ofEpochMilli(millis)
                 .atZone(zone.normalized().equals(ZoneOffset.UTC) ? ZoneOffset.UTC : zone));
       } catch (DateTimeException exception) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "failed to format date [" + millis + "]: " + exception.getMessage());
       }
     }

@@ -23,7 +23,7 @@ public record DynamicTemplate(JsonNode conditions) {
   /** Parses the value of {@code dynamic_templates}; throws a 400 if it is malformed. */
   public static List<DynamicTemplate> parseTemplates(JsonNode templates) {
     if (!templates.isArray()) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "expected an array of named templates, but was [" + templates + "]");
     }
     List<DynamicTemplate> parsed = new ArrayList<>();
@@ -31,7 +31,7 @@ public record DynamicTemplate(JsonNode conditions) {
       if (!named.isObject()
           || named.size() != 1
           || !named.elements().next().path("mapping").isObject()) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "a dynamic template must have one name and a [mapping] object, but was ["
                 + named
                 + "]");
@@ -42,13 +42,13 @@ public record DynamicTemplate(JsonNode conditions) {
           .forEachRemaining(
               key -> {
                 if (!KEYS.contains(key)) {
-                  throw WulanException.illegalArgument(
+                  throw WulanException.createIllegalArgument(
                       "Illegal dynamic template parameter: [" + key + "]");
                 }
               });
       String jsonType = conditions.path("match_mapping_type").asText("*");
       if (!JSON_TYPES.contains(jsonType)) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "No field type matched on [" + jsonType + "], possible values are " + JSON_TYPES);
       }
       parsed.add(new DynamicTemplate(conditions));
@@ -69,7 +69,7 @@ public record DynamicTemplate(JsonNode conditions) {
     String quotedName = TextNode.valueOf(name).toString();
     ObjectNode definition =
         (ObjectNode)
-            Json.parse(
+            Json.parseJson(
                 conditions
                     .path("mapping")
                     .toString()
@@ -80,7 +80,7 @@ public record DynamicTemplate(JsonNode conditions) {
 
   private boolean matchesCondition(String key, String text, boolean resultIfAbsent) {
     return conditions.has(key)
-        ? Wildcards.matches(conditions.path(key).asText(), text)
+        ? Wildcards.matchesPattern(conditions.path(key).asText(), text)
         : resultIfAbsent;
   }
 }

@@ -86,7 +86,7 @@ public record FieldMapping(
 
   public DateFormat getDateFormat() {
     String pattern = findString("format");
-    return DateFormat.of(
+    return DateFormat.compilePattern(
         pattern == null ? DateFormat.DEFAULT_PATTERN : pattern, findString("locale"));
   }
 

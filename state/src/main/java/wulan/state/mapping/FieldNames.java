@@ -53,7 +53,7 @@ public final class FieldNames {
     }
     if (problem != null) {
       throw MappingErrors.createParsingError(
-          "failed to parse: " + problem, WulanException.illegalArgument(problem));
+          "failed to parse: " + problem, WulanException.createIllegalArgument(problem));
     }
     return segments;
   }

@@ -17,12 +17,14 @@ public record GeoPoint(double lat, double lon) {
    * Parses {@code {"lat", "lon"}}, {@code {"geohash"}}, a GeoJSON point, {@code [lon, lat]}, {@code
    * "lat,lon"}, a WKT point or a geohash. Throws a 400 if malformed; does not check the range.
    */
-  public static GeoPoint parse(JsonNode json) {
-    return parse(json, true);
+  public static GeoPoint parsePoint(JsonNode json) {
+    return parsePoint(json, true);
   }
 
-  /** As {@link #parse(JsonNode)}; a third coordinate is an error unless {@code ignoreZValue}. */
-  public static GeoPoint parse(JsonNode json, boolean ignoreZValue) {
+  /**
+   * As {@link #parsePoint(JsonNode)}; a third coordinate is an error unless {@code ignoreZValue}.
+   */
+  public static GeoPoint parsePoint(JsonNode json, boolean ignoreZValue) {
     if (json.isTextual()) {
       return parseText(json.asText(), ignoreZValue);
     }
@@ -41,7 +43,7 @@ public record GeoPoint(double lat, double lon) {
     if (json.size() == 2
         && json.path("type").asText().equalsIgnoreCase("point")
         && json.path("coordinates").isArray()) {
-      return parse(json.path("coordinates"), ignoreZValue);
+      return parsePoint(json.path("coordinates"), ignoreZValue);
     }
     throw createParseError(
         "geo_point must be {lat, lon}, [lon, lat], a GeoJSON point or a string, but was ["
@@ -49,12 +51,12 @@ public record GeoPoint(double lat, double lon) {
             + "]");
   }
 
-  /** As {@link #parse(JsonNode)}, but a geohash stands for the given corner of its cell. */
+  /** As {@link #parsePoint(JsonNode)}, but a geohash stands for the given corner of its cell. */
   public static GeoPoint parseCorner(JsonNode json, boolean north, boolean east) {
     String text = json.isTextual() ? json.asText() : json.path("geohash").asText();
     boolean isGeohash =
         !text.isEmpty() && text.chars().allMatch(symbol -> GEOHASH_ALPHABET.indexOf(symbol) >= 0);
-    return isGeohash ? parseGeohash(text, north, east) : parse(json);
+    return isGeohash ? parseGeohash(text, north, east) : parsePoint(json);
   }
 
   public boolean isInRange() {
@@ -62,7 +64,7 @@ public record GeoPoint(double lat, double lon) {
   }
 
   /** Returns the equivalent position with both coordinates in range. */
-  public GeoPoint normalize() {
+  public GeoPoint normalizePoint() {
     double wrappedLat = wrapDegrees(lat);
     return Math.abs(wrappedLat) <= 90
         ? new GeoPoint(wrappedLat, wrapDegrees(lon))

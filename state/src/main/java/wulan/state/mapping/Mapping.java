@@ -36,8 +36,8 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
    * conflict. Limits and analyzer names depend on the index settings: {@code IndexValidator} checks
    * them.
    */
-  public Mapping merge(JsonNode patch) {
-    return new MappingMerger(this).merge(patch);
+  public Mapping mergePatch(JsonNode patch) {
+    return new MappingMerger(this).mergePatch(patch);
   }
 
   /** Returns the definition at {@code path}, without resolving an alias. */

@@ -26,12 +26,13 @@ final class MappingMerger {
     fields = new TreeMap<>(base.fields());
   }
 
-  Mapping merge(JsonNode patch) {
+  Mapping mergePatch(JsonNode patch) {
     if (!patch.isObject()) {
       throw createParsingError("mapping must be an object, but was [" + patch.getNodeType() + "]");
     }
     if (patch.has("_doc")) {
-      throw WulanException.illegalArgument("The mapping definition cannot be nested under a type");
+      throw WulanException.createIllegalArgument(
+          "The mapping definition cannot be nested under a type");
     }
     FieldMapping root = mergeParameters("", FieldType.OBJECT, false, base.root(), patch);
     mergeChildren("", patch.path("properties"), false);
@@ -90,7 +91,7 @@ final class MappingMerger {
           "Field [" + path + "] is a metadata field and cannot be defined in [properties]");
     }
     if (path.chars().filter(character -> character == '.').count() >= FieldNames.MAX_DEPTH) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "field [" + path + "] is nested deeper than " + FieldNames.MAX_DEPTH + " levels");
     }
     FieldMapping existing = fields.get(path);
@@ -100,7 +101,7 @@ final class MappingMerger {
           "Type [" + type.getTypeName() + "] cannot be used in multi field [" + path + "]");
     }
     if (existing != null && existing.type() != type) {
-      throw WulanException.illegalArgument(
+      throw WulanException.createIllegalArgument(
           "mapper ["
               + path
               + "] cannot be changed from type ["
@@ -164,7 +165,7 @@ final class MappingMerger {
       if (!Objects.equals(oldValue, newValue)) {
         // The root object always exists, so its fixed parameters come with the first mapping.
         if (parameter.update() == MappingParameter.Update.FIXED && base.version() > 0) {
-          throw WulanException.illegalArgument(
+          throw WulanException.createIllegalArgument(
               "Mapper for ["
                   + (path.isEmpty() ? "_doc" : path)
                   + "] conflicts with existing mapper:\n\tCannot update parameter ["
@@ -227,7 +228,7 @@ final class MappingMerger {
   private static @Nullable JsonNode parseValue(
       String path, MappingParameter parameter, JsonNode value) {
     try {
-      return parameter.parser().parse(value);
+      return parameter.parser().parseValue(value);
     } catch (WulanException cause) {
       throw createParsingError(
           "Error parsing ["
@@ -276,7 +277,7 @@ final class MappingMerger {
         problem = "the target must be in the same nested document or in an enclosing one";
       }
       if (problem != null) {
-        throw WulanException.illegalArgument(
+        throw WulanException.createIllegalArgument(
             "Invalid [copy_to] from [" + field.path() + "] to [" + targetPath + "]: " + problem);
       }
     }

@@ -35,7 +35,7 @@ record MappingParameter(String name, Update update, Parser parser) {
 
   @FunctionalInterface
   interface Parser {
-    @Nullable JsonNode parse(JsonNode value);
+    @Nullable JsonNode parseValue(JsonNode value);
   }
 
   private static final MappingParameter DYNAMIC =
@@ -197,15 +197,15 @@ record MappingParameter(String name, Update update, Parser parser) {
       if (parseObject(value).size() != (value.has(key) ? 1 : 0)) {
         throw createMismatch("an object with only the key [" + key + "]", value);
       }
-      return value.isEmpty() || parseFlag(defaultValue).parse(value.path(key)) == null
+      return value.isEmpty() || parseFlag(defaultValue).parseValue(value.path(key)) == null
           ? null
           : Json.createObject().put(key, !defaultValue);
     };
   }
 
   private static @Nullable JsonNode parseSource(JsonNode value) {
-    if (parseSingleFlag("enabled", true).parse(value) != null) {
-      throw WulanException.illegalArgument("disabling [_source] is not supported");
+    if (parseSingleFlag("enabled", true).parseValue(value) != null) {
+      throw WulanException.createIllegalArgument("disabling [_source] is not supported");
     }
     return null;
   }
@@ -250,12 +250,12 @@ record MappingParameter(String name, Update update, Parser parser) {
       throw createMismatch("an object", value);
     }
     // The round trip gives numbers the node types that they have on every other node.
-    return Json.parse(Json.toBytes(value));
+    return Json.parseJson(Json.toBytes(value));
   }
 
   private static @Nullable JsonNode parseDateFormat(JsonNode value) {
     JsonNode pattern = parseString(value);
-    DateFormat.of(pattern.asText());
+    DateFormat.compilePattern(pattern.asText());
     return pattern.asText().equals(DateFormat.DEFAULT_PATTERN) ? null : pattern;
   }
 
@@ -267,6 +267,7 @@ record MappingParameter(String name, Update update, Parser parser) {
   }
 
   private static WulanException createMismatch(String expected, JsonNode actual) {
-    return WulanException.illegalArgument("expected " + expected + ", but was [" + actual + "]");
+    return WulanException.createIllegalArgument(
+        "expected " + expected + ", but was [" + actual + "]");
   }
 }

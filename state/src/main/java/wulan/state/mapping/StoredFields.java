@@ -19,7 +19,7 @@ public final class StoredFields {
    */
   public static ObjectNode extractFields(Mapping mapping, List<String> patterns, byte[] source) {
     ObjectNode fields = Json.createObject();
-    JsonNode document = Json.parse(source);
+    JsonNode document = Json.parseJson(source);
     for (FieldMapping field : mapping.fields().values()) {
       if (field.getBoolean("store", false)
           && Wildcards.matchesAny(patterns, field.path())
@@ -62,7 +62,7 @@ public final class StoredFields {
       case TEXT, KEYWORD -> values.add(value.asText());
       default -> {
         DateFormat format = field.getDateFormat();
-        boolean date = field.type() == FieldType.DATE && format.matches(value.asText());
+        boolean date = field.type() == FieldType.DATE && format.matchesText(value.asText());
         values.add(
             date
                 ? TextNode.valueOf(format.formatMillis(format.parseMillis(value.asText())))

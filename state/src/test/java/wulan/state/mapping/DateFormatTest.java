@@ -38,12 +38,13 @@ class DateFormatTest {
     "yyyy-MM, 2025-06, 2025-06-01T00:00:00Z"
   })
   void parsesFormats(String pattern, String text, Instant expected) {
-    assertThat(DateFormat.of(pattern).parseMillis(text)).isEqualTo(expected.toEpochMilli());
+    assertThat(DateFormat.compilePattern(pattern).parseMillis(text))
+        .isEqualTo(expected.toEpochMilli());
   }
 
   @Test
   void parsesLocalizedMonthNames() {
-    assertThat(DateFormat.of("d MMMM yyyy", "id_ID").parseMillis("17 Agustus 2025"))
+    assertThat(DateFormat.compilePattern("d MMMM yyyy", "id_ID").parseMillis("17 Agustus 2025"))
         .isEqualTo(Instant.parse("2025-08-17T00:00:00Z").toEpochMilli());
   }
 
@@ -113,7 +114,8 @@ class DateFormatTest {
   void failsOnlyWithStatus400(byte[] input) {
     String[] lines = new String(input, UTF_8).split("\n", 2);
     try {
-      DateFormat format = lines.length == 2 ? DateFormat.of(lines[0]) : DateFormat.DEFAULT;
+      DateFormat format =
+          lines.length == 2 ? DateFormat.compilePattern(lines[0]) : DateFormat.DEFAULT;
       ZoneId zone = ZoneId.of("Europe/Berlin");
       format.formatMillis(
           DateMath.parseMillis(

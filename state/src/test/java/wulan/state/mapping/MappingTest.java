@@ -11,7 +11,8 @@ import wulan.runtime.codec.RecordCodec;
 
 class MappingTest {
   private static Mapping mergeFields(Mapping base, String properties) {
-    return base.merge(Json.parse(("{'properties':" + properties + "}").replace('\'', '"')));
+    return base.mergePatch(
+        Json.parseJson(("{'properties':" + properties + "}").replace('\'', '"')));
   }
 
   @Test
@@ -22,19 +23,19 @@ class MappingTest {
             "{'seller.id':{'type':'keyword','index':'true','fields':{'words':{'type':'text'}}},'photos':{}}");
     assertThat(mapping.toJson())
         .isEqualTo(
-            Json.parse(
+            Json.parseJson(
                 """
         {"properties":{"photos":{"type":"object"},
          "seller":{"properties":{"id":{"type":"keyword","fields":{"words":{"type":"text"}}}}}}}"""));
-    assertThat(mapping.merge(mapping.toJson())).isSameAs(mapping);
+    assertThat(mapping.mergePatch(mapping.toJson())).isSameAs(mapping);
   }
 
   @Test
   void takesFixedRootParametersOnlyFromTheFirstMapping() {
-    JsonNode routingRequired = Json.parse("{\"_routing\":{\"required\":true}}");
-    assertThat(Mapping.EMPTY.merge(routingRequired).isRoutingRequired()).isTrue();
+    JsonNode routingRequired = Json.parseJson("{\"_routing\":{\"required\":true}}");
+    assertThat(Mapping.EMPTY.mergePatch(routingRequired).isRoutingRequired()).isTrue();
     Mapping existing = mergeFields(Mapping.EMPTY, "{'a':{'type':'long'}}");
-    assertThatThrownBy(() -> existing.merge(routingRequired))
+    assertThatThrownBy(() -> existing.mergePatch(routingRequired))
         .hasMessageContaining("Cannot update parameter [_routing]");
   }
 
@@ -44,8 +45,10 @@ class MappingTest {
         mergeFields(
             Mapping.EMPTY,
             "{'a':{'type':'nested','properties':{'b':{'type':'long','null_value':5,'copy_to':'c'}}}}");
-    Codec<Mapping> codec = RecordCodec.of(Mapping.class);
-    assertThat(codec.decode(codec.encode(mapping))).isEqualTo(mapping).hasSameHashCodeAs(mapping);
+    Codec<Mapping> codec = RecordCodec.getCodec(Mapping.class);
+    assertThat(codec.decodeValue(codec.encodeValue(mapping)))
+        .isEqualTo(mapping)
+        .hasSameHashCodeAs(mapping);
     assertThat(mapping.findNestedParent("a.b")).isEqualTo("a");
   }
 

@@ -116,7 +116,7 @@ final class InvertedField {
 
   void finishDocument(int doc) {
     if (norms != null) {
-      normByDoc = TailArrays.grow(normByDoc, doc + 1);
+      normByDoc = TailArrays.growArray(normByDoc, doc + 1);
       normByDoc[doc] = length == 0 ? 0 : (byte) computeNorm();
       norms.addValue(normByDoc[doc]);
       norms.finishDocument(doc);

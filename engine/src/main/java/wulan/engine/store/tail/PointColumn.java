@@ -42,12 +42,12 @@ final class PointColumn {
 
   void addPoint(int doc, BytesRef point) {
     int offset = pointCount * pointLength;
-    points = TailArrays.grow(points, offset + pointLength);
+    points = TailArrays.growArray(points, offset + pointLength);
     System.arraycopy(point.bytes, point.offset, points, offset, pointLength);
     if (pointCount == 0 || docs[pointCount - 1] != doc) {
       docCount++;
     }
-    docs = TailArrays.grow(docs, pointCount + 1);
+    docs = TailArrays.growArray(docs, pointCount + 1);
     docs[pointCount++] = doc;
     for (int start = 0; start < pointLength; start += dimensionLength) {
       minPoint = extendBound(minPoint, offset, start, -1);

@@ -97,7 +97,7 @@ final class PostingLists {
   /** Returns whether this is the term's first occurrence in {@code doc}, the highest doc ID. */
   boolean addOccurrence(int termId, int doc, int position) {
     if (termId >= lists.length) {
-      lists = TailArrays.grow(lists, termId + 1);
+      lists = TailArrays.growArray(lists, termId + 1);
     }
     long list = lists[termId];
     int address = getAddress(list);
@@ -173,7 +173,7 @@ final class PostingLists {
     int newAddress = poolLength;
     poolLength = Math.addExact(poolLength, capacity);
     if (poolLength > pool.length) {
-      pool = TailArrays.grow(pool, poolLength);
+      pool = TailArrays.growArray(pool, poolLength);
     }
     System.arraycopy(pool, address, pool, newAddress, length);
     return newAddress;

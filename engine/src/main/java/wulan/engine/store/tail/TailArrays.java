@@ -6,15 +6,15 @@ import java.util.Arrays;
 final class TailArrays {
   private TailArrays() {}
 
-  static byte[] grow(byte[] array, int minLength) {
+  static byte[] growArray(byte[] array, int minLength) {
     return minLength <= array.length ? array : Arrays.copyOf(array, computeLength(minLength));
   }
 
-  static int[] grow(int[] array, int minLength) {
+  static int[] growArray(int[] array, int minLength) {
     return minLength <= array.length ? array : Arrays.copyOf(array, computeLength(minLength));
   }
 
-  static long[] grow(long[] array, int minLength) {
+  static long[] growArray(long[] array, int minLength) {
     return minLength <= array.length ? array : Arrays.copyOf(array, computeLength(minLength));
   }
 

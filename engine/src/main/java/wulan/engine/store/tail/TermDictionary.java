@@ -111,9 +111,9 @@ final class TermDictionary {
       }
     }
     int start = offsets[count];
-    bytes = TailArrays.grow(bytes, start + term.length + 1);
+    bytes = TailArrays.growArray(bytes, start + term.length + 1);
     System.arraycopy(term.bytes, term.offset, bytes, start, term.length);
-    offsets = TailArrays.grow(offsets, count + 2);
+    offsets = TailArrays.growArray(offsets, count + 2);
     offsets[++count] = start + term.length;
     slots[slot] = count;
     if (count * 2 >= slots.length) {

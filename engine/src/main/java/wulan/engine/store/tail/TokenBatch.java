@@ -25,7 +25,7 @@ final class TokenBatch {
 
   void addToken(BytesRef token, int position) {
     int start = offsets[count];
-    term.bytes = TailArrays.grow(term.bytes, start + token.length);
+    term.bytes = TailArrays.growArray(term.bytes, start + token.length);
     System.arraycopy(token.bytes, token.offset, term.bytes, start, token.length);
     hashes[count] = TermDictionary.computeHash(token);
     positions[count] = position;

@@ -56,7 +56,7 @@ final class ValueColumn {
 
   /** Adds a value to the current document. */
   void addValue(long value) {
-    values = TailArrays.grow(values, valueCount + 1);
+    values = TailArrays.growArray(values, valueCount + 1);
     values[valueCount++] = value;
   }
 
@@ -85,7 +85,7 @@ final class ValueColumn {
   void finishDocument(int doc) {
     int start = starts[docLimit];
     if (valueCount > start) {
-      starts = TailArrays.grow(starts, doc + 2);
+      starts = TailArrays.growArray(starts, doc + 2);
       Arrays.fill(starts, docLimit + 1, doc + 1, start);
       starts[doc + 1] = valueCount;
       docLimit = doc + 1;

@@ -28,8 +28,8 @@ import wulan.state.NodeInfo;
  * exchange them, keep the maximum, and store it once a heartbeat if it has changed. A lost update
  * leaves a lower value, which is safe. State loop only.
  */
-final class ProgressLedger {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ProgressLedger.class);
+final class NodeProgressTable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeProgressTable.class);
   private static final int FORMAT_VERSION = 1;
   private static final Comparator<WalPosition> POSITION_ORDER =
       Comparator.comparingLong(WalPosition::statusVersion).thenComparingLong(WalPosition::position);
@@ -54,7 +54,7 @@ final class ProgressLedger {
   private boolean unwritten;
   private boolean writing;
 
-  ProgressLedger(NodeRuntime runtime, List<NodeAddress> otherMasters) throws IOException {
+  NodeProgressTable(NodeRuntime runtime, List<NodeAddress> otherMasters) throws IOException {
     this.otherMasters = otherMasters;
     lane = runtime.getLane(Lane.Kind.STATE);
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, lane.scheduler());
@@ -62,7 +62,7 @@ final class ProgressLedger {
         new RecordFile<>(
             runtime.getDisk().openDirectory("master"), "progress", FORMAT_VERSION, Content.class);
     try {
-      Content content = file.read();
+      Content content = file.readRecord();
       if (content != null) {
         clusterUuid = content.clusterUuid();
         mergeContent(content);
@@ -72,7 +72,7 @@ final class ProgressLedger {
     }
     lane.network().registerHandler(Content.class, (_, content) -> mergeContent(content));
     lane.scheduler()
-        .execute(
+        .executeTask(
             () ->
                 lane.scheduler()
                     .scheduleRepeating(Leases.HEARTBEAT_INTERVAL_NANOS, this::flushChanges));
@@ -113,14 +113,14 @@ final class ProgressLedger {
 
   /** Returns the highest position reported by the registered process of {@code node}, or 0. */
   long getWalPosition(NodeInfo node) {
-    WalPosition known = positions.get(node.id());
+    WalPosition known = positions.get(node.getId());
     return known != null && known.bootId() == node.identity().bootId() ? known.position() : 0;
   }
 
   void recordWalPosition(NodeInfo node, long position) {
     if (position > getWalPosition(node)) {
       positions.put(
-          node.id(), new WalPosition(node.identity().bootId(), node.statusVersion(), position));
+          node.getId(), new WalPosition(node.identity().bootId(), node.statusVersion(), position));
       unsent = true;
     }
   }
@@ -130,7 +130,7 @@ final class ProgressLedger {
     Content content = copyContent();
     otherMasters.stream()
         .filter(lane.network()::isWritable)
-        .forEach(address -> lane.network().send(address, content));
+        .forEach(address -> lane.network().sendMessage(address, content));
   }
 
   private void mergeContent(Content content) {
@@ -164,12 +164,12 @@ final class ProgressLedger {
     unwritten = false;
     writing = true;
     Content content = copyContent();
-    executor.submit(
+    executor.submitTask(
         () -> {
-          file.write(content);
+          file.writeRecord(content);
           return Unit.INSTANCE;
         },
-        Callback.of(
+        Callback.createCallback(
             _ -> writing = false,
             failure -> {
               writing = false;

@@ -11,7 +11,7 @@ import wulan.runtime.RecordFile;
  * Remembers which processes started with all the corruption that the WAL has now. Whatever such a
  * process wrote is intact, so a copy that it received and that has no record is empty, not damaged.
  */
-final class CorruptionLedger {
+final class CorruptRangeFile {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_BOOT_COUNT = 64;
 
@@ -20,7 +20,7 @@ final class CorruptionLedger {
 
   record Content(List<Range> ranges, List<Long> bootIds) {}
 
-  private CorruptionLedger() {}
+  private CorruptRangeFile() {}
 
   /**
    * Durably adds this process, and returns the boot IDs that started with {@code ranges}. Blocks.
@@ -34,14 +34,14 @@ final class CorruptionLedger {
     if (bootIds.size() > MAX_BOOT_COUNT) {
       bootIds.removeFirst();
     }
-    file.write(new Content(ranges, bootIds));
+    file.writeRecord(new Content(ranges, bootIds));
     return bootIds;
   }
 
   private static List<Long> readBootIds(RecordFile<Content> file, List<Range> ranges)
       throws IOException {
     try {
-      Content content = file.read();
+      Content content = file.readRecord();
       return content != null && content.ranges.containsAll(ranges) ? content.bootIds : List.of();
     } catch (CorruptDataException _) {
       return List.of(); // Every copy without records then counts as damaged, which is safe.

@@ -1,7 +1,7 @@
 package wulan.simulator.check;
 
 import static java.util.Objects.requireNonNull;
-import static wulan.simulator.check.Checks.check;
+import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,7 +28,7 @@ import wulan.state.StateChange;
  * Observes a cluster while it runs, and at the end compares its clients' history with what was
  * committed.
  */
-public final class PromiseChecker implements ClusterObserver {
+public final class GuaranteeChecker implements ClusterObserver {
   private final StateChecker states;
   private final DurabilityChecker durability = new DurabilityChecker();
   private final DamageTracker damage;
@@ -36,7 +36,7 @@ public final class PromiseChecker implements ClusterObserver {
   private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Operation> operationsByToken = new HashMap<>();
 
-  public PromiseChecker(Simulation simulation) {
+  public GuaranteeChecker(Simulation simulation) {
     damage = new DamageTracker(simulation);
     disks = new DiskChecker(damage);
     states = new StateChecker(damage);
@@ -69,7 +69,7 @@ public final class PromiseChecker implements ClusterObserver {
         && getHistory(shardId).addOperation(operation)) {
       checkDurability(shardId, operation.seqNo());
       Operation earlier = operationsByToken.put(requireNonNull(operation.routing()), operation);
-      check(
+      checkCondition(
           earlier == null,
           () ->
               "a write was applied twice: as "
@@ -95,7 +95,7 @@ public final class PromiseChecker implements ClusterObserver {
   /** Ends the history of a lost shard, for which an operator is about to accept data loss. */
   public void abandonHistory(ShardId shardId) {
     states.allowNewHistories();
-    getHistory(shardId).abandon();
+    getHistory(shardId).abandonHistory();
   }
 
   /** Returns whether what clients see of the shard from now on is still bound by its history. */
@@ -149,7 +149,7 @@ public final class PromiseChecker implements ClusterObserver {
     Map<String, Long> seqNosById = new TreeMap<>();
     requireNonNull(process.engine().findVisibleDocuments(shardId))
         .forEach(operation -> seqNosById.put(operation.id(), operation.seqNo()));
-    check(
+    checkCondition(
         history.hasSnapshot(seqNosById, history.getOperations().size() - 1),
         () ->
             "the copy of shard "
