@@ -17,4 +17,7 @@ final class FileCopyMessages {
       implements Request<Chunk> {}
 
   record Chunk(byte[] bytes) implements Message {}
+
+  /** Tells the source that the file {@code name} failed its checksum at the target. */
+  record VerifyFile(StreamMessage.Header header, String name) implements Message {}
 }

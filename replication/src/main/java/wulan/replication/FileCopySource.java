@@ -3,7 +3,9 @@ package wulan.replication;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,7 @@ final class FileCopySource {
   private final ReplicationGroup group;
   private final StoreDriver store;
   private final Map<Long, Pin> pinsByCommitId = new TreeMap<>();
+  private final Set<String> verifyingFiles = new TreeSet<>();
 
   FileCopySource(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
     this.context = context;
@@ -75,6 +78,19 @@ final class FileCopySource {
                     new Chunk(
                         pin.commit.readFile(request.name(), request.offset(), request.length())),
                 reply));
+  }
+
+  /** Finds out whether a file that a target refused is corrupt here, rather than in transit. */
+  void verifyFile(String name) {
+    if (verifyingFiles.add(name)) {
+      store.runTask(
+          context.backgroundExecutor,
+          shardStore -> {
+            shardStore.verifyFile(name);
+            return Unit.INSTANCE;
+          },
+          Callback.createCallback(_ -> verifyingFiles.remove(name), _ -> verifyingFiles.remove(name)));
+    }
   }
 
   /** Unpins the commits whose session has ended, or that have been idle until {@code nowNanos}. */

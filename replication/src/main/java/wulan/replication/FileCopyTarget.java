@@ -15,6 +15,7 @@ import wulan.replication.protocol.CopyStats;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
+import wulan.runtime.CorruptDataException;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Rpc;
@@ -208,10 +209,30 @@ final class FileCopyTarget {
     byte[] bytes = requireNonNull(transfer.bytes);
     runOnDisk(
         () -> {
-          target.writeChunk(transfer.file, transfer.offset, bytes);
-          return Unit.INSTANCE;
+          try {
+            target.writeChunk(transfer.file, transfer.offset, bytes);
+            return true;
+          } catch (CorruptDataException _) {
+            return false;
+          }
         },
-        _ -> copiedBytes += bytes.length);
+        intact -> {
+          if (intact) {
+            copiedBytes += bytes.length;
+          } else {
+            reportCorruptFile(transfer.file);
+          }
+        });
+  }
+
+  private void reportCorruptFile(StoreFile file) {
+    context
+        .recoveryLane
+        .network()
+        .sendMessage(source.address(), new FileCopyMessages.VerifyFile(header, file.name()));
+    abortCopy(
+        new WulanException(
+            500, StoreDriver.CORRUPT_STORE, "the received bytes fail the checksum of " + file));
   }
 
   /** The old log is durably discarded first, so that it is never replayed onto the new files. */

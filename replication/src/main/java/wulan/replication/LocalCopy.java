@@ -35,7 +35,7 @@ import wulan.state.shard.ReportCopiesRequest.Status;
  */
 final class LocalCopy implements StoreDriver.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
-  private static final String CORRUPT_STORE = "corrupt_index_exception";
+
   private static final long MIN_RETRY_NANOS = Nanos.ofMillis(500);
   private static final long MAX_RETRY_NANOS = Nanos.ofSeconds(10);
 
@@ -144,6 +144,7 @@ final class LocalCopy implements StoreDriver.Listener {
     }
     if (store != null) {
       store.flushIfOld(nowNanos);
+      store.checkFaults();
     }
     waiters.failExpired(
         nowNanos,
@@ -307,6 +308,12 @@ final class LocalCopy implements StoreDriver.Listener {
     closeStore(this::reconcileState);
   }
 
+  @Override
+  public boolean hasActivePeer() {
+    return routing.listActiveCopies(context.clusterView.getState()).stream()
+        .anyMatch(copy -> !copy.nodeId().equals(context.identity.id()));
+  }
+
   private CopyStats.Phase getPhase() {
     if (fileCopy != null) {
       return CopyStats.Phase.COPYING_FILES;
@@ -447,7 +454,7 @@ final class LocalCopy implements StoreDriver.Listener {
           try {
             return readCommit(context.stores.openStore(shardId, index));
           } catch (CorruptDataException exception) {
-            throw new WulanException(500, CORRUPT_STORE, exception.toString());
+            throw new WulanException(500, StoreDriver.CORRUPT_STORE, exception.toString());
           }
         },
         Callback.createCallback(
@@ -466,7 +473,7 @@ final class LocalCopy implements StoreDriver.Listener {
             },
             failure -> {
               busy = false;
-              corrupt = failure.hasType(CORRUPT_STORE);
+              corrupt = failure.hasType(StoreDriver.CORRUPT_STORE);
               recordFailure(failure);
             }));
   }

@@ -62,6 +62,10 @@ final class ShardRequestHandlers {
         .recoveryLane
         .rpc()
         .registerHandler(FileCopyMessages.ReadChunk.class, this::handleReadChunk);
+    context
+        .recoveryLane
+        .network()
+        .registerHandler(FileCopyMessages.VerifyFile.class, this::handleVerifyFile);
   }
 
   private void handleStreamMessage(NodeIdentity sender, StreamMessage message) {
@@ -261,6 +265,14 @@ final class ShardRequestHandlers {
       FileCopyMessages.ReadChunk request,
       Callback<FileCopyMessages.Chunk> reply) {
     requirePrimary(request.header()).fileCopies.readChunk(request, reply);
+  }
+
+  private void handleVerifyFile(NodeIdentity sender, FileCopyMessages.VerifyFile request) {
+    LocalCopy copy = copies.findCopy(request.header().shardId());
+    Primary primary = copy == null ? null : copy.getPrimary();
+    if (primary != null) {
+      primary.fileCopies.verifyFile(request.name());
+    }
   }
 
   private Primary requirePrimary(StreamMessage.Header header) {

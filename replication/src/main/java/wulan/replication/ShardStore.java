@@ -9,9 +9,9 @@ import wulan.state.IndexMetadata;
 /**
  * The searchable data of one shard copy. It receives only committed operations and is never rolled
  * back. Every method blocks, so it runs in a {@code BlockingExecutor}. {@link #applyOperations} and
- * {@link #refreshReader} are called one at a time; so are {@link #commitStore} and {@link #forceMerge},
- * which can overlap the former; all other methods are thread-safe. An {@link IOException} fails the
- * copy.
+ * {@link #refreshReader} are called one at a time; so are {@link #commitStore} and {@link #forceMerge}, which
+ * can overlap the former; all other methods are thread-safe. An {@link IOException} fails the copy,
+ * unless it is a {@link CorruptRecordException}.
  */
 public interface ShardStore extends Closeable {
   /**
@@ -37,6 +37,13 @@ public interface ShardStore extends Closeable {
   /** Live top-level documents, deleted documents not yet merged away, and bytes on disk. */
   record Stats(long documentCount, long deletedCount, long sizeBytes) {}
 
+  /**
+   * A failure or a corruption that the store has found.
+   *
+   * @param fatal false if the store still answers correctly whatever it does not refuse
+   */
+  record Fault(String description, boolean fatal) {}
+
   /** Returns the document or its tombstone as of all applied operations, refreshed or not. */
   @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException;
 
@@ -59,7 +66,14 @@ public interface ShardStore extends Closeable {
 
   Commit getLastCommit();
 
+  /** First rewrites the files that are known to fail their checksums. */
   PinnedCommit pinLastCommit() throws IOException;
+
+  /** Reads a file of the last commit. Corruption is repaired, or becomes a {@link Fault}. */
+  void verifyFile(String name) throws IOException;
+
+  /** Returns what any thread, also a search or a merge, has found wrong. Never blocks. */
+  @Nullable Fault findFault();
 
   /** Merges down to at most {@code maxSegmentCount} segments and drops deleted documents. */
   void forceMerge(int maxSegmentCount) throws IOException;

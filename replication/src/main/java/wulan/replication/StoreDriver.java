@@ -28,6 +28,9 @@ final class StoreDriver {
   /** The failure type of an operation that the store needs but the WAL cannot supply. */
   static final String CORRUPT_LOG = "translog_corrupted_exception";
 
+  /** The failure type of store files that fail their checksums. */
+  static final String CORRUPT_STORE = "corrupt_index_exception";
+
   /** The delay until an operation is searchable, if the index does not set a refresh interval. */
   static final long DEFAULT_REFRESH_NANOS = Nanos.ofMillis(20);
 
@@ -46,6 +49,9 @@ final class StoreDriver {
     void onStoreProgress();
 
     void onStoreFailure(WulanException failure);
+
+    /** Returns whether another copy of the shard is active, from which this one can be rebuilt. */
+    boolean hasActivePeer();
   }
 
   private record Progress(long seqNo, long bytes, long missingMappingVersion, boolean refreshed) {}
@@ -192,7 +198,13 @@ final class StoreDriver {
     }
     taskCount++;
     executor.submitTask(
-        () -> task.runTask(store),
+        () -> {
+          try {
+            return task.runTask(store);
+          } catch (CorruptRecordException exception) {
+            throw new WulanException(500, CORRUPT_STORE, String.valueOf(exception.getMessage()));
+          }
+        },
         Callback.createCallback(
             result -> finishTask(() -> callback.onSuccess(result)),
             failure ->
@@ -201,8 +213,27 @@ final class StoreDriver {
                       if (failure.hasType(WulanException.IO_FAILURE)) {
                         reportFailure(failure);
                       }
-                      callback.onFailure(failure);
+                      checkFaults();
+                      // The coordinator retries a request to a closed store on the next primary.
+                      callback.onFailure(
+                          closing
+                              ? createClosedFailure()
+                                  .getFailure()
+                                  .withCause(failure.getFailure())
+                                  .toException()
+                              : failure);
                     })));
+  }
+
+  /**
+   * Fails the copy if the store has a fault. The last copy serves on with a fault that is not
+   * fatal.
+   */
+  void checkFaults() {
+    ShardStore.Fault fault = store.findFault();
+    if (fault != null && (fault.fatal() || listener.hasActivePeer())) {
+      reportFailure(new WulanException(500, WulanException.IO_FAILURE, fault.description()));
+    }
   }
 
   /** Blocking work on a store. */

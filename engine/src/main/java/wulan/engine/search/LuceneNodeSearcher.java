@@ -17,6 +17,7 @@ import wulan.engine.document.IndexSchemas;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.ShardSnapshots;
+import wulan.replication.CorruptRecordException;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ResponseBudget;
@@ -103,6 +104,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   public PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
       throws IOException {
     return convertFailures(
+        shards,
         () -> {
           List<PartialResult> results = new ArrayList<>(1);
           for (List<Shard> indexShards : groupByIndex(shards)) {
@@ -122,6 +124,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   @Override
   public List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
     return convertFailures(
+        shards,
         () -> {
           Map<IndexUuid, IndexFetch> fetches = new HashMap<>();
           List<Hit> fetchedHits = new ArrayList<>(hits.size());
@@ -141,6 +144,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   @Override
   public ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) throws IOException {
     return convertFailures(
+        shards,
         () -> {
           List<ScoreStatistics> statistics = new ArrayList<>();
           for (List<Shard> indexShards : groupByIndex(shards)) {
@@ -166,14 +170,28 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     return groups;
   }
 
-  /** Turns the exceptions with which Lucene refuses a query into 400s. */
-  private static <T> T convertFailures(BlockingExecutor.Task<T> task) throws IOException {
+  /**
+   * Turns the exceptions with which Lucene refuses a query into 400s. Lucene can throw any
+   * exception on corrupt files, so the checksums of {@code shards} are verified too.
+   */
+  private <T> T convertFailures(List<Shard> shards, BlockingExecutor.Task<T> task)
+      throws IOException {
     try {
       return task.runTask();
-    } catch (IllegalArgumentException exception) {
-      throw WulanException.createIllegalArgument(String.valueOf(exception.getMessage()));
-    } catch (RuntimeException exception) {
-      throw QueryCompiler.translateFailure(exception);
+    } catch (WulanException | CorruptRecordException exception) {
+      throw exception;
+    } catch (IOException | RuntimeException exception) {
+      if (exception instanceof RuntimeException unchecked
+          && QueryCompiler.translateFailure(unchecked) instanceof WulanException refusal) {
+        throw refusal;
+      }
+      for (Shard shard : shards) {
+        snapshots.verifyAfterSearchFailure(shard.id());
+      }
+      if (exception instanceof IllegalArgumentException) {
+        throw WulanException.createIllegalArgument(String.valueOf(exception.getMessage()));
+      }
+      throw exception;
     }
   }
 }

@@ -137,12 +137,20 @@ final class CommitLog {
   synchronized PinnedCommit pinLastCommit() throws IOException {
     List<StoreFile> storeFiles = new ArrayList<>();
     for (String name : lastFileNames) {
-      try (IndexInput input = directory.openInput(name, IOContext.READONCE)) {
-        storeFiles.add(new StoreFile(name, input.length(), CodecUtil.retrieveChecksum(input)));
-      }
+      storeFiles.add(describeFile(name));
     }
     lastFileNames.forEach(files::retainFile);
     return new Pin(lastCommit, List.copyOf(storeFiles));
+  }
+
+  List<String> getLastFileNames() {
+    return lastFileNames;
+  }
+
+  StoreFile describeFile(String name) throws IOException {
+    try (IndexInput input = directory.openInput(name, IOContext.READONCE)) {
+      return new StoreFile(name, input.length(), CodecUtil.retrieveChecksum(input));
+    }
   }
 
   private synchronized void adoptCommit(Manifest manifest) {

@@ -2,9 +2,12 @@ package wulan.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.FilterCodecReader;
 import org.apache.lucene.store.IndexInput;
@@ -12,7 +15,9 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
+import wulan.runtime.CorruptDataException;
 import wulan.runtime.Invariants;
 
 /** A segment in one immutable, memory-mapped file; see {@link SegmentLayout}. */
@@ -31,13 +36,22 @@ final class DiskSegment extends Segment {
   private final long docsByRecordOffset;
   private final long recordsByDocOffset;
 
-  /** Null if the segment has only tombstones. */
+  /** Null if the segment has only tombstones, or needs reindexing. */
   private final @Nullable DirectoryReader reader;
 
   private final @Nullable FixedBitSet rootDocs;
 
-  /** Opens a file. The caller holds the first reference; the last one releases the file. */
-  DiskSegment(SegmentFiles files, String name) throws IOException {
+  /** Why the file does not match its checksum, or null. */
+  private volatile @Nullable String damage;
+
+  private volatile int corruptRecord = NONE;
+
+  /**
+   * Opens a file. The caller holds the first reference; the last one releases the file. Unless the
+   * file {@code isNew}, its Lucene files are verified, and the caller checks {@link
+   * #needsReindexing}.
+   */
+  DiskSegment(SegmentFiles files, String name, boolean isNew) throws IOException {
     this.files = files;
     this.name = name;
     input = files.openInput(name);
@@ -51,7 +65,7 @@ final class DiskSegment extends Segment {
       recordsByDocOffset = docsByRecordOffset + (long) Integer.BYTES * layout.recordCount();
       rootDocs = hasNestedDocs() ? readRootDocs() : null;
       reader =
-          layout.docCount() == 0
+          layout.docCount() == 0 || !(isNew || areLuceneFilesIntact())
               ? null
               : DirectoryReader.open(new EmbeddedDirectory(input, layout.luceneFiles()));
     } catch (IOException | RuntimeException exception) {
@@ -63,6 +77,43 @@ final class DiskSegment extends Segment {
 
   String getName() {
     return name;
+  }
+
+  /** Returns whether the Lucene files were corrupt on opening, so only records can be read. */
+  boolean needsReindexing() {
+    return reader == null && layout.docCount() > 0;
+  }
+
+  /** Verifies the tables and the Lucene files, which are read without checksums. */
+  void verifyIndex() throws IOException {
+    SegmentLayout.readLayout(seekTo(0));
+    if (!areLuceneFilesIntact()) {
+      throw new CorruptDataException("a Lucene file fails its checksum in " + input);
+    }
+  }
+
+  private boolean areLuceneFilesIntact() throws IOException {
+    try {
+      for (SegmentLayout.LuceneFile file : layout.luceneFiles()) {
+        CodecUtil.checksumEntireFile(input.slice(file.name(), file.offset(), file.length()));
+      }
+      return true;
+    } catch (CorruptIndexException _) {
+      return false;
+    }
+  }
+
+  @Nullable String getDamage() {
+    return damage;
+  }
+
+  void setDamage(String description) {
+    damage = description;
+  }
+
+  /** Returns the last record that failed its checksum, or {@link #NONE}. */
+  int getCorruptRecord() {
+    return corruptRecord;
   }
 
   private boolean hasNestedDocs() {
@@ -100,7 +151,14 @@ final class DiskSegment extends Segment {
   Operation readRecord(int record, boolean includeSource) throws IOException {
     IndexInput cursor = seekTo(recordOffsetsOffset + (long) Long.BYTES * record);
     cursor.seek(cursor.readLong());
-    return RecordFormat.readRecord(cursor, includeSource);
+    try {
+      return RecordFormat.readRecord(cursor, includeSource);
+    } catch (CorruptRecordException | EOFException exception) {
+      String description = String.valueOf(exception.getMessage());
+      corruptRecord = record;
+      damage = description;
+      throw new CorruptRecordException(description);
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32;
+import org.apache.lucene.util.IOConsumer;
 import wulan.replication.ShardStore.StoreFile;
 
 /** Checks the bytes of a file, given in order, against the CRC-32 in its last 8 bytes. */
@@ -22,10 +23,18 @@ final class FileVerifier {
 
   /** Returns a verifier that has seen {@code path}, or nothing if that is missing or too long. */
   static FileVerifier readFile(CopyIo io, Path path, StoreFile file) throws IOException {
+    return readFile(io, path, file, _ -> {});
+  }
+
+  /** Also passes the length of each chunk to {@code listener}, which can block or throw. */
+  static FileVerifier readFile(CopyIo io, Path path, StoreFile file, IOConsumer<Integer> listener)
+      throws IOException {
     FileVerifier verifier = new FileVerifier(file);
     long size = Files.exists(path) ? Files.size(path) : 0;
     for (long offset = 0; offset < size && size <= file.length(); offset += CHUNK_BYTES) {
-      verifier.appendBytes(io.readRange(path, offset, CHUNK_BYTES));
+      byte[] chunk = io.readRange(path, offset, CHUNK_BYTES);
+      verifier.appendBytes(chunk);
+      listener.accept(chunk.length);
     }
     return verifier;
   }

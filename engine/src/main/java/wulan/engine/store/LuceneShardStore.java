@@ -1,6 +1,7 @@
 package wulan.engine.store;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -8,11 +9,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.StoredDocument;
@@ -25,8 +30,13 @@ import wulan.state.IndexSettings;
  * when the tail is flushed and segments are merged; only {@link #commitStore} makes them durable.
  */
 final class LuceneShardStore implements ShardStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LuceneShardStore.class);
+
   /** Bounds how far a tail overshoots its limits, and how long the state's monitor is held. */
   private static final int MAX_CHUNK_OPERATION_COUNT = 128;
+
+  /** Bounds the verifications that a stream of invalid searches can cause. */
+  private static final long MIN_VERIFICATION_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final SegmentFiles files;
   private final IndexSchemas schemas;
@@ -39,6 +49,7 @@ final class LuceneShardStore implements ShardStore {
 
   private final Object commitLock = new Object();
   private volatile IndexMetadata index;
+  private long nextVerificationNanos = System.nanoTime();
 
   /** Takes ownership of {@code files}, also if it throws. */
   LuceneShardStore(
@@ -56,10 +67,7 @@ final class LuceneShardStore implements ShardStore {
     List<DiskSegment> segments = new ArrayList<>();
     try {
       CommitLog.Manifest manifest = commitLog.recoverManifest();
-      for (CommitLog.SegmentEntry entry : manifest.segments()) {
-        segments.add(new DiskSegment(files, entry.name()));
-        entry.applyDeletions(segments.getLast());
-      }
+      openSegments(manifest, segments);
       files.deleteUnreferencedFiles();
       state =
           new StoreState(
@@ -75,7 +83,39 @@ final class LuceneShardStore implements ShardStore {
     }
     usage = nodeMaintenance.createUsage();
     compactor = new SegmentCompactor(state, files, usage, this::getRetentionMillis);
-    maintenance = nodeMaintenance.registerShard(compactor, usage, this::commitMergeOfIdleStore);
+    maintenance = nodeMaintenance.registerShard(compactor, usage, this::recommitIdleStore);
+  }
+
+  /** Adds the commit's segments to {@code segments}, replacing those with corrupt Lucene files. */
+  private void openSegments(CommitLog.Manifest manifest, List<DiskSegment> segments)
+      throws IOException {
+    boolean reindexed = false;
+    for (CommitLog.SegmentEntry entry : manifest.segments()) {
+      DiskSegment segment = new DiskSegment(files, entry.name(), false);
+      segments.add(segment);
+      entry.applyDeletions(segment);
+      if (segment.needsReindexing()) {
+        LOGGER.warn(
+            "reindexing {}, whose Lucene files are corrupt", files.getPath().resolve(entry.name()));
+        new SegmentReindexer(files, schemas.getSchema(index), index.mapping().version())
+            .reindexSegment(segment, segments::add);
+        segments.remove(segment);
+        segment.releaseReference();
+        reindexed = true;
+      }
+    }
+    if (reindexed) {
+      List<CommitLog.SegmentEntry> entries =
+          segments.stream()
+              .map(
+                  segment ->
+                      CommitLog.SegmentEntry.describeSegment(
+                          segment.getName(), segment.createView().liveDocs()))
+              .toList();
+      commitLog.writeCommit(
+          new CommitLog.Manifest(
+              manifest.seqNo(), manifest.wallMillis(), manifest.metadata(), entries));
+    }
   }
 
   /** Returns null if the store is closed or has failed. */
@@ -141,8 +181,8 @@ final class LuceneShardStore implements ShardStore {
     }
   }
 
-  /** Without new operations no other commit will come, and the merged files would stay on disk. */
-  private void commitMergeOfIdleStore() throws IOException {
+  /** Without new operations no other commit will come, and replaced files would stay on disk. */
+  private void recommitIdleStore() throws IOException {
     synchronized (commitLock) {
       Commit last = commitLog.getLastCommit();
       if (state.getAppliedSeqNo() == last.seqNo()) {
@@ -177,9 +217,99 @@ final class LuceneShardStore implements ShardStore {
   public PinnedCommit pinLastCommit() throws IOException {
     try {
       state.ensureOpen();
+      rewriteDamagedSegments();
       return commitLog.pinLastCommit();
     } catch (AlreadyClosedException exception) {
       throw new IOException("the store is closed", exception);
+    }
+  }
+
+  /** Makes the files match their checksums again. Throws if a live record is corrupt. */
+  private void rewriteDamagedSegments() throws IOException {
+    while (state.findFault() != null
+        && compactor.mergeSegments(LuceneShardStore::selectDamagedSegment)) {
+      recommitIdleStore();
+    }
+  }
+
+  private static @Nullable Range selectDamagedSegment(List<SegmentView> views) throws IOException {
+    for (int position = 0; position < views.size(); position++) {
+      String damage = ((DiskSegment) views.get(position).segment()).getDamage();
+      if (damage != null) {
+        if (!views.get(position).isMergeable()) {
+          throw new CorruptRecordException(damage);
+        }
+        return new Range(position, position + 1);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public @Nullable Fault findFault() {
+    return state.findFault();
+  }
+
+  List<String> listCommittedFiles() {
+    return commitLog.getLastFileNames();
+  }
+
+  @Override
+  public void verifyFile(String name) throws IOException {
+    verifyFile(name, _ -> {});
+  }
+
+  /** {@code throttle} receives the length of each chunk that is read. */
+  void verifyFile(String name, IOConsumer<Integer> throttle) throws IOException {
+    Path path = files.getPath().resolve(name);
+    try {
+      IOConsumer<Integer> listener =
+          length -> {
+            state.ensureOpen();
+            throttle.accept(length);
+          };
+      if (FileVerifier.readFile(CopyIo.DEFAULT, path, commitLog.describeFile(name), listener)
+          .isCompleteAndValid()) {
+        return;
+      }
+    } catch (IOException | AlreadyClosedException exception) {
+      // Also thrown for a file that a later commit has deleted.
+      LOGGER.debug("cannot read {}: {}", path, exception.toString());
+    }
+    state.ensureOpen();
+    if (!listCommittedFiles().contains(name)) {
+      return;
+    }
+    LOGGER.error("{} is unreadable or fails its checksum", path);
+    try (SegmentList segments = state.acquireSegments()) {
+      for (DiskSegment segment : segments.listDiskSegments()) {
+        if (segment.getName().equals(name)) {
+          verifyIndexes();
+          segment.setDamage(path + " fails its checksum");
+        }
+      }
+    }
+    // Replaces a corrupt commit file, or a segment that has been merged since the commit.
+    recommitIdleStore();
+  }
+
+  /** Throws if the store is closed, has failed, or fails the verification. */
+  synchronized void verifyAfterSearchFailure() throws IOException {
+    if (System.nanoTime() - nextVerificationNanos >= 0) {
+      verifyIndexes();
+      nextVerificationNanos = System.nanoTime() + MIN_VERIFICATION_INTERVAL_NANOS;
+    }
+    state.ensureOpen();
+  }
+
+  /** Fails the store if data that searches and lookups read without a checksum is corrupt. */
+  private void verifyIndexes() throws IOException {
+    try (SegmentList segments = state.acquireSegments()) {
+      for (DiskSegment segment : segments.listDiskSegments()) {
+        segment.verifyIndex();
+      }
+    } catch (IOException exception) {
+      throw state.failStore(exception);
     }
   }
 

@@ -30,23 +30,29 @@ import wulan.state.IndexMetadata;
 
 /** The shard stores under one directory, each in a subdirectory of its own. Thread-safe. */
 public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnapshots, Closeable {
+  private static final long SCRUB_PAUSE_MILLIS = 600_000;
   private static final Pattern SHARD_DIRECTORY_NAME = Pattern.compile("([0-9a-f]{16})-(\\d+)");
 
   private final Path directory;
   private final IndexSchemas schemas;
   private final UnaryOperator<Directory> directoryWrapper;
   private final StoreMaintenance maintenance;
+  private final StoreScrubber scrubber;
   private final Map<ShardId, LuceneShardStore> openStores = new ConcurrentHashMap<>();
 
   /** Creates {@code directory} if it is missing. */
   public LuceneStoreProvider(Path directory, IndexSchemas schemas) throws IOException {
-    this(directory, schemas, StoreMaintenance.Limits.createDefault(), UnaryOperator.identity());
+    this(
+        directory,
+        schemas,
+        new StoreMaintenance(StoreMaintenance.Limits.createDefault()),
+        UnaryOperator.identity());
   }
 
   LuceneStoreProvider(
       Path directory,
       IndexSchemas schemas,
-      StoreMaintenance.Limits limits,
+      StoreMaintenance maintenance,
       UnaryOperator<Directory> directoryWrapper)
       throws IOException {
     this.directoryWrapper = directoryWrapper;
@@ -58,7 +64,17 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
         IOUtils.rm(path);
       }
     }
-    maintenance = new StoreMaintenance(limits);
+    this.maintenance = maintenance;
+    scrubber = new StoreScrubber(openStores.values(), SCRUB_PAUSE_MILLIS);
+  }
+
+  @Override
+  public void verifyAfterSearchFailure(ShardId shardId) throws IOException {
+    LuceneShardStore store = openStores.get(shardId);
+    if (store == null) {
+      throw new IOException("the store of shard " + shardId + " is closed");
+    }
+    store.verifyAfterSearchFailure();
   }
 
   @Override
@@ -122,22 +138,13 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     resolveClosedShard(shardId).deleteAll();
   }
 
-  /** Returns the estimated heap size of the sealed tails that flushes and snapshots still use. */
-  public long getPinnedTailMemoryBytes() {
-    return maintenance.getPinnedBytes();
-  }
-
   /** Closes the open stores without committing them. */
   @Override
   public void close() throws IOException {
-    try (maintenance) {
+    try (maintenance;
+        scrubber) {
       IOUtils.close(List.copyOf(openStores.values()));
     }
-  }
-
-  /** Returns the estimated heap size of the tail segments of all stores. */
-  public long getTailMemoryBytes() {
-    return maintenance.getUsedBytes();
   }
 
   private ShardDirectory resolveClosedShard(ShardId shardId) {

@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +50,13 @@ final class MergePlanner {
   }
 
   /** Returns the next merge among sealed segments, or null if none is due. */
-  static @Nullable Range selectMerge(List<SegmentView> views, Goal goal) {
-    for (int to = views.size(); to > 0; to--) {
-      int from = selectStart(views, to, goal, MERGE_LIMIT);
+  static @Nullable Range selectMerge(List<SegmentView> views, Goal goal) throws IOException {
+    int first = views.size();
+    while (first > 0 && views.get(first - 1).isMergeable()) {
+      first--;
+    }
+    for (int to = views.size(); to > first; to--) {
+      int from = first + selectStart(views.subList(first, to), to - first, goal, MERGE_LIMIT);
       if (to - from > 1 || hasTooManyDeletions(views.get(from), goal)) {
         return new Range(from, to);
       }

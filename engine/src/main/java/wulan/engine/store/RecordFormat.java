@@ -8,8 +8,9 @@ import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
-import wulan.runtime.CorruptDataException;
 
 /**
  * Encodes a record as a header and its uncompressed source. Each has a checksum that every read
@@ -50,9 +51,9 @@ final class RecordFormat {
   static Operation readRecord(DataInput input, boolean includeSource) throws IOException {
     int headerLength = input.readInt();
     if (headerLength <= 0 || headerLength > MAX_HEADER_LENGTH) {
-      throw new CorruptDataException("record header length is " + headerLength + " in " + input);
+      throw new CorruptRecordException("record header length is " + headerLength + " in " + input);
     }
-    byte[] header = readVerifiedBytes(input, headerLength, input.readInt());
+    byte[] header = readVerifiedBytes(input, headerLength, input.readInt(), null);
     ByteArrayDataInput fields = new ByteArrayDataInput(header);
     long primaryTerm = fields.readZLong();
     long seqNo = fields.readZLong();
@@ -72,22 +73,27 @@ final class RecordFormat {
     if (sourceLength >= 0) {
       source =
           includeSource
-              ? readVerifiedBytes(input, sourceLength, sourceChecksum)
+              ? readVerifiedBytes(input, sourceLength, sourceChecksum, id)
               : Segment.OMITTED_SOURCE;
     }
     return new Operation(
         primaryTerm, seqNo, id, routing, version, source, mappingVersion, wallMillis);
   }
 
-  private static byte[] readVerifiedBytes(DataInput input, int length, int expectedChecksum)
-      throws IOException {
+  /** Reads the source of the document {@code id}, or a header if that is null. */
+  private static byte[] readVerifiedBytes(
+      DataInput input, int length, int expectedChecksum, @Nullable String id) throws IOException {
     byte[] bytes = new byte[length];
     input.readBytes(bytes, 0, length);
     int checksum = computeChecksum(bytes, length);
     if (checksum != expectedChecksum) {
-      throw new CorruptDataException(
-          "record checksum must be %08x, but was %08x in %s"
-              .formatted(expectedChecksum, checksum, input));
+      throw new CorruptRecordException(
+          "checksum of %s must be %08x, but was %08x in %s"
+              .formatted(
+                  id == null ? "a record header" : "document [" + id + "]",
+                  expectedChecksum,
+                  checksum,
+                  input));
     }
     return bytes;
   }

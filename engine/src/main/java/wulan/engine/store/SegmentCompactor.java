@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,7 @@ import wulan.engine.store.CommitLog.SegmentEntry;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.StoreState.Checkpoint;
+import wulan.replication.CorruptRecordException;
 
 /**
  * Flushes a store's tail and merges its segments while operations are applied. One flush and one
@@ -28,6 +28,11 @@ import wulan.engine.store.StoreState.Checkpoint;
 final class SegmentCompactor {
   /** Segment files that hold exactly the operations up to {@code seqNo}. */
   record FlushedFiles(long seqNo, long wallMillis, List<SegmentEntry> segments) {}
+
+  /** Chooses the inputs of a merge among the sealed segments. */
+  interface RangeSelector {
+    @Nullable Range selectRange(List<SegmentView> views) throws IOException;
+  }
 
   private final StoreState state;
   private final SegmentFiles files;
@@ -76,11 +81,18 @@ final class SegmentCompactor {
       List<SegmentEntry> entries = new ArrayList<>();
       DiskSegment flushed = null;
       if (views.getLast().content().recordCount() > 0) {
-        while (start > 0 && !unavailable.contains(views.get(start - 1).segment())) {
+        while (start > 0
+            && !unavailable.contains(views.get(start - 1).segment())
+            && views.get(start - 1).isMergeable()) {
           start--;
         }
         start += MergePlanner.selectFlushStart(views.subList(start, views.size()), goal);
-        flushed = mergeRange(checkpoint, new Range(start, views.size()));
+        try {
+          flushed = mergeRange(checkpoint, new Range(start, views.size()));
+        } catch (CorruptRecordException _) {
+          start = views.size() - 1;
+          flushed = mergeRange(checkpoint, new Range(start, views.size()));
+        }
       }
       for (SegmentView view : views.subList(0, start)) {
         entries.add(
@@ -109,7 +121,7 @@ final class SegmentCompactor {
   /**
    * Runs the merge that {@code selector} picks among the sealed segments; false if it picks none.
    */
-  boolean mergeSegments(Function<List<SegmentView>, @Nullable Range> selector) throws IOException {
+  boolean mergeSegments(RangeSelector selector) throws IOException {
     mergeLock.lock();
     try {
       Checkpoint checkpoint;
@@ -117,7 +129,7 @@ final class SegmentCompactor {
       flushLock.lock();
       try {
         checkpoint = state.createCheckpoint();
-        range = selector.apply(checkpoint.views().subList(0, checkpoint.views().size() - 1));
+        range = selector.selectRange(checkpoint.views().subList(0, checkpoint.views().size() - 1));
         if (range != null) {
           mergingSegments = checkpoint.segments().getSegments().subList(range.from(), range.to());
         }
@@ -189,8 +201,8 @@ final class SegmentCompactor {
   }
 
   /**
-   * Returns the installed result with a reference for the caller. Corrupt input fails the store; a
-   * failure to write leaves it unchanged.
+   * Returns the installed result with a reference for the caller. A corrupt index fails the store;
+   * a corrupt record or a failure to write leaves it unchanged.
    */
   private @Nullable DiskSegment mergeRange(Checkpoint checkpoint, Range range) throws IOException {
     List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
@@ -209,7 +221,8 @@ final class SegmentCompactor {
       releaseSegment(merged);
       if (merged == null
           && exception instanceof IOException ioException
-          && !StoreState.isCorruption(ioException)) {
+          && (ioException instanceof CorruptRecordException
+              || !StoreState.isCorruption(ioException))) {
         throw ioException;
       }
       throw state.failStore(exception);

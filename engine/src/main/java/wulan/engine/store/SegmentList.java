@@ -23,6 +23,13 @@ final class SegmentList implements AutoCloseable {
     return segments;
   }
 
+  List<DiskSegment> listDiskSegments() {
+    return segments.stream()
+        .filter(DiskSegment.class::isInstance)
+        .map(DiskSegment.class::cast)
+        .toList();
+  }
+
   /** Returns the newest record of {@code id}: its live write, or its tombstone. */
   @Nullable Location findRecord(String id) throws IOException {
     for (int index = segments.size() - 1; index >= 0; index--) {

@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,18 @@ record SegmentView(
 
   boolean isLive(int doc) {
     return liveDocs == null || liveDocs.get(doc);
+  }
+
+  /** Returns whether {@code record} is a tombstone, or a write that is not deleted. */
+  boolean isRecordLive(int record) throws IOException {
+    int doc = segment.getDoc(record);
+    return doc == Segment.NONE || isLive(doc);
+  }
+
+  /** Returns false if a merge would have to copy a record that is known to be corrupt. */
+  boolean isMergeable() throws IOException {
+    int record = segment instanceof DiskSegment file ? file.getCorruptRecord() : Segment.NONE;
+    return record == Segment.NONE || !isRecordLive(record);
   }
 
   /** Requires at least one live document. */

@@ -49,6 +49,10 @@ final class SegmentWriter {
   @Nullable DiskSegment writeSegment(SegmentFiles files) throws IOException {
     long inputBytes = 0;
     for (int index = 0; index < task.inputs().size(); index++) {
+      if (task.inputs().get(index).segment() instanceof DiskSegment input) {
+        // The result gets new checksums, which would hide corrupt tables.
+        input.verifyIndex();
+      }
       keptRecords.add(selectRecords(index));
       inputBytes += task.inputs().get(index).content().sizeBytes();
     }
@@ -64,7 +68,7 @@ final class SegmentWriter {
         merge.mergeSegments(task.inputs(), task.sort());
         writeFile(output, merge);
       }
-      return new DiskSegment(files, name);
+      return new DiskSegment(files, name, true);
     } catch (IOException | RuntimeException exception) {
       IOUtils.deleteFilesIgnoringExceptions(files.getDirectory(), name);
       throw exception;

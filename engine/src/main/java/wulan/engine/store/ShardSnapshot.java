@@ -1,13 +1,9 @@
 package wulan.engine.store;
 
 import java.io.IOException;
-import java.util.Collection;
 import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermInSetQuery;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +16,6 @@ import org.jspecify.annotations.Nullable;
  * interrupt a thread that uses a snapshot.
  */
 public interface ShardSnapshot extends AutoCloseable {
-  /** Returns a query for the top-level documents with these IDs. */
-  static Query createIdsQuery(Collection<String> ids) {
-    return new TermInSetQuery(MetaFields.ID, ids.stream().map(BytesRef::new).toList());
-  }
-
   /** Returns the reader, which holds no tombstones. The caller does not close it. */
   IndexReader getReader();
 

@@ -17,4 +17,7 @@ public interface ShardSnapshots {
    * on the heap, so when old snapshots keep too much, this blocks to copy the tail into a file.
    */
   @Nullable ShardSnapshot acquireLongLivedSnapshot(ShardId shardId) throws IOException;
+
+  /** Throws, and fails the copy, if corrupt files explain why a search of it threw. Blocks. */
+  void verifyAfterSearchFailure(ShardId shardId) throws IOException;
 }

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
+import wulan.replication.ShardStore;
 import wulan.runtime.CorruptDataException;
 
 /**
@@ -51,7 +53,7 @@ final class StoreState {
   StoreState(List<DiskSegment> committed, long seqNo, long wallMillis, @Nullable Sort indexSort) {
     appliedSeqNo = seqNo;
     this.wallMillis = wallMillis;
-    sort = indexSort == null ? null : appendSeqNo(indexSort);
+    sort = appendSeqNo(indexSort);
     List<Segment> initial = new ArrayList<>(committed);
     initial.add(tail);
     segments = new SegmentList(initial);
@@ -59,7 +61,10 @@ final class StoreState {
         new StoreSnapshot(segments.retainSegments(), createViews(segments), seqNo, sort == null);
   }
 
-  private static Sort appendSeqNo(Sort indexSort) {
+  static @Nullable Sort appendSeqNo(@Nullable Sort indexSort) {
+    if (indexSort == null) {
+      return null;
+    }
     SortField[] fields = Arrays.copyOf(indexSort.getSort(), indexSort.getSort().length + 1);
     fields[fields.length - 1] = new SortField(MetaFields.SEQ_NO, SortField.Type.LONG);
     return new Sort(fields);
@@ -224,6 +229,20 @@ final class StoreState {
     return appliedSeqNo;
   }
 
+  ShardStore.@Nullable Fault findFault() {
+    Exception cause = failure;
+    if (cause != null) {
+      return new ShardStore.Fault(cause.toString(), true);
+    }
+    for (Segment segment : segments.getSegments()) {
+      String damage = segment instanceof DiskSegment file ? file.getDamage() : null;
+      if (damage != null) {
+        return new ShardStore.Fault(damage, false);
+      }
+    }
+    return null;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -231,6 +250,7 @@ final class StoreState {
   /** A format that is too old or too new is not corruption: another release can read it. */
   static boolean isCorruption(IOException exception) {
     return exception instanceof CorruptDataException
+        || exception instanceof CorruptRecordException
         || exception instanceof CorruptIndexException
         || exception instanceof IndexNotFoundException
         || exception instanceof NoSuchFileException

@@ -106,7 +106,7 @@ class LuceneStoreProviderTest {
       assertThat(snapshot.getVisibleSeqNo()).isZero();
       assertThat(
               new IndexSearcher(snapshot.getReader())
-                  .count(ShardSnapshot.createIdsQuery(List.of("a"))))
+                  .count(TestIndices.createIdsQuery(List.of("a"))))
           .isEqualTo(1);
       assertThat(snapshot.getSource(snapshot.getReader().leaves().getFirst(), 0))
           .asString(UTF_8)
@@ -239,7 +239,7 @@ class LuceneStoreProviderTest {
         new LuceneStoreProvider(
             directory.resolve("observed"),
             new IndexSchemas(),
-            StoreMaintenance.Limits.createDefault(),
+            new StoreMaintenance(StoreMaintenance.Limits.createDefault()),
             storeDirectory -> {
               opened.add(storeDirectory);
               return storeDirectory;

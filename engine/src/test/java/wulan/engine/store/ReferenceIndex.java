@@ -227,7 +227,7 @@ final class ReferenceIndex {
       case 11 ->
           SortedSetDocValuesField.newSlowRangeQuery(
               "tags", new BytesRef("c"), new BytesRef(word), true, true);
-      case 12 -> ShardSnapshot.createIdsQuery(List.of("id" + random.nextInt(50), "id7"));
+      case 12 -> TestIndices.createIdsQuery(List.of("id" + random.nextInt(50), "id7"));
       case 13 -> InetAddressPoint.newPrefixQuery("address", InetAddress.ofLiteral("10.0.0.8"), 29);
       case 14, 15, 16, 17 -> new TermQuery(new Term(textField, word));
       default ->

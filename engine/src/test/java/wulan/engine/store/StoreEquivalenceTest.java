@@ -46,9 +46,9 @@ class StoreEquivalenceTest {
     index = listings.createIndex();
     history.clear();
     directory = Files.createTempDirectory("store");
-    StoreMaintenance.Limits limits =
-        new StoreMaintenance.Limits(64 << 20, tailDocCount, tailDocCount);
-    provider = new LuceneStoreProvider(directory, schemas, limits, UnaryOperator.identity());
+    StoreMaintenance maintenance =
+        new StoreMaintenance(new StoreMaintenance.Limits(64 << 20, tailDocCount, tailDocCount));
+    provider = new LuceneStoreProvider(directory, schemas, maintenance, UnaryOperator.identity());
     store = provider.openStore(SHARD_ID, index);
   }
 

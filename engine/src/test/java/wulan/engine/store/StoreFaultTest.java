@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +25,10 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.document.IndexSchemas;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.PinnedCommit;
@@ -54,7 +58,7 @@ class StoreFaultTest {
           new LuceneStoreProvider(
               root,
               schemas,
-              StoreMaintenance.Limits.createDefault(),
+              new StoreMaintenance(StoreMaintenance.Limits.createDefault()),
               files -> faults.updateAndGet(_ -> new CrashingDirectory(files, stepCount)))) {
         ShardStore store = provider.openStore(SHARD_ID, index);
         for (int endSeqNo : new int[] {400, 450, 700}) {
@@ -111,19 +115,53 @@ class StoreFaultTest {
   @Test
   void neverReturnsOrMergesACorruptSource() throws IOException {
     Path root = createStore("corrupt", 100);
-    Path segment = listFiles(findShard(root).getIndexPath()).getLast();
-    byte[] content = Files.readAllBytes(segment);
-    content[new String(content, StandardCharsets.ISO_8859_1).indexOf("motor 42")] ^= 1;
-    Files.write(segment, content);
+    corruptSegment(root, "motor 42");
     try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
       assertThatThrownBy(() -> store.getDocument("id42", true))
-          .isInstanceOf(CorruptDataException.class);
-      assertThatThrownBy(() -> store.forceMerge(1))
-          .hasRootCauseInstanceOf(CorruptDataException.class);
-      assertThatThrownBy(store::refreshReader).hasMessageContaining("the store has failed");
+          .isInstanceOf(CorruptRecordException.class);
+      assertThatThrownBy(() -> store.forceMerge(1)).isInstanceOf(CorruptRecordException.class);
+      assertThatThrownBy(store::pinLastCommit).hasMessageContaining("document [id42]");
+      assertThat(store.findFault().fatal()).isFalse();
+    }
+  }
+
+  @Test
+  void flushesTheTailAloneWhenASmallSegmentHasACorruptRecord() throws IOException {
+    Path root = createStore("corrupt", 100);
+    corruptSegment(root, "motor 42");
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      applyOperations(store, 100, 200);
+      store.commitStore(new byte[0]);
+      assertThat(store.findFault().fatal()).isFalse();
+    }
+    assertThat(verifyStore(root)).isEqualTo(199);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeOrScrubberFindsCorruptLuceneFilesAndReopeningRepairsThem(boolean scrubs)
+      throws IOException {
+    Path root = createStore("corrupt", ID_COUNT);
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
+      LuceneShardStore store = (LuceneShardStore) provider.openStore(SHARD_ID, index);
+      applyOperations(store, ID_COUNT, ID_COUNT + 30);
+      store.commitStore(new byte[0]);
+      corruptSegment(root, "BlockTreeTermsDict");
+      if (scrubs) {
+        try (StoreScrubber _ = new StoreScrubber(List.of(store), 1)) {
+          while (store.findFault() == null) {
+            Thread.onSpinWait();
+          }
+        }
+      } else {
+        assertThatThrownBy(() -> store.forceMerge(1)).hasMessageContaining("checksum");
+      }
+      assertThat(store.findFault().fatal()).isTrue();
       assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
     }
+    assertThat(verifyStore(root)).isEqualTo(ID_COUNT + 29);
   }
 
   @Test
@@ -146,7 +184,11 @@ class StoreFaultTest {
               }
             };
     try (LuceneStoreProvider provider =
-        new LuceneStoreProvider(root, schemas, StoreMaintenance.Limits.createDefault(), wrapper)) {
+        new LuceneStoreProvider(
+            root,
+            schemas,
+            new StoreMaintenance(StoreMaintenance.Limits.createDefault()),
+            wrapper)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
       assertThatThrownBy(() -> store.forceMerge(1)).hasMessageContaining("No space left");
       assertThat(listFiles(findShard(root).getIndexPath())).hasSize(2);
@@ -165,9 +207,10 @@ class StoreFaultTest {
   @Test
   void keepsTheTailsOfManyShardsWithinTheNodeBudget() throws IOException {
     long budgetBytes = 1 << 20;
-    StoreMaintenance.Limits limits = new StoreMaintenance.Limits(budgetBytes, 100_000, 100_000);
+    StoreMaintenance maintenance =
+        new StoreMaintenance(new StoreMaintenance.Limits(budgetBytes, 100_000, 100_000));
     LuceneStoreProvider provider =
-        new LuceneStoreProvider(directory, schemas, limits, UnaryOperator.identity());
+        new LuceneStoreProvider(directory, schemas, maintenance, UnaryOperator.identity());
     try (provider) {
       List<ShardStore> stores = new ArrayList<>();
       for (int number = 0; number < 10; number++) {
@@ -176,19 +219,20 @@ class StoreFaultTest {
       for (int seqNo = 0; seqNo < 3000; seqNo += 20) {
         for (ShardStore store : stores) {
           applyOperations(store, seqNo, seqNo + 20);
-          assertThat(provider.getTailMemoryBytes()).isLessThan(4 * budgetBytes);
+          assertThat(maintenance.getUsedBytes()).isLessThan(4 * budgetBytes);
         }
       }
     }
-    assertThat(provider.getTailMemoryBytes()).isZero();
+    assertThat(maintenance.getUsedBytes()).isZero();
   }
 
   @Test
   void boundsTheHeapThatLongLivedSnapshotsKeep() throws IOException {
     long budgetBytes = 1 << 19;
-    StoreMaintenance.Limits limits = new StoreMaintenance.Limits(budgetBytes, 100_000, 100_000);
+    StoreMaintenance maintenance =
+        new StoreMaintenance(new StoreMaintenance.Limits(budgetBytes, 100_000, 100_000));
     try (LuceneStoreProvider provider =
-        new LuceneStoreProvider(directory, schemas, limits, UnaryOperator.identity())) {
+        new LuceneStoreProvider(directory, schemas, maintenance, UnaryOperator.identity())) {
       ShardStore store = provider.openStore(SHARD_ID, index);
       List<ShardSnapshot> snapshots = new ArrayList<>();
       for (int seqNo = 0; seqNo < 20_000; seqNo += 250) {
@@ -197,7 +241,7 @@ class StoreFaultTest {
         snapshots.add(provider.acquireLongLivedSnapshot(SHARD_ID));
       }
       store.commitStore(new byte[0]);
-      assertThat(provider.getPinnedTailMemoryBytes()).isBetween(1L, 4 * budgetBytes);
+      assertThat(maintenance.getPinnedBytes()).isBetween(1L, 4 * budgetBytes);
       for (int position = 0; position < snapshots.size(); position++) {
         try (ShardSnapshot snapshot = snapshots.get(position)) {
           assertThat(TestIndices.listVisibleIds(snapshot))
@@ -205,7 +249,7 @@ class StoreFaultTest {
         }
       }
       store.close();
-      assertThat(provider.getPinnedTailMemoryBytes()).isZero();
+      assertThat(maintenance.getPinnedBytes()).isZero();
     }
   }
 
@@ -246,6 +290,18 @@ class StoreFaultTest {
         Thread.onSpinWait();
       }
       assertThat(listFiles(indexPath)).hasSize(2);
+    }
+  }
+
+  /** Flips one bit of {@code marker} in every file that has it. */
+  private static void corruptSegment(Path root, String marker) throws IOException {
+    for (Path file : listFiles(findShard(root).getIndexPath())) {
+      byte[] content = Files.readAllBytes(file);
+      int offset = new String(content, StandardCharsets.ISO_8859_1).indexOf(marker);
+      if (offset >= 0) {
+        content[offset] ^= 1;
+        Files.write(file, content, StandardOpenOption.WRITE);
+      }
     }
   }
 

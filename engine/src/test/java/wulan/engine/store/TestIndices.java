@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import wulan.replication.Operation;
 import wulan.runtime.IndexUuid;
@@ -74,5 +77,9 @@ final class TestIndices {
       }
     }
     return ids;
+  }
+
+  static Query createIdsQuery(List<String> ids) {
+    return new TermInSetQuery(MetaFields.ID, ids.stream().map(BytesRef::new).toList());
   }
 }

@@ -128,6 +128,15 @@ public final class MemoryStore implements ShardStore {
     };
   }
 
+  /** Files are encoded from memory when they are pinned, so they cannot be corrupt. */
+  @Override
+  public void verifyFile(String name) {}
+
+  @Override
+  public Fault findFault() {
+    return null;
+  }
+
   @Override
   public void forceMerge(int maxSegmentCount) {}
 

@@ -152,6 +152,15 @@ final class MemoryStore implements ShardStore {
     };
   }
 
+  /** Files are encoded from memory when they are pinned, so they cannot be corrupt. */
+  @Override
+  public void verifyFile(String name) {}
+
+  @Override
+  public @Nullable Fault findFault() {
+    return null;
+  }
+
   @Override
   public void forceMerge(int maxSegmentCount) throws IOException {
     beginOperation();

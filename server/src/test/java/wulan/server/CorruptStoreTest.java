@@ -1,0 +1,172 @@
+package wulan.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Bytes of a shard's files change while its store is open. */
+class CorruptStoreTest {
+  private static final int DOCUMENT_COUNT = 50;
+
+  /** The codec name that starts Lucene's term dictionary. */
+  private static final String TERMS_HEADER = "BlockTreeTermsDict";
+
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 2);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void lastCopyRepairsItselfWhenAFileCopyFails() throws Exception {
+    int primary = createIndex(0);
+    rollOverWal();
+    corruptFile(primary, "WulanCommit", 16, 1);
+    corruptFile(primary, TERMS_HEADER, 60, 1);
+    cluster.sendOk("PUT", "/ads/_settings", "{\"number_of_replicas\": 1}");
+    cluster.waitForGreen();
+    assertBothCopiesAnswer();
+  }
+
+  @Test
+  void getOfACorruptRecordIsAnsweredByTheOtherCopy() throws Exception {
+    Path file = corruptFile(createIndex(1), "motor 42", 0, 1);
+    assertThat(cluster.sendOk("GET", "/ads/_doc/42", null).at("/_source/title").asText())
+        .isEqualTo("motor 42");
+    assertCopyIsRebuilt(file);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"motor 42, 0, 1", TERMS_HEADER + ", 52, 400"})
+  void searchOfCorruptDataRebuildsTheCopy(String marker, int offset, int length) throws Exception {
+    int replica = 1 - createIndex(1);
+    Path file = corruptFile(replica, marker, offset, length);
+    assertCompleteAnswer(replica, "_local");
+    assertCopyIsRebuilt(file);
+  }
+
+  @Test
+  void restartedLastCopyRepairsItsLuceneFilesBeforeItAnswers() throws Exception {
+    int primary = createIndex(0);
+    cluster.stopNode(primary);
+    corruptFile(primary, TERMS_HEADER, 52, 400);
+    cluster.startNode(primary);
+    cluster.waitForGreen();
+    assertCompleteAnswer(primary, "_local");
+  }
+
+  @Test
+  void lastCopyWithACorruptRecordServesTheOthersUntilItIsOverwritten() throws Exception {
+    int primary = createIndex(0);
+    rollOverWal();
+    corruptFile(primary, "motor 42", 0, 1);
+    assertThat(cluster.sendRequest("GET", "/ads/_doc/42", null).body())
+        .contains("corrupt_index_exception", "[42]");
+    cluster.sendOk("PUT", "/ads/_settings", "{\"number_of_replicas\": 1}");
+    cluster.sendOk("PUT", "/ads/_doc/7", createSource(7));
+    assertThat(cluster.sendOk("POST", "/ads/_flush", null).at("/_shards/failed").asInt()).isZero();
+    assertThat(cluster.sendOk("PUT", "/ads/_doc/42", createSource(42)).get("_primary_term").asInt())
+        .as("the term of a primary that has never failed")
+        .isEqualTo(1);
+    cluster.waitForGreen();
+    assertBothCopiesAnswer();
+  }
+
+  /** Commits one segment on each copy of a one-shard index, and returns the primary's node. */
+  private int createIndex(int replicaCount) {
+    cluster.sendOk(
+        "PUT",
+        "/_cluster/settings",
+        "{\"persistent\": {\"cluster.routing.rebalance.enable\": \"none\"}}");
+    cluster.sendOk("PUT", "/ads", "{\"settings\": {\"number_of_replicas\": " + replicaCount + "}}");
+    cluster.waitForGreen();
+    StringBuilder bulk = new StringBuilder();
+    for (int id = 0; id < DOCUMENT_COUNT; id++) {
+      bulk.append("{\"index\":{\"_id\":\"%d\"}}\n%s\n".formatted(id, createSource(id)));
+    }
+    cluster.sendOk("POST", "/ads/_bulk?refresh=true", bulk.toString());
+    cluster.sendOk("POST", "/ads/_flush", null);
+    String shards = cluster.sendRequest("GET", "/_cat/shards/ads?h=prirep,node", null).body();
+    return shards.contains("p node-0") ? 0 : 1;
+  }
+
+  /** Writes more than each node's WAL retains, so that a new copy needs the primary's files. */
+  private void rollOverWal() {
+    cluster.sendOk("PUT", "/padding", "{\"mappings\": {\"dynamic\": false}}");
+    String source = "{\"text\": \"" + "x".repeat(4 << 20) + "\"}";
+    for (int i = 0; i < 72; i++) {
+      cluster.sendOk("PUT", "/padding/_doc/1", source);
+    }
+    cluster.sendOk("DELETE", "/padding", null);
+  }
+
+  /** Inverts {@code length} bytes, {@code offset} after {@code marker}, and returns their file. */
+  private Path corruptFile(int node, String marker, int offset, int length) throws Exception {
+    Path shards = cluster.getDataDirectory(node).resolve("shards");
+    TestCluster.waitUntil(() -> listDirectory(shards).size() == 1);
+    for (Path file : listDirectory(listDirectory(shards).getFirst().resolve("index"))) {
+      byte[] content = Files.readAllBytes(file);
+      int start = new String(content, ISO_8859_1).indexOf(marker) + offset;
+      if (start >= offset) {
+        IntStream.range(start, start + length).forEach(i -> content[i] = (byte) ~content[i]);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.write(ByteBuffer.wrap(content, start, length), start);
+        }
+        return file;
+      }
+    }
+    throw new AssertionError("no file of node " + node + " contains " + marker);
+  }
+
+  private void assertCopyIsRebuilt(Path corruptFile) throws Exception {
+    TestCluster.waitUntil(() -> !Files.exists(corruptFile));
+    cluster.waitForGreen();
+    assertBothCopiesAnswer();
+  }
+
+  private void assertBothCopiesAnswer() {
+    assertCompleteAnswer(0, "_only_local");
+    assertCompleteAnswer(1, "_only_local");
+  }
+
+  private void assertCompleteAnswer(int node, String preference) {
+    JsonNode response =
+        cluster.sendOk(
+            node, "GET", "/ads/_search?q=title:motor&size=100&preference=" + preference, null);
+    assertThat(response.findValuesAsText("title"))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, DOCUMENT_COUNT).mapToObj(id -> "motor " + id).toList());
+  }
+
+  private static String createSource(int id) {
+    return "{\"title\":\"motor " + id + "\"}";
+  }
+
+  private static List<Path> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList();
+    }
+  }
+}
