@@ -328,7 +328,8 @@ public final class BenchCommand implements Callable<Integer> {
                 && (searchTime == null || Instant.now().isBefore(searchStart.plus(searchTime))),
         stepRate -> {
           Measurement step =
-              benchmark.runSchedule(new Schedule(stepRate, Instant.now(), STEP_WARMUP, stepDuration, true));
+              benchmark.runSchedule(
+                  new Schedule(stepRate, Instant.now(), STEP_WARMUP, stepDuration, true));
           steps.add(step);
           printLine("STEP " + TextReport.formatPairs(step.createSummary()));
           benchmark.getLoader().refreshIndices(); // Drains the server's indexing backlog.

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import wulan.runtime.Invariants;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
@@ -278,7 +279,9 @@ public final class RaftNode {
     follower = null;
     leaderContactTick = -LEADER_ALIVE_TICKS;
     if (leader != null) {
-      LOGGER.warn("stepping down as master of term {}: {}", storage.getTerm(), reason);
+      LOGGER
+          .atLevel(handoverCallback != null ? Level.INFO : Level.WARN)
+          .log("stepping down as master of term {}: {}", storage.getTerm(), reason);
       leader = null;
       electionReason = "this node stepped down";
       scheduleElection(ELECTION_TIMEOUT_TICKS);

@@ -88,7 +88,10 @@ record GracefulStop(
     try {
       step.get(STEP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
     } catch (ExecutionException | TimeoutException | InterruptedException exception) {
-      LOG.warn("{} did not complete: {}", description, exception.toString());
+      LOG.warn(
+          "{} did not complete: {}",
+          description,
+          exception.getCause() == null ? exception.toString() : exception.getCause().getMessage());
     }
   }
 }

@@ -31,6 +31,7 @@ import wulan.runtime.Lane;
 import wulan.server.metrics.NodeMetrics;
 import wulan.server.runtime.FileDisk;
 import wulan.server.runtime.ProcessRuntime;
+import wulan.server.security.SecurityDirectory;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
@@ -86,6 +87,10 @@ final class NodeAssembly implements Closeable {
     metrics = new NodeMetrics(runtime);
     metrics.registerRoute(router);
     metrics.addClusterMetrics(clusterService::getStats);
+    if (options.securityDirectory != null) {
+      metrics.addCertificateExpiry(
+          new SecurityDirectory(options.securityDirectory).readCertificateExpiry());
+    }
     MasterService masterService = services.getMasterService();
     if (masterService != null) {
       metrics.addMasterMetrics(masterService::getStats);

@@ -3,6 +3,7 @@ package wulan.server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -21,6 +22,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+
+    validateLogLevel(System.getenv("WULAN_LOG_LEVEL"));
     Node node = new Node(options, () -> Runtime.getRuntime().halt(HALT_STATUS));
     if (options.pidFile != null) {
       Files.writeString(options.pidFile, Long.toString(ProcessHandle.current().pid()));
@@ -28,5 +31,15 @@ final class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(node::stopGracefully, "shutdown"));
     Thread.currentThread().join();
     return 0;
+  }
+
+  /** Logback takes an unknown level for DEBUG. */
+  static void validateLogLevel(@Nullable String level) {
+    if (level != null && !level.matches("(?i)TRACE|DEBUG|INFO|WARN|ERROR|OFF")) {
+      throw new IllegalArgumentException(
+          "WULAN_LOG_LEVEL must be TRACE, DEBUG, INFO, WARN, ERROR or OFF, but was '"
+              + level
+              + "'");
+    }
   }
 }

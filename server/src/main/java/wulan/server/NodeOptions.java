@@ -1,17 +1,22 @@
 package wulan.server;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.Units;
+import wulan.server.security.SecurityDirectory;
 
 /** The options of {@code wulan node}. Each can also come from the environment or a YAML file. */
 public final class NodeOptions {
@@ -20,6 +25,8 @@ public final class NodeOptions {
     MASTER,
     DATA
   }
+
+  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::", "[::]");
 
   @Option(
       names = "--config",
@@ -126,14 +133,30 @@ public final class NodeOptions {
   }
 
   /** Throws if the options contradict each other or would expose an unprotected node. */
-  void validateOptions() throws UnknownHostException {
+  void validateOptions() throws IOException {
     if (name.isBlank()) {
       throw new IllegalArgumentException("--name must not be blank");
     }
-    if (securityDirectory != null && !Files.isDirectory(securityDirectory)) {
+    if (getMaxBodyBytes() < 1) {
       throw new IllegalArgumentException(
-          "--security-dir must be the node directory of `wulan admin create-certificates`, but was "
-              + securityDirectory);
+          "--max-content-length must be positive, but was " + maxContentLength);
+    }
+    if (securityDirectory != null) {
+      new SecurityDirectory(securityDirectory).validateFiles(Instant.now());
+    }
+    if (WILDCARD_HOSTS.contains(transportAddress.host())
+        && !getMasterAddresses().equals(List.of(transportAddress))) {
+      throw new IllegalArgumentException(
+          "--transport must be an address that other nodes can reach, but was "
+              + transportAddress
+              + "; pass that as --transport-bind");
+    }
+    // Without the data role the WAL stays closed, and the masters would take the copies for stale.
+    if (!isDataNode() && hasShardCopies()) {
+      throw new IllegalArgumentException(
+          "--roles must include data, because --data-dir "
+              + dataDirectory
+              + " holds shard copies; run `wulan admin drain` before removing that role");
     }
     if (isMasterEligible() != getMasterAddresses().contains(transportAddress)) {
       throw new IllegalArgumentException(
@@ -150,6 +173,14 @@ public final class NodeOptions {
         throw new IllegalArgumentException(
             address + " is not a loopback address; it needs --security-dir, or else --insecure");
       }
+    }
+  }
+
+  private boolean hasShardCopies() throws IOException {
+    try (Stream<Path> copies = Files.list(dataDirectory.resolve("shards"))) {
+      return copies.findAny().isPresent();
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 

@@ -73,7 +73,7 @@ final class OptionDefaults implements IDefaultValueProvider {
                 path
                     + ": '"
                     + key
-                    + "' is not an option with a plain value; the keys are the option names below");
+                    + "' is not an option with a plain value; a key is an option's name without the leading dashes");
           }
         });
     return config;

@@ -1,6 +1,7 @@
 package wulan.server;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -8,7 +9,9 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 import wulan.bench.BenchCommand;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.WulanException;
@@ -49,6 +52,7 @@ public final class Wulan {
     return new CommandLine(new Wulan())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(NodeAddress.class, Wulan::parseAddress)
+        .setParameterExceptionHandler((exception, _) -> printUsageError(exception))
         .setExecutionExceptionHandler(
             (exception, commandLine, _) -> {
               if (!(exception instanceof IOException
@@ -59,6 +63,20 @@ public final class Wulan {
               commandLine.getErr().println("wulan: " + describeFailure(exception));
               return 1;
             });
+  }
+
+  /** Omits a command's options, which would scroll the error off the screen. */
+  private static int printUsageError(ParameterException exception) {
+    CommandLine command = exception.getCommandLine();
+    PrintWriter output = command.getErr();
+    output.println("wulan: " + exception.getMessage());
+    UnmatchedArgumentException.printSuggestions(exception, output);
+    if (command.getSubcommands().isEmpty()) {
+      output.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    } else {
+      command.usage(output);
+    }
+    return CommandLine.ExitCode.USAGE;
   }
 
   /** The message of these file system exceptions is only a path. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +57,22 @@ class AdminCommandTest {
           .hasSize(8)
           .containsOnly("node-0", "node-2");
       assertThat(countListings(cluster)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void failsDrainOfNodeThatStopsBeforeItIsEmpty() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      cluster.sendOk("PUT", "/listings", "{\"settings\":{\"hidden\":true}}");
+      cluster.waitForGreen();
+      // The other node has a copy already, so the drain cannot finish.
+      CompletableFuture<Integer> drain =
+          CompletableFuture.supplyAsync(
+              () -> runAdmin(cluster, "drain", "node-1"), Thread::startVirtualThread);
+      TestCluster.waitUntil(
+          () -> cluster.sendRequest("GET", "/_cluster/settings", null).body().contains("node-1"));
+      cluster.stopNode(1);
+      assertThat(drain.get()).isEqualTo(1);
     }
   }
 

@@ -7,6 +7,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
+import wulan.runtime.Json;
 
 /** Reads the metrics, the slow-query log and the data of the status page of a two-node cluster. */
 class ObservabilityTest {
@@ -96,7 +98,11 @@ class ObservabilityTest {
       cluster.sendOk("POST", "/cars/_search", query);
       assertThat(events).extracting(ILoggingEvent::getLevel).containsExactly(Level.DEBUG);
       assertThat(events.getFirst().getFormattedMessage())
-          .contains("index=\"cars\"", "shards=3", "outcome=complete", "sedan\\nforged line")
+          .contains(
+              "index=\"cars\"",
+              "shards=3",
+              "outcome=complete",
+              "search=" + TextNode.valueOf(Json.parseJson(query).toString()))
           .doesNotContain("\n");
     } finally {
       logger.detachAppender(appender);

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -128,9 +129,13 @@ final class Connection extends ByteToMessageDecoder {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException)) {
       LOG.warn(
-          "closing the connection with {}: {}",
+          "closing the connection with {}: {}{}",
           context.channel().remoteAddress(),
-          cause.toString());
+          // The message of this exception is a hex dump of the peer's bytes.
+          cause.getCause() instanceof NotSslRecordException
+              ? "the peer does not use TLS"
+              : cause.toString(),
+          peer == null ? "; check that both nodes have a --security-dir of the same CA" : "");
     }
     close();
   }

@@ -17,8 +17,8 @@ import wulan.runtime.WulanException;
 /**
  * Combines the results of disjoint sets of shards. A coordinator calls {@link #mergeParts} until
  * one result is left, repeats the search while {@link #planRefinement} asks for it, and calls
- * {@link #finishResults}. Each list of results is parallel to {@code aggregations}. Any method can throw a
- * 400.
+ * {@link #finishResults}. Each list of results is parallel to {@code aggregations}. Any method can
+ * throw a 400.
  */
 public final class AggregationReducer {
   /** The maximum number of buckets of one merged result, before the final ones are selected. */

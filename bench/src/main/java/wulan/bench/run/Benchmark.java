@@ -20,8 +20,8 @@ import wulan.bench.workload.Partition;
 import wulan.bench.workload.Traffic;
 
 /**
- * One generator's load on a cluster: {@link #getLoader load}, any number of {@link #runSchedule runs}, and
- * {@link #verifyResults verification}. The methods block and must not overlap.
+ * One generator's load on a cluster: {@link #getLoader load}, any number of {@link #runSchedule
+ * runs}, and {@link #verifyResults verification}. The methods block and must not overlap.
  */
 public final class Benchmark implements AutoCloseable {
   /** The time within which an acknowledged write must be searchable. */

@@ -1,6 +1,8 @@
 package wulan.coordinator.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchBody;
 import wulan.runtime.Nanos;
 
@@ -11,14 +13,25 @@ import wulan.runtime.Nanos;
  * @param allowPartialResults whether a failed shard is reported in the response instead of failing
  *     the search
  * @param useGlobalStatistics whether scores use the term statistics of all searched shards
+ * @param source the client's JSON, for the slow-query log; null for a search that a node derives
  */
 public record SearchRequest(
     SearchScope scope,
     SearchBody body,
     long timeoutNanos,
     boolean allowPartialResults,
-    boolean useGlobalStatistics) {
+    boolean useGlobalStatistics,
+    @Nullable JsonNode source) {
   public static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(120);
+
+  public SearchRequest(
+      SearchScope scope,
+      SearchBody body,
+      long timeoutNanos,
+      boolean allowPartialResults,
+      boolean useGlobalStatistics) {
+    this(scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null);
+  }
 
   /** Returns a search that fails unless every shard of {@code indices} answers. */
   public static SearchRequest createRequest(List<String> indices, SearchBody body) {
@@ -28,6 +41,6 @@ public record SearchRequest(
 
   SearchRequest withBody(SearchBody newBody) {
     return new SearchRequest(
-        scope, newBody, timeoutNanos, allowPartialResults, useGlobalStatistics);
+        scope, newBody, timeoutNanos, allowPartialResults, useGlobalStatistics, source);
   }
 }

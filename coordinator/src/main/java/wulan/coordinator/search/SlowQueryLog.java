@@ -2,6 +2,7 @@ package wulan.coordinator.search;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -85,7 +86,8 @@ final class SlowQueryLog {
                     targets.shards().size(),
                     outcome,
                     suppressedCount,
-                    quoteText(request.body().toString()));
+                    quoteText(
+                        Objects.requireNonNullElse(request.source(), request.body()).toString()));
             suppressedCount = 0;
           } else {
             suppressedCount++;

@@ -22,7 +22,8 @@ public final class HistoryChecker {
       if (history.events().stream()
           .noneMatch(event -> type.isInstance(event) && event.succeeded())) {
         violations.add(
-            Violation.createViolation(Rule.INCOMPLETE_HISTORY, "no " + type.getSimpleName() + " succeeded"));
+            Violation.createViolation(
+                Rule.INCOMPLETE_HISTORY, "no " + type.getSimpleName() + " succeeded"));
       }
     }
     return violations;

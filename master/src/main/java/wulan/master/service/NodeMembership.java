@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import wulan.master.MasterComponent;
 import wulan.master.protocol.JoinRequest;
 import wulan.runtime.Ids;
@@ -147,7 +148,9 @@ final class NodeMembership implements MasterComponent {
   }
 
   private static void markOffline(StateBuilder builder, NodeInfo node, String reason) {
-    LOGGER.warn("marking node {} ({}) offline: {}", node.name(), node.getId(), reason);
+    LOGGER
+        .atLevel(node.shuttingDown() ? Level.INFO : Level.WARN)
+        .log("marking node {} ({}) offline: {}", node.name(), node.getId(), reason);
     builder.applyChange(
         new StateChange.PutNode(node.withStatus(false, builder.getBaseState().version() + 1)));
   }

@@ -189,12 +189,25 @@ public final class ShardSupervisor implements MasterComponent {
       } else if (isOnOldDisk(copy, node)) {
         LOG.warn(
             "shard {}: node {} returned with an old disk, so its copy is stale",
-            shardId,
+            describeShard(state, shardId),
             node.name());
         updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
       }
     }
     return updated;
+  }
+
+  /** Returns the name that operators see, and the ID that data nodes log. */
+  private static String describeShard(ClusterState state, ShardId shardId) {
+    IndexState index = state.getIndex(shardId.index());
+    return index == null
+        ? shardId.toString()
+        : "[" + index.metadata().name() + "][" + shardId.number() + "] (" + shardId + ")";
+  }
+
+  private static String describeNode(ClusterState state, NodeId nodeId) {
+    NodeInfo node = state.getNode(nodeId);
+    return node == null ? nodeId.toString() : node.name();
   }
 
   private static boolean isOnOldDisk(ShardCopy copy, NodeInfo node) {
@@ -223,9 +236,11 @@ public final class ShardSupervisor implements MasterComponent {
       elections.remove(shardId);
       LOG.info(
           "shard {}: promoted {} copy on node {} in term {}, because the primary is offline, restarted or failed",
-          shardId,
+          describeShard(state, shardId),
           successor != null ? "the in-sync" : "the most recent restarted",
-          requireNonNull(updated.findAllocation(updated.primaryAllocationId())).nodeId(),
+          describeNode(
+              state,
+              requireNonNull(updated.findAllocation(updated.primaryAllocationId())).nodeId()),
           updated.primaryTerm());
     }
     return updated;
@@ -291,8 +306,8 @@ public final class ShardSupervisor implements MasterComponent {
       if (copy != null && copy.isInSync() && copy.allocationId() != routing.primaryAllocationId()) {
         LOG.info(
             "shard {}: the copy on node {} leaves the in-sync set, because it holds up requests",
-            request.shardId(),
-            copy.nodeId());
+            describeShard(state, request.shardId()),
+            describeNode(state, copy.nodeId()));
         updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
       }
     }
@@ -313,9 +328,9 @@ public final class ShardSupervisor implements MasterComponent {
     if (target != null && target.isActive(state)) {
       LOG.info(
           "shard {}: node {} hands over the primary to node {}",
-          request.shardId(),
-          sender.id(),
-          target.nodeId());
+          describeShard(state, request.shardId()),
+          describeNode(state, sender.id()),
+          describeNode(state, target.nodeId()));
       builder.applyChange(
           new StateChange.PutShard(
               request.shardId(), RoutingChanges.promoteCopy(routing, target.allocationId())));
@@ -348,8 +363,8 @@ public final class ShardSupervisor implements MasterComponent {
     if (updated != routing) {
       LOG.warn(
           "shard {}: node {} reports its copy as {}",
-          report.shardId(),
-          sender.id(),
+          describeShard(state, report.shardId()),
+          describeNode(state, sender.id()),
           report.status());
       builder.applyChange(new StateChange.PutShard(report.shardId(), updated));
     }
@@ -401,7 +416,7 @@ public final class ShardSupervisor implements MasterComponent {
     }
     LOG.warn(
         "shard {}: an operator accepted data loss and promoted node {}",
-        request.shardId(),
+        describeShard(builder.getState(), request.shardId()),
         node.name());
     long term = routing.primaryTerm() + 1;
     long allocationId = Ids.generateId(context.getScheduler().getRandom());

@@ -45,7 +45,8 @@ final class CountHandler implements RestHandler {
             SearchBodyParser.parseBody(json, uriQuery, true).body(),
             SearchRequest.DEFAULT_TIMEOUT_NANOS,
             !SearchResponseWriter.parseParameters(request).hidesFailures(),
-            false);
+            false,
+            SearchParameters.getSource(request, json));
     return callback ->
         coordinator.executeSearch(
             search,

@@ -72,7 +72,8 @@ final class MultiSearchHandler implements RestHandler {
       items.add(
           new Item(
               parsed,
-              SearchParameters.parseRequest(applyHeader(request, lines.get(i)), parsed, writer)));
+              SearchParameters.parseRequest(
+                  applyHeader(request, lines.get(i)), lines.get(i + 1), parsed, writer)));
     }
     if (items.isEmpty()) {
       throw WulanException.createValidationError("no requests added");

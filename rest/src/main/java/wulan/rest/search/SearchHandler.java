@@ -36,7 +36,7 @@ final class SearchHandler implements RestHandler {
     ParsedBody parsed =
         SearchBodyParser.parseBody(
             json, QueryParser.parseUriQuery(request), writer.totalAsInteger() || scroll);
-    SearchRequest search = SearchParameters.parseRequest(request, parsed, writer);
+    SearchRequest search = SearchParameters.parseRequest(request, json, parsed, writer);
     if (!scroll) {
       if (json.has("slice") && parsed.pointInTimeId() == null) {
         throw SearchBodyParser.createShardsFailure(

@@ -1,5 +1,6 @@
 package wulan.rest.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ public final class SearchParameters {
 
   /** Combines {@code parsed} with the parameters, and checks the client's access to the indices. */
   static SearchRequest parseRequest(
-      RestRequest request, ParsedBody parsed, SearchResponseWriter writer) {
+      RestRequest request, JsonNode json, ParsedBody parsed, SearchResponseWriter writer) {
     SearchScope scope = parseScope(request);
     ContextId pointInTimeId = parsed.pointInTimeId();
     if (pointInTimeId != null && !scope.equals(SearchScope.createScope(List.of()))) {
@@ -113,7 +114,14 @@ public final class SearchParameters {
         parsed.body(),
         parsed.timeoutNanos(),
         request.getBoolean("allow_partial_search_results", true) && !writer.hidesFailures(),
-        useGlobalStatistics);
+        useGlobalStatistics,
+        getSource(request, json));
+  }
+
+  /** Returns the body for the slow-query log, with the parameter {@code q} if there is one. */
+  static JsonNode getSource(RestRequest request, JsonNode json) {
+    String uriQuery = request.getString("q");
+    return uriQuery == null ? json : Json.createObject().put("q", uriQuery).set("body", json);
   }
 
   /**

@@ -48,7 +48,8 @@ final class AdminClient {
           "status "
               + response.status()
               + ": "
-              + response.body().path("error").path("reason").asText(response.body().toString()));
+              + response.body().path("error").path("reason").asText(response.body().toString())
+              + (response.status() == 401 ? "; set WULAN_CREDENTIAL to NAME:SECRET" : ""));
     }
     return response.body();
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,24 +33,81 @@ final class DrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!undo && countRows("/_cat/nodes?format=json", "name") == 0) {
-      throw new IOException("no online node is named '" + nodeName + "'");
-    }
-    updateExcludedNames();
     if (undo) {
+      updateExcludedNames();
       return 0;
     }
-    long printedCount = -1;
-    for (long copyCount;
-        (copyCount = countRows("/_cat/shards?format=json&h=node", "node")) > 0;
+    requireOnlineDataNode();
+    updateExcludedNames();
+    String printedProgress = "";
+    for (String progress;
+        (progress = describeRemainingCopies()) != null;
         Thread.sleep(POLL_INTERVAL)) {
-      if (copyCount != printedCount) {
-        System.out.println(copyCount + " shard copies are still on " + nodeName);
-        printedCount = copyCount;
+      if (!progress.equals(printedProgress)) {
+        System.out.println(progress);
+        printedProgress = progress;
       }
     }
     System.out.println(nodeName + " holds no shard copy");
     return 0;
+  }
+
+  private void requireOnlineDataNode() throws IOException, InterruptedException {
+    if (client
+        .sendRequest("GET", "/_nodes/http", null)
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("name").asText().equals(nodeName))
+        .flatMap(node -> node.path("roles").valueStream())
+        .noneMatch(role -> role.asText().equals("data"))) {
+      throw new IOException("no online data node is named '" + nodeName + "'; it is not drained");
+    }
+  }
+
+  /** Returns what the drain waits for, or null once the node is empty. */
+  private @Nullable String describeRemainingCopies() throws IOException, InterruptedException {
+    JsonNode rows =
+        client.sendRequest("GET", "/_cat/shards?format=json&h=index,shard,prirep,state,node", null);
+    // The table does not name the node of an offline or restarted copy.
+    requireOnlineDataNode();
+    // A relocating copy's node column is "SOURCE -> TARGET".
+    List<JsonNode> copies =
+        rows.valueStream()
+            .filter(row -> row.path("node").asText().split(" -> ")[0].equals(nodeName))
+            .toList();
+    if (!copies.isEmpty()) {
+      long movingCount = copies.stream().filter(row -> hasState(row, "RELOCATING")).count();
+      return copies.size()
+          + " shard copies are still on "
+          + nodeName
+          + ", "
+          + movingCount
+          + " of them moving"
+          + (movingCount == 0 ? explainCopy(copies.getFirst()) : "");
+    }
+    return rows.valueStream()
+        .filter(row -> row.path("prirep").asText().equals("p") && hasState(row, "UNASSIGNED"))
+        .findFirst()
+        .map(row -> formatShard(row) + " has no primary, so its last copy may be on " + nodeName)
+        .orElse(null);
+  }
+
+  private String explainCopy(JsonNode row) throws InterruptedException {
+    ObjectNode request =
+        Json.createObject()
+            .put("index", row.path("index").asText())
+            .put("shard", row.path("shard").asInt())
+            .put("primary", row.path("prirep").asText().equals("p"))
+            .put("current_node", nodeName);
+    try {
+      JsonNode response = client.sendRequest("POST", "/_cluster/allocation/explain", request);
+      return response.path("can_move_to_other_node").asText().equals("no")
+          ? "; " + formatShard(row) + " cannot move: " + response.path("move_explanation").asText()
+          : "";
+    } catch (IOException _) {
+      // The copy has moved since the table was read.
+      return "";
+    }
   }
 
   private void updateExcludedNames() throws IOException, InterruptedException {
@@ -71,12 +129,11 @@ final class DrainCommand implements Callable<Integer> {
     client.sendRequest("PUT", "/_cluster/settings", update);
   }
 
-  /** A relocating copy's node column starts with its source's name, followed by {@code ->}. */
-  private long countRows(String path, String column) throws IOException, InterruptedException {
-    return client
-        .sendRequest("GET", path, null)
-        .valueStream()
-        .filter(row -> row.path(column).asText().split(" -> ")[0].equals(nodeName))
-        .count();
+  private static boolean hasState(JsonNode row, String state) {
+    return row.path("state").asText().equals(state);
+  }
+
+  private static String formatShard(JsonNode row) {
+    return "[" + row.path("index").asText() + "][" + row.path("shard").asText() + "]";
   }
 }

@@ -1,19 +1,20 @@
 package wulan.server.launcher;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Starts one process for each node of a {@link Manifest}. */
 public final class ClusterLauncher {
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int QUOTED_LINE_COUNT = 4;
 
   private ClusterLauncher() {}
 
@@ -29,62 +30,66 @@ public final class ClusterLauncher {
     }
     Files.createDirectories(options.directory);
     manifest.writeManifest(options.directory);
-    Map<NodeProcess, Process> processes = new LinkedHashMap<>();
+    List<StartedNode> startedNodes = new ArrayList<>();
     try {
       for (NodeProcess node : manifest.nodes()) {
-        processes.put(node, node.startProcess());
+        long logOffset = Path.of(node.logFile()).toFile().length();
+        startedNodes.add(new StartedNode(node, node.startProcess(), logOffset));
       }
       if (!options.noWait) {
-        awaitJoins(processes);
+        awaitJoins(startedNodes);
       }
     } catch (IOException | InterruptedException exception) {
-      processes.values().forEach(Process::destroyForcibly);
+      startedNodes.forEach(started -> started.process.destroyForcibly());
       throw exception;
     }
     return manifest;
   }
 
-  private static void awaitJoins(Map<NodeProcess, Process> processes)
+  private static void awaitJoins(List<StartedNode> startedNodes)
       throws IOException, InterruptedException {
-    NodeClient client = processes.keySet().iterator().next().createClient();
+    NodeClient client = startedNodes.getFirst().node.createClient();
     Instant deadline = Instant.now().plus(JOIN_TIMEOUT);
-    for (NodeProcess node : processes.keySet()) {
-      while (!hasJoined(client, node)) {
-        checkRunning(processes);
+    for (StartedNode started : startedNodes) {
+      while (!started.hasJoined(client)) {
+        for (StartedNode other : startedNodes) {
+          if (!other.process.isAlive()) {
+            throw other.createFailure("exited with status " + other.process.exitValue());
+          }
+        }
         if (Instant.now().isAfter(deadline)) {
-          throw new IOException(
-              node.name()
-                  + " did not join within "
-                  + JOIN_TIMEOUT.toSeconds()
-                  + " s; see "
-                  + node.logFile());
+          throw started.createFailure("did not join within " + JOIN_TIMEOUT.toSeconds() + " s");
         }
         Thread.sleep(POLL_INTERVAL);
       }
     }
-    checkRunning(processes);
   }
 
-  /** The log is checked because another cluster could be answering on the same port. */
-  private static boolean hasJoined(NodeClient client, NodeProcess node)
-      throws IOException, InterruptedException {
-    return Files.readString(Path.of(node.logFile()), StandardCharsets.ISO_8859_1)
-            .contains(") started: ")
-        && client.fetchHealth(node).isPresent();
-  }
+  /** A node's process, whose output starts at {@code logOffset} of the node's log file. */
+  private record StartedNode(NodeProcess node, Process process, long logOffset) {
+    /** The log is checked because another cluster could be answering on the same port. */
+    boolean hasJoined(NodeClient client) throws IOException, InterruptedException {
+      return readOutput().contains(") started: ") && client.fetchHealth(node).isPresent();
+    }
 
-  private static void checkRunning(Map<NodeProcess, Process> processes) throws IOException {
-    for (Map.Entry<NodeProcess, Process> entry : processes.entrySet()) {
-      if (!entry.getValue().isAlive()) {
-        List<String> logLines = Files.readAllLines(Path.of(entry.getKey().logFile()));
-        throw new IOException(
-            entry.getKey().name()
-                + " exited with status "
-                + entry.getValue().exitValue()
-                + " ("
-                + (logLines.isEmpty() ? "no output" : logLines.getLast())
-                + "); see "
-                + entry.getKey().logFile());
+    IOException createFailure(String reason) throws IOException {
+      List<String> lines = readOutput().lines().toList();
+      return new IOException(
+          node.name()
+              + " "
+              + reason
+              + "; the end of "
+              + node.logFile()
+              + " is:\n"
+              + String.join(
+                  "\n",
+                  lines.subList(Math.max(0, lines.size() - QUOTED_LINE_COUNT), lines.size())));
+    }
+
+    private String readOutput() throws IOException {
+      try (InputStream input = Files.newInputStream(Path.of(node.logFile()))) {
+        input.skipNBytes(logOffset);
+        return new String(input.readAllBytes(), StandardCharsets.UTF_8);
       }
     }
   }

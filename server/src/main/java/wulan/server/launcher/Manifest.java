@@ -54,6 +54,15 @@ public record Manifest(List<NodeProcess> nodes) {
               + " and "
               + options.dataNodeCount);
     }
+    int maxFirstPort = 65_536 - ClusterOptions.TRANSPORT_PORT_OFFSET - nodeCount;
+    if (options.firstHttpPort < 1 || options.firstHttpPort > maxFirstPort) {
+      throw new IllegalArgumentException(
+          "--http-port must be from 1 to " + maxFirstPort + ", but was " + options.firstHttpPort);
+    }
+    if (!options.heapSize.matches("(?i)[0-9]+[mg]")) {
+      throw new IllegalArgumentException(
+          "--heap must be a size such as 512m or 8g, but was " + options.heapSize);
+    }
     List<NodeAddress> masters =
         !options.masterAddresses.isEmpty()
             ? options.masterAddresses

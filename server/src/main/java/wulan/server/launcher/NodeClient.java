@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
@@ -76,7 +77,11 @@ public final class NodeClient {
           "the TLS handshake failed; check --ca-certificate, and that the node certificate's --hosts has this host ("
               + exception.getMessage()
               + ")";
-      default -> exception.toString();
+      case HttpTimeoutException _ -> exception.toString();
+      default ->
+          "no valid response; check that this is a node's HTTP port, with https:// if it has a --security-dir ("
+              + exception
+              + ")";
     };
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
@@ -87,6 +88,13 @@ public final class NodeMetrics implements RequestObserver {
         () ->
             (double) ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
                 / NANOS_PER_SECOND);
+  }
+
+  public void addCertificateExpiry(Instant expiry) {
+    addGauge(
+        "certificate_expiry_timestamp_seconds",
+        "When the node certificate expires",
+        () -> (double) expiry.getEpochSecond());
   }
 
   public void addClusterMetrics(Supplier<ClusterStats> stats) {

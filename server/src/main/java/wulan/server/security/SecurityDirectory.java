@@ -9,7 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
@@ -27,6 +32,45 @@ public record SecurityDirectory(Path path) {
 
   public Path getCaCertificate() {
     return path.resolve(CA_CERTIFICATE);
+  }
+
+  /** Throws unless all files are readable and the node certificate is unexpired at {@code now}. */
+  public void validateFiles(Instant now) throws IOException {
+    for (String name : List.of(CA_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, ADMIN_HASH)) {
+      if (!Files.isReadable(path.resolve(name))) {
+        throw new IOException(
+            "cannot read "
+                + path.resolve(name)
+                + "; --security-dir must be the node directory of `wulan admin create-certificates`, readable by user "
+                + System.getProperty("user.name"));
+      }
+    }
+    Instant expiry = readCertificateExpiry();
+    if (expiry.isBefore(now)) {
+      throw new IOException(
+          path.resolve(NODE_CERTIFICATE)
+              + " expired at "
+              + expiry
+              + "; renew it with `wulan admin create-certificates`");
+    }
+  }
+
+  public Instant readCertificateExpiry() throws IOException {
+    return readCertificate(path.resolve(NODE_CERTIFICATE)).getNotAfter().toInstant();
+  }
+
+  /** Returns the hosts of the node certificate, or an empty list if there is no certificate. */
+  public List<String> readCertificateHosts() throws IOException {
+    Path file = path.resolve(NODE_CERTIFICATE);
+    try {
+      Collection<List<?>> names =
+          Files.exists(file) ? readCertificate(file).getSubjectAlternativeNames() : null;
+      return names == null
+          ? List.of()
+          : names.stream().map(name -> name.get(1).toString()).toList();
+    } catch (CertificateException exception) {
+      throw new IOException("cannot read the hosts of " + file, exception);
+    }
   }
 
   public String readAdminSecretHash() throws IOException {
@@ -61,11 +105,10 @@ public record SecurityDirectory(Path path) {
 
   /** Returns a client context that trusts only the CA in {@code caCertificate}. */
   public static SSLContext createClientContext(Path caCertificate) throws IOException {
-    try (InputStream input = Files.newInputStream(caCertificate)) {
+    try {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
-      store.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+      store.setCertificateEntry("ca", readCertificate(caCertificate));
       TrustManagerFactory factory =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(store);
@@ -74,8 +117,17 @@ public record SecurityDirectory(Path path) {
       return context;
     } catch (GeneralSecurityException exception) {
       throw new IOException(
-          "cannot read the certificate " + caCertificate + ": " + exception.getMessage(),
+          "cannot trust the certificate " + caCertificate + ": " + exception.getMessage(),
           exception);
+    }
+  }
+
+  private static X509Certificate readCertificate(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    } catch (CertificateException exception) {
+      throw new IOException(
+          "cannot read the certificate " + file + ": " + exception.getMessage(), exception);
     }
   }
 
