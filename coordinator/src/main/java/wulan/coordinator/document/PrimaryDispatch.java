@@ -246,6 +246,15 @@ abstract class PrimaryDispatch<I, R extends Message> {
     completeOrScheduleRetry();
   }
 
+  /** Shortens the delay of the next retry to the minimum. */
+  protected final void resetBackoff() {
+    backoffNanos = MIN_BACKOFF_NANOS;
+    if (retryTimer != null) {
+      retryTimer.cancel();
+      retryTimer = null;
+    }
+  }
+
   protected final void markAttemptLost(ShardBatch<I> batch, String problem) {
     batch.call = null;
     batch.possiblyExecuted = true;

@@ -168,6 +168,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       case WriteResponse.RetryUnverified unverified -> {
         if (unverified.precedesFirstAttempt(context.scheduler().getNanos() - startNanos)) {
           batch.knownCommitPoint = unverified.seqNo();
+          // The primary keeps evicting request IDs, so the answer is soon out of date.
+          resetBackoff();
         } else {
           failBatch(
               batch,
