@@ -89,7 +89,8 @@ final class FileCopySource {
             shardStore.verifyFile(name);
             return Unit.INSTANCE;
           },
-          Callback.createCallback(_ -> verifyingFiles.remove(name), _ -> verifyingFiles.remove(name)));
+          Callback.createCallback(
+              _ -> verifyingFiles.remove(name), _ -> verifyingFiles.remove(name)));
     }
   }
 

@@ -9,9 +9,9 @@ import wulan.state.IndexMetadata;
 /**
  * The searchable data of one shard copy. It receives only committed operations and is never rolled
  * back. Every method blocks, so it runs in a {@code BlockingExecutor}. {@link #applyOperations} and
- * {@link #refreshReader} are called one at a time; so are {@link #commitStore} and {@link #forceMerge}, which
- * can overlap the former; all other methods are thread-safe. An {@link IOException} fails the copy,
- * unless it is a {@link CorruptRecordException}.
+ * {@link #refreshReader} are called one at a time; so are {@link #commitStore} and {@link
+ * #forceMerge}, which can overlap the former; all other methods are thread-safe. An {@link
+ * IOException} fails the copy, unless it is a {@link CorruptRecordException}.
  */
 public interface ShardStore extends Closeable {
   /**

@@ -250,7 +250,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
   protected final void resetBackoff() {
     backoffNanos = MIN_BACKOFF_NANOS;
     if (retryTimer != null) {
-      retryTimer.cancel();
+      retryTimer.cancelTask();
       retryTimer = null;
     }
   }

@@ -20,7 +20,7 @@ public final class SearchLoadReporter {
       Scheduler dataLoop, ShardSearchCounter counter, MasterClient masterClient) {
     Runnable sendReport =
         () -> {
-          Map<IndexUuid, Long> counts = counter.drainCounts();
+          Map<IndexUuid, SearchLoadReport.Work> counts = counter.drainCounts();
           if (!counts.isEmpty()) {
             masterClient.queryMaster(
                 new SearchLoadReport(counts),

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
@@ -27,6 +28,7 @@ final class CopyDirectory {
   private final NodeId localNodeId;
   private final ClusterView clusterView;
   private final Map<NodeId, SearchPeer> peers = new HashMap<>();
+  private final Map<String, HostDelay> delaysByHost = new HashMap<>();
   private final Map<IndexUuid, Layout> layouts = new HashMap<>();
   private ClusterState state = ClusterState.EMPTY;
 
@@ -64,6 +66,10 @@ final class CopyDirectory {
       peers
           .values()
           .removeIf(peer -> !peer.getNode().equals(latest.getNode(peer.getNode().getId())));
+      delaysByHost
+          .values()
+          .retainAll(
+              peers.values().stream().map(SearchPeer::getHostDelay).collect(Collectors.toSet()));
       layouts.clear();
     } else if (latest.indexNames() != state.indexNames()) {
       layouts.keySet().removeIf(uuid -> latest.getIndex(uuid) == null);
@@ -71,14 +77,19 @@ final class CopyDirectory {
     state = latest;
   }
 
+  private SearchPeer createPeer(NodeId id) {
+    NodeInfo node = requireNonNull(state.getNode(id));
+    return new SearchPeer(
+        node,
+        id.equals(localNodeId),
+        delaysByHost.computeIfAbsent(node.getAddress().host(), _ -> new HostDelay()));
+  }
+
   private List<Copy> listActiveCopies(ShardRouting routing) {
     List<Copy> copies = new ArrayList<>();
     for (ShardCopy copy : routing.copies()) {
       if (copy.isActive(state)) {
-        SearchPeer peer =
-            peers.computeIfAbsent(
-                copy.nodeId(),
-                id -> new SearchPeer(requireNonNull(state.getNode(id)), id.equals(localNodeId)));
+        SearchPeer peer = peers.computeIfAbsent(copy.nodeId(), this::createPeer);
         copies.add(new Copy(peer, copy.allocationId() == routing.primaryAllocationId()));
       }
     }

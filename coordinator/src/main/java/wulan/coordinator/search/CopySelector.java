@@ -1,21 +1,22 @@
 package wulan.coordinator.search;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import wulan.runtime.Nanos;
+import wulan.state.ShardCover;
 
-/**
- * Assigns shards to a small set of nodes. The greedy cover takes an unassigned shard, picks the
- * copy whose node holds the most unassigned shards for its load, and gives that node all of them.
- */
+/** Chooses the nodes of a search by their shards, their load and their locality. */
 final class CopySelector {
   /** A node with this many competing searches counts half of its shards. */
-  private static final double HALVING_LOAD = 4;
+  private static final double HALVING_LOAD = 8;
+
+  /** So does a node on a host with this delay. */
+  private static final double HALVING_DELAY_NANOS = Nanos.ofMillis(50);
+
+  /** Weights vary at random by this much, so that traffic shifts gradually, and not all at once. */
+  private static final double MAX_JITTER = 0.5;
 
   /** The local node needs no network messages, so its shards count more. */
   private static final double LOCAL_WEIGHT = 3;
@@ -23,56 +24,58 @@ final class CopySelector {
   private CopySelector() {}
 
   /**
-   * Returns the indices into {@code candidates} that each chosen node serves, ascending.
+   * Returns the indices into {@code candidates} that each chosen node serves.
    *
    * @param candidates the nodes that may serve each shard, at least one
    * @param seed breaks ties
    * @param sticky whether the choice depends only on the seed and the candidates, and so is the
    *     same on every coordinator
    */
-  static Map<SearchPeer, List<Integer>> selectCover(
+  static Map<SearchPeer, BitSet> selectCover(
       List<List<SearchPeer>> candidates, long seed, boolean sticky, long nowNanos) {
-    Map<SearchPeer, List<Integer>> shardsByPeer = new HashMap<>();
-    int startIndex = Math.floorMod(seed, candidates.size());
-    for (int i = 0; i < candidates.size(); i++) {
-      for (SearchPeer peer : candidates.get(i)) {
-        shardsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(i);
-        if (peer.isLocal() && !sticky) {
-          startIndex = i;
-        }
-      }
-    }
-    boolean[] assigned = new boolean[candidates.size()];
-    Map<SearchPeer, List<Integer>> cover = new LinkedHashMap<>();
-    for (int offset = 0; offset < assigned.length; offset++) {
-      int shardIndex = (startIndex + offset) % assigned.length;
-      if (assigned[shardIndex]) {
-        continue;
-      }
-      SearchPeer bestPeer = candidates.get(shardIndex).getFirst();
-      double bestScore = -1;
-      for (SearchPeer peer : candidates.get(shardIndex)) {
-        List<Integer> heldShards = requireNonNull(shardsByPeer.get(peer));
-        heldShards.removeIf(index -> assigned[index]);
-        double score = heldShards.size() + computeTieBreak(seed, peer);
-        if (!sticky) {
-          score *=
-              (peer.isLocal() ? LOCAL_WEIGHT : 1) / (1 + peer.getLoad(nowNanos) / HALVING_LOAD);
-        }
-        if (score > bestScore) {
-          bestScore = score;
-          bestPeer = peer;
-        }
-      }
-      List<Integer> takenShards = requireNonNull(shardsByPeer.get(bestPeer));
-      takenShards.forEach(index -> assigned[index] = true);
-      cover.put(bestPeer, takenShards);
-    }
-    return cover;
+    int randomIndex = Math.floorMod(seed, candidates.size());
+    int firstIndex = sticky ? randomIndex : selectFirstShard(candidates, randomIndex, nowNanos);
+
+    return ShardCover.selectNodes(
+        candidates,
+        firstIndex,
+        peer -> (1 + computeJitter(seed, peer)) * (sticky ? 1 : computeWeight(peer, nowNanos)));
   }
 
-  /** Returns a pseudo-random number below 1 that depends on both arguments. */
-  private static double computeTieBreak(long seed, SearchPeer peer) {
-    return new SplittableRandom(seed ^ peer.getNode().getId().value()).nextDouble();
+  /**
+   * The first pick decides the copy set, so it is made where that matters most: at the local node,
+   * or else at the most congested one.
+   */
+  private static int selectFirstShard(
+      List<List<SearchPeer>> candidates, int defaultIndex, long nowNanos) {
+    int firstIndex = defaultIndex;
+    double maxCongestion = 0;
+    for (int i = 0; i < candidates.size(); i++) {
+      for (SearchPeer peer : candidates.get(i)) {
+        if (peer.isLocal()) {
+          return i;
+        }
+        double congestion = computeCongestion(peer, nowNanos);
+        if (congestion > maxCongestion && candidates.get(i).size() > 1) {
+          maxCongestion = congestion;
+          firstIndex = i;
+        }
+      }
+    }
+    return firstIndex;
+  }
+
+  private static double computeCongestion(SearchPeer peer, long nowNanos) {
+    return peer.getLoad(nowNanos) / HALVING_LOAD
+        + peer.getHostDelay().getNanos(nowNanos) / HALVING_DELAY_NANOS;
+  }
+
+  private static double computeWeight(SearchPeer peer, long nowNanos) {
+    return (peer.isLocal() ? LOCAL_WEIGHT : 1) / (1 + computeCongestion(peer, nowNanos));
+  }
+
+  /** Returns a pseudo-random number that depends on both arguments. */
+  private static double computeJitter(long seed, SearchPeer peer) {
+    return new SplittableRandom(seed ^ peer.getNode().getId().value()).nextDouble(MAX_JITTER);
   }
 }

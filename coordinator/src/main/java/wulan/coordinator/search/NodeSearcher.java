@@ -15,6 +15,9 @@ import wulan.state.IndexMetadata;
 public interface NodeSearcher {
   /** A reference-counted, immutable view of one copy. Thread-safe; never blocks. */
   interface ShardReader {
+    /** Returns about how many documents a search has to consider. */
+    long getDocumentCount();
+
     void retainReference();
 
     void releaseReference();

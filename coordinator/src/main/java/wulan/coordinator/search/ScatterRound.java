@@ -161,7 +161,8 @@ final class ScatterRound {
       CopySelector.selectCover(candidates, seed, sticky, nowNanos)
           .forEach(
               (peer, indices) ->
-                  sendRequest(peer, indices.stream().map(sendableStates::get).toList(), nowNanos));
+                  sendRequest(
+                      peer, indices.stream().mapToObj(sendableStates::get).toList(), nowNanos));
     }
     if (!secondPassStates.isEmpty()) {
       lane.scheduler()
@@ -274,10 +275,10 @@ final class ScatterRound {
                 services.hedgeDelay().recordLatency(lane.scheduler().getNanos() - nowNanos);
               }
               services.latencyListener().accept(lane.scheduler().getNanos() - nowNanos);
-              maxDelayNanos =
-                  Math.max(
-                      maxDelayNanos,
-                      lane.scheduler().getNanos() - nowNanos - response.serviceNanos());
+              long arrivalNanos = lane.scheduler().getNanos();
+              long delayNanos = arrivalNanos - nowNanos - response.serviceNanos();
+              peer.getHostDelay().recordDelay(delayNanos, arrivalNanos);
+              maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
               try {
                 if (response.result() instanceof QueryResult query) {
                   budget.reserveBytes(query.result().hits().estimateContentBytes());

@@ -20,6 +20,7 @@ final class SearchPeer {
 
   private final NodeInfo node;
   private final boolean local;
+  private final HostDelay hostDelay;
   private int outstandingCount;
   private int queueLength;
   private long lastSendNanos;
@@ -27,13 +28,18 @@ final class SearchPeer {
   private long silenceStartNanos;
   private boolean unreachable;
 
-  SearchPeer(NodeInfo node, boolean local) {
+  SearchPeer(NodeInfo node, boolean local, HostDelay hostDelay) {
+    this.hostDelay = hostDelay;
     this.node = node;
     this.local = local;
   }
 
   NodeInfo getNode() {
     return node;
+  }
+
+  HostDelay getHostDelay() {
+    return hostDelay;
   }
 
   boolean isLocal() {

@@ -26,6 +26,7 @@ import wulan.coordinator.search.SearchMessages.StatisticsResult;
 import wulan.replication.ReadLeases;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
@@ -36,6 +37,7 @@ import wulan.runtime.WulanException;
 import wulan.state.ClusterView;
 import wulan.state.IndexState;
 import wulan.state.ShardSearchCounter;
+import wulan.state.admin.SearchLoadReport;
 
 /**
  * Serves the searches of one data node: one request for all of its shards, each gated by its read
@@ -116,6 +118,14 @@ public final class ShardSearchService {
     }
   }
 
+  private void countSearches(IndexUuid index, List<Shard> shards) {
+    long documentCount = 0;
+    for (Shard shard : shards) {
+      documentCount += shard.reader().getDocumentCount();
+    }
+    counter.add(index, new SearchLoadReport.Work(shards.size(), documentCount));
+  }
+
   private int chooseTaskCount(int shardCount) {
     return meanRunNanos > MIN_SPLIT_NANOS && queue.getLength() == 0
         ? Math.min(shardCount, MAX_TASK_COUNT)
@@ -160,7 +170,7 @@ public final class ShardSearchService {
 
     void acquireShards() {
       for (IndexShards index : request.indices()) {
-        counter.addSearches(index.index(), index.shardNumbers().length);
+        int firstIndex = shards.size();
         IndexState indexState = clusterView.getState().getIndex(index.index());
         for (int number : index.shardNumbers()) {
           ShardId shardId = new ShardId(index.index(), number);
@@ -172,6 +182,7 @@ public final class ShardSearchService {
             awaitLease(index, shardId);
           }
         }
+        countSearches(index.index(), shards.subList(firstIndex, shards.size()));
       }
       completeAcquire();
     }

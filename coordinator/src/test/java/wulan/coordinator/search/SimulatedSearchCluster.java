@@ -87,6 +87,11 @@ final class SimulatedSearchCluster {
       readerReferenceCount++;
       return new ShardReader() {
         @Override
+        public long getDocumentCount() {
+          return 0;
+        }
+
+        @Override
         public void retainReference() {
           readerReferenceCount++;
         }

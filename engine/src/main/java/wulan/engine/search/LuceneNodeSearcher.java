@@ -28,6 +28,11 @@ import wulan.runtime.WulanException;
 public final class LuceneNodeSearcher implements NodeSearcher {
   private record SnapshotReader(ShardSnapshot snapshot) implements ShardReader {
     @Override
+    public long getDocumentCount() {
+      return snapshot.getMaxDoc();
+    }
+
+    @Override
     public void retainReference() {
       snapshot.retainReference();
     }

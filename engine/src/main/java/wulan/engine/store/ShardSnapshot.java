@@ -19,6 +19,9 @@ public interface ShardSnapshot extends AutoCloseable {
   /** Returns the reader, which holds no tombstones. The caller does not close it. */
   IndexReader getReader();
 
+  /** Returns the reader's {@code maxDoc()}, without creating the reader. */
+  int getMaxDoc();
+
   /** Returns the last visible operation's sequence number, or -1. */
   long getVisibleSeqNo();
 

@@ -25,6 +25,7 @@ final class StoreSnapshot implements ShardSnapshot {
   private final List<SegmentView> leafViews;
   private final long visibleSeqNo;
   private final boolean inSeqNoOrder;
+  private final int maxDoc;
 
   /** Created on first use, so that a refresh that nobody searches costs no readers. */
   private volatile @Nullable IndexReader reader;
@@ -38,11 +39,14 @@ final class StoreSnapshot implements ShardSnapshot {
     this.visibleSeqNo = visibleSeqNo;
     this.inSeqNoOrder = inSeqNoOrder;
     leafViews = new ArrayList<>(views.size());
+    int docCount = 0;
     for (SegmentView view : views) {
       if (view.getLiveDocCount() > 0) {
         leafViews.add(view);
+        docCount += view.content().docCount();
       }
     }
+    maxDoc = docCount;
   }
 
   List<SegmentView> getViews() {
@@ -82,6 +86,11 @@ final class StoreSnapshot implements ShardSnapshot {
       reader = result;
     }
     return result;
+  }
+
+  @Override
+  public int getMaxDoc() {
+    return maxDoc;
   }
 
   @Override

@@ -8,14 +8,20 @@ import wulan.state.IndexSettings;
  * The bounds on the size of one index's groups. Nothing merges above a size that splits, so
  * regrouping ends.
  *
- * @param copyLoad the share of the cluster's shard searches that one copy serves; 0 if unknown
+ * @param copyLoad the share of the cluster's shard search time that one copy serves; 0 if unknown
+ * @param requestCost the cost of a node request, in shard searches
  * @param splitAbove a larger group is split
  * @param mergeUpTo groups are merged while their combined size is at most this
  * @param keepWholeUpTo a group up to this size is not divided just to even out copy counts
  * @param explicit whether the index sets the size, which then holds whatever the load
  */
 record GroupSizing(
-    double copyLoad, int splitAbove, int mergeUpTo, int keepWholeUpTo, boolean explicit) {
+    double copyLoad,
+    double requestCost,
+    int splitAbove,
+    int mergeUpTo,
+    int keepWholeUpTo,
+    boolean explicit) {
   /** A group may take this much of the mean node's load. */
   private static final double MAX_GROUP_LOAD = 0.5;
 
@@ -25,34 +31,41 @@ record GroupSizing(
   /** Up to this fan-out, merging saves too little to be worth moving copies. */
   private static final int SMALL_FAN_OUT = 4;
 
-  /**
-   * What a node request costs, in shard searches. Splitting a group leaves the request on every
-   * part, so groups are not split below this size. See journal/request-cost.md.
-   */
-  static final int REQUEST_COST = 5;
+  /** With the hysteresis, just below two groups of the initial grid. */
+  private static final double MAX_GRID_MULTIPLE = 1.5;
 
-  static GroupSizing computeSizing(
-      IndexMetadata index, Layout layout, int nodeCount, @Nullable Double share) {
-    double copyLoad = share == null || layout == Layout.SPREAD ? 0 : share / index.getCopyCount();
+  static GroupSizing compute(
+      IndexMetadata index, Layout layout, int nodeCount, SearchLoads.@Nullable IndexLoad load) {
+    double copyLoad =
+        load == null || layout == Layout.SPREAD ? 0 : load.share() / index.getCopyCount();
+    double requestCost = load == null ? 0 : load.requestCost();
     int explicitSize = IndexSettings.GROUP_SIZE.getValue(index.settings());
     if (explicitSize > 0) {
       int size = Math.max(explicitSize, Math.ceilDiv(index.getCopyCount(), nodeCount));
-      return new GroupSizing(copyLoad, size, size, size, true);
+      return new GroupSizing(copyLoad, requestCost, size, size, size, true);
     }
     int initialNodeCount = layout.countInitialNodes(index, nodeCount);
     int initialSize = index.getCopyCount() / initialNodeCount;
-    if (share == null || layout == Layout.SPREAD) {
-      return new GroupSizing(0, index.shardCount(), 0, initialSize, false);
+    if (load == null || layout == Layout.SPREAD) {
+      return new GroupSizing(0, 0, index.shardCount(), 0, initialSize, false);
     }
     double loadSize = MAX_GROUP_LOAD / nodeCount / copyLoad;
+    int gridSize = Math.max(initialSize, Layout.GRID_SIDE);
+    // Merged groups are split again once their shards have grown, so that a rebuild has many
+    // sources.
+    double recoverySize = requestCost == 0 ? index.shardCount() : MAX_GRID_MULTIPLE * gridSize;
+    // Splitting a group leaves the request on every part, so a group whose shard searches cost less
+    // than its request is too small whatever its load.
     int mergeSize =
         initialNodeCount > SMALL_FAN_OUT * (1 + index.replicaCount())
-            ? Math.min(
-                roundGroupSize(loadSize / HYSTERESIS), Math.max(initialSize, Layout.GRID_SIDE))
+            ? Math.max(
+                roundGroupSize(requestCost),
+                Math.min(roundGroupSize(loadSize / HYSTERESIS), gridSize))
             : 0;
     return new GroupSizing(
         copyLoad,
-        Math.max(REQUEST_COST, roundGroupSize(loadSize * HYSTERESIS)),
+        requestCost,
+        roundGroupSize(HYSTERESIS * Math.max(requestCost, Math.min(loadSize, recoverySize))),
         mergeSize,
         Math.max(initialSize, mergeSize),
         false);
@@ -72,6 +85,6 @@ record GroupSizing(
 
   /** Returns the load of a group, its node request included. */
   double computeLoad(int groupSize) {
-    return groupSize == 0 ? 0 : copyLoad * (groupSize + REQUEST_COST);
+    return groupSize == 0 ? 0 : copyLoad * (groupSize + requestCost);
   }
 }

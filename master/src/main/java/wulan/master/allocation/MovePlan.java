@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
@@ -18,6 +20,8 @@ import wulan.runtime.ShardId;
 /**
  * One round of voluntary moves, over the routing as it was when the round began. Each node takes
  * part in one operation a round, so the counts and loads of the remaining nodes stay exact.
+ *
+ * <p>Nodes with the same host share its cores, so the load of each includes the host's excess.
  */
 final class MovePlan {
   /** Relocates one copy. */
@@ -33,6 +37,10 @@ final class MovePlan {
   private final PlacementRules rules;
   private final Map<IndexUuid, GroupSizing> sizings = new TreeMap<>();
   private final Map<NodeId, Double> loads = new HashMap<>();
+
+  /** For each host with several nodes, how far the sum of their loads is above their share. */
+  private final Map<String, Double> excessByHost = new HashMap<>();
+
   private final Set<TrackedNode> idleNodes = new LinkedHashSet<>();
   private final Set<ShardId> movingShards = new HashSet<>();
   private final Set<IndexUuid> movingIndices = new HashSet<>();
@@ -56,8 +64,8 @@ final class MovePlan {
             (uuid, index) ->
                 sizings.put(
                     uuid,
-                    GroupSizing.computeSizing(
-                        index.metadata(), layout, nodes.size(), searchLoads.findShare(uuid))));
+                    GroupSizing.compute(
+                        index.metadata(), layout, nodes.size(), searchLoads.findLoad(uuid))));
     for (TrackedNode node : nodes) {
       loads.put(
           node.getId(),
@@ -66,9 +74,19 @@ final class MovePlan {
         idleNodes.add(node);
       }
     }
-    pendingMoves.forEach(this::addMove);
+
     meanCopyCount = nodes.stream().mapToInt(node -> node.copyCount).average().orElse(0);
     meanLoad = nodes.stream().mapToDouble(this::getLoad).average().orElse(0);
+    nodes.stream()
+        .collect(Collectors.groupingBy(TrackedNode::getHost))
+        .forEach(
+            (host, hostNodes) -> {
+              if (hostNodes.size() > 1) {
+                excessByHost.put(
+                    host, hostNodes.stream().mapToDouble(node -> getLoad(node) - meanLoad).sum());
+              }
+            });
+    pendingMoves.forEach(this::addMove);
   }
 
   /** Returns the pending moves and the new ones. */
@@ -93,7 +111,20 @@ final class MovePlan {
   }
 
   double getLoad(TrackedNode node) {
-    return loads.getOrDefault(node.getId(), 0.0);
+    return loads.getOrDefault(node.getId(), 0.0) + excessByHost.getOrDefault(node.getHost(), 0.0);
+  }
+
+  /**
+   * Returns the load whose move would only swap the two nodes' positions. Any less evens them out.
+   */
+  double computeLoadGap(TrackedNode source, TrackedNode target) {
+    long sharedHostCount =
+        source.getHost().equals(target.getHost())
+            ? 0
+            : Stream.of(source, target)
+                .filter(node -> excessByHost.containsKey(node.getHost()))
+                .count();
+    return (getLoad(source) - getLoad(target)) * 2 / (2 + sharedHostCount);
   }
 
   double getGroupLoad(TrackedNode node, IndexUuid index) {
@@ -148,8 +179,13 @@ final class MovePlan {
 
   private void addMove(Move move) {
     moves.add(move);
+    IndexUuid index = move.shardId().index();
+    int groupSize = move.source().getGroupSize(index);
+    double load = groupSize == 0 ? 0 : getGroupLoad(move.source(), index) / groupSize;
+    excessByHost.computeIfPresent(move.source().getHost(), (_, excess) -> excess - load);
+    excessByHost.computeIfPresent(move.target().getHost(), (_, excess) -> excess + load);
     movingShards.add(move.shardId());
-    movingIndices.add(move.shardId().index());
+    movingIndices.add(index);
     idleNodes.remove(move.source());
     idleNodes.remove(move.target());
   }

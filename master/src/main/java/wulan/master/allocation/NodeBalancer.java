@@ -66,7 +66,7 @@ final class NodeBalancer {
 
   private boolean moveLoad(TrackedNode source, TrackedNode target) {
     double minLoad = MIN_MOVED_LOAD * plan.getMeanLoad();
-    double loadGap = plan.getLoad(source) - plan.getLoad(target);
+    double loadGap = plan.computeLoadGap(source, target);
     return moveBestGroup(
         source,
         target,

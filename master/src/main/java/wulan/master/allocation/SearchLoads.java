@@ -7,10 +7,11 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.state.ClusterState;
 import wulan.state.admin.SearchLoadReport;
+import wulan.state.admin.SearchLoadReport.Work;
 
 /**
- * Each index's share of the cluster's shard searches, from the data nodes' reports. The shares stay
- * as they are while traffic is too light to measure, so that a quiet night moves no copy.
+ * Each index's share of the cluster's shard search time, from the data nodes' reports. The shares
+ * stay as they are while traffic is too light to measure, so that a quiet night moves no copy.
  */
 final class SearchLoads {
   private static final long WINDOW_NANOS = Nanos.ofSeconds(30);
@@ -21,15 +22,26 @@ final class SearchLoads {
   /** A single window can be a warm-up or a batch job. */
   private static final int MIN_WINDOW_COUNT = 2;
 
-  private final Map<IndexUuid, Long> windowCounts = new TreeMap<>();
-  private final Map<IndexUuid, Double> shares = new TreeMap<>();
+  // CPU times, of which only the ratios matter. See journal/request-cost.md.
+  private static final double REQUEST_MICROS = 500;
+  private static final double SHARD_SEARCH_MICROS = 20;
+  private static final double DOCUMENT_MICROS = 0.0005;
+
+  /**
+   * The load of one index.
+   *
+   * @param share its part of the time of all shard searches, from 0 to 1
+   * @param requestCost the cost of a node request, in searches of one of its shards
+   */
+  record IndexLoad(double share, double requestCost) {}
+
+  private final Map<IndexUuid, Work> windowWork = new TreeMap<>();
+  private final Map<IndexUuid, IndexLoad> loads = new TreeMap<>();
   private long windowEndNanos;
   private int measuredWindowCount;
 
   void addReport(SearchLoadReport report) {
-    report
-        .shardSearchCounts()
-        .forEach((index, count) -> windowCounts.merge(index, count, Long::sum));
+    report.workByIndex().forEach((index, work) -> windowWork.merge(index, work, Work::add));
   }
 
   /** Ends the current window if it is due. */
@@ -38,21 +50,43 @@ final class SearchLoads {
       return;
     }
     windowEndNanos = nowNanos + WINDOW_NANOS;
-    shares.keySet().retainAll(state.indices().keySet());
-    windowCounts.keySet().retainAll(state.indices().keySet());
-    long totalCount = windowCounts.values().stream().mapToLong(Long::longValue).sum();
-    if (totalCount >= Math.max(1, nodeCount) * MIN_SEARCHES_PER_NODE_AND_WINDOW) {
+    loads.keySet().retainAll(state.indices().keySet());
+    windowWork.keySet().retainAll(state.indices().keySet());
+    Work noWork = new Work(0, 0);
+    Work totalWork = windowWork.values().stream().reduce(noWork, Work::add);
+    if (totalWork.searchCount() >= Math.max(1, nodeCount) * MIN_SEARCHES_PER_NODE_AND_WINDOW) {
       measuredWindowCount++;
       for (IndexUuid index : state.indices().keySet()) {
-        double share = (double) windowCounts.getOrDefault(index, 0L) / totalCount;
-        shares.merge(index, share, (previous, latest) -> (previous + latest) / 2);
+        updateLoad(index, windowWork.getOrDefault(index, noWork), totalWork);
       }
     }
-    windowCounts.clear();
+    windowWork.clear();
   }
 
-  /** Returns the share of {@code index} from 0 to 1, or null if it has not been measured. */
-  @Nullable Double findShare(IndexUuid index) {
-    return measuredWindowCount < MIN_WINDOW_COUNT ? null : shares.get(index);
+  /** Returns null if {@code index} has not been measured. */
+  @Nullable IndexLoad findLoad(IndexUuid index) {
+    return measuredWindowCount < MIN_WINDOW_COUNT ? null : loads.get(index);
+  }
+
+  /** Returns the cost of a node request in shard searches like those of {@code work}. */
+  static double computeRequestCost(Work work) {
+    return REQUEST_MICROS * work.searchCount() / estimateMicros(work);
+  }
+
+  private void updateLoad(IndexUuid index, Work work, Work totalWork) {
+
+    boolean searched = work.searchCount() > 0;
+    loads.merge(
+        index,
+        new IndexLoad(
+            estimateMicros(work) / estimateMicros(totalWork),
+            searched ? computeRequestCost(work) : 0),
+        (previous, latest) ->
+            new IndexLoad(
+                (previous.share + latest.share) / 2, (searched ? latest : previous).requestCost));
+  }
+
+  private static double estimateMicros(Work work) {
+    return SHARD_SEARCH_MICROS * work.searchCount() + DOCUMENT_MICROS * work.documentCount();
   }
 }

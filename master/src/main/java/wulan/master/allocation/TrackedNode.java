@@ -42,6 +42,10 @@ final class TrackedNode {
     return info.getId();
   }
 
+  String getHost() {
+    return info.getAddress().host();
+  }
+
   /** Returns whether the node can be given copies, disk space aside. */
   boolean isAvailable() {
     return info.online() && info.dataNode() && !info.shuttingDown() && !excluded;

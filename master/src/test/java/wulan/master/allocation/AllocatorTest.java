@@ -354,7 +354,7 @@ class AllocatorTest {
     master.putClusterSetting(ClusterSettings.EXCLUDED_NAMES.key(), "");
     master.setOnline(nodes, true);
 
-    ZipfTraffic traffic = new ZipfTraffic(indices);
+    ZipfTraffic traffic = new ZipfTraffic(indices, seed % 2 == 0 ? 850 : 170_000);
     traffic.runSeconds(master, 900);
     long settledVersion = master.getState().version();
     traffic.runSeconds(master, 120);

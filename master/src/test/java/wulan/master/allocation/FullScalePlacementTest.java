@@ -20,6 +20,8 @@ import wulan.state.StateChange;
 
 /** 400 data nodes in 3 zones and 120 indices of 100 shards with 2 copies. Prints its figures. */
 class FullScalePlacementTest {
+  private static final int FULL_SHARD_SIZE = 170_000;
+
   private record Cluster(ModelMaster master, ZipfTraffic traffic) {}
 
   private record LayoutResult(ZipfTraffic.Outcome steady, double maxLoadAfterLoss) {}
@@ -92,8 +94,35 @@ class FullScalePlacementTest {
     assertThat(Placements.isComplete(master.getState())).isTrue();
   }
 
+  @Test
+  void mergesGroupsOfSmallShardsAndEvensOutSharedHosts() {
+    ZipfTraffic.Outcome fixed =
+        measureLayout("small grid", createCluster("grid", 850, 8), false).steady();
+    ZipfTraffic.Outcome resized =
+        measureLayout("small grid", createCluster("grid", 850, 8), true).steady();
+
+    assertThat(resized.meanFanOut()).isLessThan(0.9 * fixed.meanFanOut());
+    assertThat(resized.maxHostLoad()).isLessThan(0.7 * fixed.maxHostLoad());
+  }
+
+  @Test
+  void splitsMergedGroupsOnceTheirShardsHaveGrown() {
+    Cluster cluster = createCluster("grid", 850, 1);
+    ModelMaster master = cluster.master();
+    cluster.traffic().runSeconds(master, 200);
+    assertThat(Placements.findMaxGroupSize(master.getState())).isGreaterThanOrEqualTo(20);
+
+    new ZipfTraffic(cluster.traffic().indices(), FULL_SHARD_SIZE).runSeconds(master, 300);
+
+    assertThat(Placements.findMaxGroupSize(master.getState())).isLessThan(20);
+  }
+
   private static LayoutResult measureLayout(String layout, boolean withLoadReports) {
-    Cluster cluster = createCluster(layout);
+    return measureLayout(layout, createCluster(layout), withLoadReports);
+  }
+
+  private static LayoutResult measureLayout(
+      String layout, Cluster cluster, boolean withLoadReports) {
     ModelMaster master = cluster.master();
     if (withLoadReports) {
       cluster.traffic().runSeconds(master, 300);
@@ -113,12 +142,13 @@ class FullScalePlacementTest {
           Math.max(maxLoadAfterLoss, cluster.traffic().measureLoad(loss.getState()).maxLoad());
     }
     System.out.printf(
-        "%s, load-sized %s: fan-out %.1f, load mean %.1f max %.1f, after losing one of the 5 hottest nodes %.1f, %d moves, %d to %d copies a node%n",
+        "%s, load-sized %s: fan-out %.1f, load mean %.1f max %.1f, hottest host %.1f, after losing one of the 5 hottest nodes %.1f, %d moves, %d to %d copies a node%n",
         layout,
         withLoadReports,
         steady.meanFanOut(),
         steady.meanLoad(),
         steady.maxLoad(),
+        steady.maxHostLoad(),
         maxLoadAfterLoss,
         master.recoveryCount,
         copyCounts.getMin(),
@@ -127,9 +157,13 @@ class FullScalePlacementTest {
   }
 
   private static Cluster createCluster(String layout) {
+    return createCluster(layout, FULL_SHARD_SIZE, 1);
+  }
+
+  private static Cluster createCluster(String layout, int documentsPerShard, int nodesPerHost) {
     ModelMaster master = new ModelMaster(1);
     master.putClusterSetting(ClusterSettings.LAYOUT.key(), layout);
-    master.addNodes(400, 3);
+    master.addNodes(400, 3, nodesPerHost);
     long startNanos = System.nanoTime();
     List<IndexUuid> indices = new ArrayList<>();
     for (int i = 0; i < 120; i++) {
@@ -140,6 +174,6 @@ class FullScalePlacementTest {
         layout, Nanos.toMillis(System.nanoTime() - startNanos));
     assertThat(Placements.isComplete(master.getState())).isTrue();
     Collections.shuffle(indices, new SplittableRandom(1));
-    return new Cluster(master, new ZipfTraffic(indices));
+    return new Cluster(master, new ZipfTraffic(indices, documentsPerShard));
   }
 }

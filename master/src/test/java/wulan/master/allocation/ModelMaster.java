@@ -82,22 +82,22 @@ public final class ModelMaster implements MasterContext, Scheduler {
   }
 
   public List<NodeInfo> addNodes(int nodeCount, int zoneCount) {
+    return addNodes(nodeCount, zoneCount, 1);
+  }
+
+  List<NodeInfo> addNodes(int nodeCount, int zoneCount, int nodesPerHost) {
     List<NodeInfo> nodes = new ArrayList<>();
     for (int i = 0; i < nodeCount; i++) {
       String name = "data-" + nodeSequence;
-      NodeAddress address = new NodeAddress("10.0.0." + nodeSequence, 9700);
+      int hostIndex = nodeSequence / nodesPerHost;
+      NodeAddress address =
+          new NodeAddress("10.0.0." + hostIndex, 9700 + nodeSequence % nodesPerHost);
       NodeIdentity identity =
           new NodeIdentity(new NodeId(Ids.generateId(random)), Ids.generateId(random), address);
       nodes.add(
           new NodeInfo(
-              identity,
-              name,
-              address,
-              "zone-" + nodeSequence++ % zoneCount,
-              false,
-              true,
-              true,
-              false));
+              identity, name, address, "zone-" + hostIndex % zoneCount, false, true, true, false));
+      nodeSequence++;
     }
     commitBatch(
         builder -> nodes.forEach(node -> builder.applyChange(new StateChange.PutNode(node))));

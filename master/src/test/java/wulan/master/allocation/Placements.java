@@ -2,10 +2,6 @@ package wulan.master.allocation;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -18,6 +14,7 @@ import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
+import wulan.state.ShardCover;
 import wulan.state.ShardRouting;
 
 /** Measurements of a routing table. */
@@ -63,6 +60,19 @@ final class Placements {
                                     .allMatch(copy -> copy.isActive(state))));
   }
 
+  /** Returns the most copies that one node has of one index. */
+  static long findMaxGroupSize(ClusterState state) {
+    return state.indices().values().stream()
+        .mapToLong(
+            index ->
+                summarizeByNode(
+                        state,
+                        index.shards().stream().flatMap(routing -> routing.copies().stream()))
+                    .getMax())
+        .max()
+        .orElseThrow();
+  }
+
   static long countZones(ClusterState state, ShardRouting routing) {
     return routing.copies().stream()
         .map(copy -> requireNonNull(state.getNode(copy.nodeId())).zone())
@@ -76,32 +86,15 @@ final class Placements {
    */
   static Map<NodeId, Integer> coverIndex(
       ClusterState state, IndexUuid uuid, RandomGenerator random) {
-    List<ShardRouting> shards = requireNonNull(state.getIndex(uuid)).shards();
-    Map<NodeId, BitSet> groups = new TreeMap<>();
-    for (int number = 0; number < shards.size(); number++) {
-      for (ShardCopy copy : shards.get(number).listActiveCopies(state)) {
-        groups.computeIfAbsent(copy.nodeId(), _ -> new BitSet()).set(number);
-      }
-    }
+    List<List<NodeId>> candidates =
+        requireNonNull(state.getIndex(uuid)).shards().stream()
+            .map(
+                routing -> routing.listActiveCopies(state).stream().map(ShardCopy::nodeId).toList())
+            .toList();
     Map<NodeId, Integer> cover = new TreeMap<>();
-    BitSet covered = new BitSet();
-    int firstNumber = random.nextInt(shards.size());
-    for (int offset = 0; offset < shards.size(); offset++) {
-      int number = (firstNumber + offset) % shards.size();
-      List<NodeId> candidates = new ArrayList<>();
-      if (!covered.get(number)) {
-        shards.get(number).listActiveCopies(state).forEach(copy -> candidates.add(copy.nodeId()));
-      }
-      Collections.shuffle(candidates, random);
-      candidates.forEach(node -> groups.get(node).andNot(covered));
-      candidates.stream()
-          .max(Comparator.comparingInt(node -> groups.get(node).cardinality()))
-          .ifPresent(
-              node -> {
-                cover.put(node, groups.get(node).cardinality());
-                covered.or(groups.get(node));
-              });
-    }
+    ShardCover.selectNodes(
+            candidates, random.nextInt(candidates.size()), _ -> random.nextDouble(1, 1.01))
+        .forEach((node, shards) -> cover.put(node, shards.cardinality()));
     return cover;
   }
 }

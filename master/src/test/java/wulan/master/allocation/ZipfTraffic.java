@@ -17,14 +17,19 @@ import wulan.state.NodeInfo;
 import wulan.state.admin.SearchLoadReport;
 
 /** Searches over whole indices, of which the one at position n gets a share proportional to 1/n. */
-record ZipfTraffic(List<IndexUuid> indices) {
+record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
   private static final double SEARCHES_PER_SECOND = 25_000;
 
   /**
    * The outcome of the traffic. Loads are shard searches plus the cost of node requests, in
    * thousands a second.
    */
-  record Outcome(double meanFanOut, double meanLoad, double maxLoad, List<NodeId> nodesByLoad) {}
+  record Outcome(
+      double meanFanOut,
+      double meanLoad,
+      double maxLoad,
+      double maxHostLoad,
+      List<NodeId> nodesByLoad) {}
 
   double getRate(int position) {
     return SEARCHES_PER_SECOND
@@ -33,11 +38,14 @@ record ZipfTraffic(List<IndexUuid> indices) {
   }
 
   void runSeconds(ModelMaster master, int secondCount) {
-    Map<IndexUuid, Long> counts = new TreeMap<>();
+    Map<IndexUuid, SearchLoadReport.Work> counts = new TreeMap<>();
     for (int position = 0; position < indices.size(); position++) {
       int shardCount =
           requireNonNull(master.getState().getIndex(indices.get(position))).shards().size();
-      counts.put(indices.get(position), Math.round(getRate(position) * shardCount));
+      long searchCount = Math.round(getRate(position) * shardCount);
+      counts.put(
+          indices.get(position),
+          new SearchLoadReport.Work(searchCount, searchCount * documentsPerShard));
     }
     for (int second = 0; second < secondCount; second++) {
       master.queryMaster(new SearchLoadReport(counts));
@@ -58,7 +66,11 @@ record ZipfTraffic(List<IndexUuid> indices) {
             (node, shardCount) ->
                 loads.merge(
                     node,
-                    sampleRate * (shardCount + GroupSizing.REQUEST_COST) / 1000,
+                    sampleRate
+                        * (shardCount
+                            + SearchLoads.computeRequestCost(
+                                new SearchLoadReport.Work(1, documentsPerShard)))
+                        / 1000,
                     Double::sum));
         requestRate += sampleRate * cover.size();
       }
@@ -67,12 +79,18 @@ record ZipfTraffic(List<IndexUuid> indices) {
         loads.keySet().stream()
             .sorted(Comparator.<NodeId, Double>comparing(loads::get).reversed())
             .toList();
+    Map<String, Double> hostLoads = new TreeMap<>();
+    loads.forEach(
+        (node, load) ->
+            hostLoads.merge(
+                requireNonNull(state.getNode(node)).getAddress().host(), load, Double::sum));
     double totalLoad = loads.values().stream().mapToDouble(Double::doubleValue).sum();
     long nodeCount = state.nodes().values().stream().filter(NodeInfo::online).count();
     return new Outcome(
         requestRate / SEARCHES_PER_SECOND,
         totalLoad / nodeCount,
         Collections.max(loads.values()),
+        Collections.max(hostLoads.values()),
         nodesByLoad);
   }
 }

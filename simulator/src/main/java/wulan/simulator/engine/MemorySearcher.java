@@ -27,6 +27,11 @@ public final class MemorySearcher implements NodeSearcher {
     }
 
     @Override
+    public long getDocumentCount() {
+      return documents.size();
+    }
+
+    @Override
     public void retainReference() {
       checkOpen();
       referenceCount++;

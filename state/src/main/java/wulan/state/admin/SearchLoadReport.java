@@ -6,4 +6,11 @@ import wulan.runtime.Request;
 import wulan.runtime.Unit;
 
 /** The shard searches that one data node ran for each index since its previous report. */
-public record SearchLoadReport(Map<IndexUuid, Long> shardSearchCounts) implements Request<Unit> {}
+public record SearchLoadReport(Map<IndexUuid, Work> workByIndex) implements Request<Unit> {
+  /** A number of shard searches, and the documents in the searched shards, summed over them. */
+  public record Work(long searchCount, long documentCount) {
+    public Work add(Work other) {
+      return new Work(searchCount + other.searchCount, documentCount + other.documentCount);
+    }
+  }
+}
