@@ -61,9 +61,8 @@ final class ScriptedMaster implements MasterContext {
     supervisor.reconcileState(builder);
     if (!builder.getChanges().isEmpty()) {
       deltas.add(builder.getChanges());
-      states.add(
-          state.applyDelta(
-              new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges())));
+      StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges());
+      states.add(state.applyDelta(delta, StateDelta.CODEC.encodeValue(delta)));
     }
   }
 

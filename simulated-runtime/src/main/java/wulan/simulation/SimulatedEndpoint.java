@@ -1,10 +1,10 @@
 package wulan.simulation;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ final class SimulatedEndpoint implements Network {
   final Map<NodeAddress, Link> links = new LinkedHashMap<>();
   private final SimulatedNetwork network;
   private final Map<Class<?>, BiConsumer<NodeIdentity, Message>> handlers = new HashMap<>();
-  private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
+  private final List<Consumer<NodeAddress>> disconnectListeners = new CopyOnWriteArrayList<>();
 
   SimulatedEndpoint(
       SimulatedNetwork network, SimulatedProcess process, SimulatedLoop loop, Lane.Kind lane) {
@@ -72,6 +72,15 @@ final class SimulatedEndpoint implements Network {
   @Override
   public void addDisconnectListener(Consumer<NodeAddress> listener) {
     disconnectListeners.add(listener);
+  }
+
+  /**
+   * Drops all references to the components of a stopped process, whose peers keep this endpoint.
+   */
+  void releaseComponents() {
+    handlers.clear();
+    disconnectListeners.clear();
+    loop.discardTasks();
   }
 
   Link getLink(NodeAddress address) {

@@ -2,6 +2,9 @@ package wulan.simulation;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Cancellable;
@@ -26,10 +29,12 @@ final class SimulatedLoop implements Scheduler {
     @Override
     public void cancelTask() {
       task = null;
+      pendingTimers.remove(this);
     }
 
     private void runUnlessCancelled() {
       if (task != null) {
+        pendingTimers.remove(this);
         task.run();
       }
     }
@@ -38,6 +43,7 @@ final class SimulatedLoop implements Scheduler {
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final Deque<Runnable> heldTasks = new ArrayDeque<>();
+  private final Set<Timer> pendingTimers = new HashSet<>();
   private long lastTaskNanos;
   private boolean stalled;
 
@@ -55,6 +61,7 @@ final class SimulatedLoop implements Scheduler {
   @Override
   public Cancellable scheduleTask(long delayNanos, Runnable task) {
     Timer timer = new Timer(task);
+    pendingTimers.add(timer);
     simulation.scheduleEvent(process.toTrueNanos(delayNanos), timer);
     return timer;
   }
@@ -72,6 +79,12 @@ final class SimulatedLoop implements Scheduler {
   @Override
   public RandomGenerator getRandom() {
     return process.getRandom();
+  }
+
+  /** Drops the timers and held tasks of a stopped process. */
+  void discardTasks() {
+    List.copyOf(pendingTimers).forEach(Timer::cancelTask);
+    heldTasks.clear();
   }
 
   void setStalled(boolean newStalled) {

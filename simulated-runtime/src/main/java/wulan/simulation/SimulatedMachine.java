@@ -163,6 +163,7 @@ public final class SimulatedMachine {
       if (resetConnections) {
         simulation.getNetwork().resetConnections(stopped);
       }
+      stopped.releaseComponents();
     }
   }
 }

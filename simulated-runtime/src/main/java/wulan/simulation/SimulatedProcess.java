@@ -20,7 +20,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
-/** One run of a node. Its events vanish when it stops. */
+/** One run of a node. Its events are dropped when it stops. */
 final class SimulatedProcess implements NodeRuntime {
   private final Simulation simulation;
   private final SimulatedMachine machine;
@@ -117,6 +117,12 @@ final class SimulatedProcess implements NodeRuntime {
 
   SimulatedEndpoint getEndpoint(Lane.Kind kind) {
     return requireNonNull(endpoints.get(kind));
+  }
+
+  /** Lets the garbage collector free the components of this process, which has stopped. */
+  void releaseComponents() {
+    endpoints.values().forEach(SimulatedEndpoint::releaseComponents);
+    poolThread.discardTasks();
   }
 
   boolean isAlive() {

@@ -21,7 +21,7 @@ import wulan.runtime.WulanException;
  * <pre>{@code
  * Simulation simulation = new Simulation(seed);
  * SimulatedMachine machine = simulation.addMachine("data-0");
- * MyService service = new MyService(machine.start());
+ * MyService service = new MyService(machine.startProcess());
  * simulation.runUntil(service::isReady, Nanos.ofSeconds(10));
  * machine.losePower();
  * }</pre>

@@ -12,7 +12,6 @@ import wulan.runtime.Invariants;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
-import wulan.runtime.codec.RecordCodec;
 
 /** One immutable version of the cluster state. Versions share their unchanged parts. */
 public record ClusterState(
@@ -77,8 +76,13 @@ public record ClusterState(
     return index == null ? null : index.shards().get(shardId.number());
   }
 
-  /** Returns the next version, in time proportional to the size of {@code delta}. */
-  public ClusterState applyDelta(StateDelta delta) {
+  /**
+   * Returns the next version, in time proportional to the size of {@code delta}.
+   *
+   * @param encodedDelta {@code delta} as {@link StateDelta#CODEC} encodes it, which extends the
+   *     hash chain
+   */
+  public ClusterState applyDelta(StateDelta delta, byte[] encodedDelta) {
     Invariants.checkInvariant(
         delta.version() == version + 1 && delta.previousHash() == hash,
         "delta %s with previousHash %s does not follow version %s with hash %s",
@@ -89,7 +93,7 @@ public record ClusterState(
     StateBuilder builder = new StateBuilder(this);
     delta.changes().forEach(builder::applyChange);
     long newHash = hash;
-    for (byte value : RecordCodec.getCodec(StateDelta.class).encodeValue(delta)) {
+    for (byte value : encodedDelta) {
       newHash = (newHash ^ value) * 0x100000001B3L; // FNV-1a
     }
     return builder.buildState(delta.term(), delta.version(), newHash);

@@ -21,6 +21,13 @@ public record ShardRouting(
     List<ShardCopy> copies) {
   public static final ShardRouting UNASSIGNED = new ShardRouting(0, 0, 0, List.of());
 
+  /**
+   * An immutable list of two copies takes 16 bytes, which matters with a routing for each shard.
+   */
+  public ShardRouting {
+    copies = List.copyOf(copies);
+  }
+
   /** Describes a shard that still has its original history. */
   public ShardRouting(
       long primaryTerm, long epoch, long primaryAllocationId, List<ShardCopy> copies) {

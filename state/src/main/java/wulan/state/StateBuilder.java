@@ -5,13 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
 import org.pcollections.PVector;
 import org.pcollections.TreePSet;
-import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
@@ -24,6 +25,10 @@ public final class StateBuilder {
 
   private final ClusterState baseState;
   private final List<StateChange> changes = new ArrayList<>();
+
+  /** The shards of the indices whose routing is newer than in {@link #indices}. */
+  private final Map<IndexUuid, List<ShardRouting>> changedShards = new LinkedHashMap<>();
+
   private long clusterUuid;
   private @Nullable NodeId masterId;
   private PSortedMap<NodeId, NodeInfo> nodes;
@@ -56,7 +61,7 @@ public final class StateBuilder {
     return baseState;
   }
 
-  /** Returns the state with all changes so far, under the base state's version. Takes O(1). */
+  /** Returns the state with all changes so far, under the base state's version. */
   public ClusterState getState() {
     return buildState(baseState.term(), baseState.version(), baseState.hash());
   }
@@ -84,16 +89,11 @@ public final class StateBuilder {
         putIndex(metadata.withMapping(metadata.mapping().mergePatch(patch)));
       }
       case StateChange.RemoveIndex(IndexUuid uuid) -> removeIndex(requireIndex(uuid).metadata());
-      case StateChange.PutShard(ShardId shardId, ShardRouting routing) -> {
-        IndexState index = requireIndex(shardId.index());
-        indices =
-            indices.plus(
-                shardId.index(),
-                new IndexState(
-                    index.metadata(),
-                    index.shards().with(shardId.number(), routing),
-                    index.createdVersion()));
-      }
+      case StateChange.PutShard(ShardId shardId, ShardRouting routing) ->
+          changedShards
+              .computeIfAbsent(
+                  shardId.index(), uuid -> new ArrayList<>(requireIndex(uuid).shards()))
+              .set(shardId.number(), routing);
       case StateChange.RecordRequest(long requestId) -> {
         recentRequestIds = recentRequestIds.plus(requestId);
         if (recentRequestIds.size() > MAX_RECENT_REQUEST_COUNT) {
@@ -109,6 +109,7 @@ public final class StateBuilder {
   }
 
   ClusterState buildState(long term, long version, long hash) {
+    storeChangedShards();
     return new ClusterState(
         clusterUuid,
         term,
@@ -127,7 +128,7 @@ public final class StateBuilder {
   }
 
   /** Adds or replaces an index without recording a change. */
-  void putIndex(IndexMetadata metadata, PVector<ShardRouting> shards, long createdVersion) {
+  void putIndex(IndexMetadata metadata, List<ShardRouting> shards, long createdVersion) {
     IndexUuid uuid = metadata.uuid();
     Mapping mapping = mappingPool.getSharedInstance(metadata.mapping());
     IndexState existing = indices.get(uuid);
@@ -146,16 +147,34 @@ public final class StateBuilder {
   }
 
   private void putIndex(IndexMetadata metadata) {
+    storeChangedShards();
     IndexState existing = indices.get(metadata.uuid());
     putIndex(
         metadata,
         existing != null
             ? existing.shards()
-            : TreePVector.from(Collections.nCopies(metadata.shardCount(), ShardRouting.UNASSIGNED)),
+            : Collections.nCopies(metadata.shardCount(), ShardRouting.UNASSIGNED),
         existing != null ? existing.createdVersion() : baseState.version() + 1);
   }
 
+  /** Updates the tree of indices once for each index, however many of its shards have changed. */
+  private void storeChangedShards() {
+    changedShards.forEach(
+        (uuid, shards) -> {
+          IndexState index = requireIndex(uuid);
+          indices =
+              indices.plus(
+                  uuid,
+                  new IndexState(
+                      index.metadata(),
+                      Collections.unmodifiableList(shards),
+                      index.createdVersion()));
+        });
+    changedShards.clear();
+  }
+
   private void removeIndex(IndexMetadata metadata) {
+    changedShards.remove(metadata.uuid());
     indices = indices.minus(metadata.uuid());
     indexNames = indexNames.minus(metadata.name());
     mappingPool = mappingPool.removeReference(metadata.mapping());

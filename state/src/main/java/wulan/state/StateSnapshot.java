@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePVector;
 import wulan.runtime.NodeId;
 import wulan.state.mapping.Mapping;
 
@@ -70,7 +69,7 @@ public record StateSnapshot(
     for (IndexEntry index : indices) {
       builder.putIndex(
           index.metadata().withMapping(mappings.get(index.mappingOrdinal())),
-          TreePVector.from(index.shards()),
+          List.copyOf(index.shards()),
           index.createdVersion());
     }
     return builder.buildState(term, version, hash);

@@ -35,8 +35,7 @@ class ClusterStateTest {
           IntStream.range(0, 50)
               .mapToObj(i -> "\"field_" + i + "\":{\"type\":\"keyword\"}")
               .collect(Collectors.joining(",", "{\"properties\":{", "}}")));
-  private static final JsonNode PATCH =
-      Json.parseJson("{\"properties\":{\"price\":{\"type\":\"long\"}}}");
+  static final JsonNode PATCH = Json.parseJson("{\"properties\":{\"price\":{\"type\":\"long\"}}}");
 
   @Test
   void snapshotOfTheFullClusterIsUnderOneMegabyteAndRoundTrips() {
@@ -85,6 +84,26 @@ class ClusterStateTest {
     }
   }
 
+  @Test
+  void shardChangesSurviveAMappingChangeAndEndWithTheirIndex() {
+    ClusterState state = createState(2);
+    ShardId kept = new ShardId(state.indices().firstKey(), 5);
+    ShardId removed = new ShardId(state.indices().lastKey(), 5);
+    StateBuilder builder = new StateBuilder(state);
+    builder.applyChange(new StateChange.PutShard(kept, ShardRouting.UNASSIGNED));
+    builder.applyChange(new StateChange.MergeMapping(kept.index(), PATCH));
+    builder.applyChange(new StateChange.PutShard(removed, ShardRouting.UNASSIGNED));
+    builder.applyChange(new StateChange.RemoveIndex(removed.index()));
+    ClusterState changed = builder.getState();
+    builder.applyChange(new StateChange.PutShard(kept, requireNonNull(state.getShard(kept))));
+
+    assertThat(builder.getState().getShard(kept))
+        .isEqualTo(state.getShard(kept))
+        .isNotEqualTo(ShardRouting.UNASSIGNED);
+    assertThat(changed.getShard(kept)).isEqualTo(ShardRouting.UNASSIGNED);
+    assertThat(changed.getShard(removed)).isNull();
+  }
+
   private static long measureAllocatedBytes(ClusterState state, boolean mappingChange) {
     IndexUuid uuid = state.indices().firstKey();
     StateChange change =
@@ -93,12 +112,13 @@ class ClusterStateTest {
             : new StateChange.PutShard(
                 new ShardId(uuid, 0), requireNonNull(state.getShard(new ShardId(uuid, 1))));
     StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), List.of(change));
-    assertThat(RecordCodec.getCodec(StateDelta.class).encodeValue(delta).length).isLessThan(150);
+    byte[] encodedDelta = StateDelta.CODEC.encodeValue(delta);
+    assertThat(encodedDelta.length).isLessThan(150);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     long versionSum = 0;
     for (int i = 0; i < 100; i++) {
-      versionSum += state.applyDelta(delta).version();
+      versionSum += state.applyDelta(delta, encodedDelta).version();
     }
     return (threads.getCurrentThreadAllocatedBytes() - startBytes) * delta.version() / versionSum;
   }
@@ -109,7 +129,7 @@ class ClusterStateTest {
     return instances.size();
   }
 
-  private static ClusterState createState(int indexCount) {
+  static ClusterState createState(int indexCount) {
     RandomGenerator random = new SplittableRandom(1);
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     List<NodeIdentity> nodes = new ArrayList<>();

@@ -120,13 +120,14 @@ final class StateApplier {
         index++) {
       long startNanos = lane.scheduler().getNanos();
       byte[] bytes = deltas.deltas().get((int) index);
-      StateDelta delta = DeltaCodec.decodeDelta(bytes);
+      byte[] encodedDelta = DeltaCodec.decompressDelta(bytes);
+      StateDelta delta = StateDelta.CODEC.decodeValue(encodedDelta);
       if (delta.previousHash() != state.hash()) {
         runtime.haltNode(
             "delta " + delta.version() + " does not continue this node's cluster state");
         return;
       }
-      setState(state.applyDelta(delta), delta.changes());
+      setState(state.applyDelta(delta, encodedDelta), delta.changes());
       history.addDelta(delta.version(), bytes);
       Counters previous = counters;
       counters =

@@ -92,8 +92,9 @@ class PublicationTest {
     Node node = cluster.dataNodes.getFirst();
     ClusterState state = node.getState();
     byte[] delta =
-        DeltaCodec.encodeDelta(
-            new StateDelta(state.term(), state.version() + 1, state.hash() + 1, List.of()));
+        DeltaCodec.compressDelta(
+            StateDelta.CODEC.encodeValue(
+                new StateDelta(state.term(), state.version() + 1, state.hash() + 1, List.of())));
     cluster
         .awaitLeader()
         .runtime

@@ -9,22 +9,18 @@ import java.io.UncheckedIOException;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
-import wulan.runtime.codec.Codec;
-import wulan.runtime.codec.RecordCodec;
-import wulan.state.StateDelta;
 
 /**
  * The published form of a delta: one flag byte, then the record, deflated if it is large. A large
  * delta repeats node and boot IDs, and is compressed once but sent to every node. Thread-safe.
  */
 public final class DeltaCodec {
-  private static final Codec<StateDelta> CODEC = RecordCodec.getCodec(StateDelta.class);
+
   private static final int MIN_COMPRESSED_BYTES = 4096;
 
   private DeltaCodec() {}
 
-  public static byte[] encodeDelta(StateDelta delta) {
-    byte[] record = CODEC.encodeValue(delta);
+  public static byte[] compressDelta(byte[] record) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     if (record.length < MIN_COMPRESSED_BYTES) {
       bytes.write(0);
@@ -41,10 +37,10 @@ public final class DeltaCodec {
     return bytes.toByteArray();
   }
 
-  public static StateDelta decodeDelta(byte[] bytes) {
+  public static byte[] decompressDelta(byte[] bytes) {
     InputStream content = new ByteArrayInputStream(bytes, 1, bytes.length - 1);
     try (InputStream stream = bytes[0] == 0 ? content : new InflaterInputStream(content)) {
-      return CODEC.decodeValue(stream.readAllBytes());
+      return stream.readAllBytes();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

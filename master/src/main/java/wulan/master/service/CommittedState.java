@@ -59,8 +59,9 @@ final class CommittedState {
     List<StateChange> changes =
         entry.data().length == 0 ? List.of() : ENTRY_CODEC.decodeValue(entry.data()).changes();
     StateDelta delta = new StateDelta(entry.term(), entry.index(), state.hash(), changes);
-    state = state.applyDelta(delta);
-    history.addDelta(delta.version(), DeltaCodec.encodeDelta(delta));
+    byte[] encodedDelta = StateDelta.CODEC.encodeValue(delta);
+    state = state.applyDelta(delta, encodedDelta);
+    history.addDelta(delta.version(), DeltaCodec.compressDelta(encodedDelta));
     bytesSinceSnapshot += entry.data().length;
   }
 

@@ -194,9 +194,9 @@ public final class ModelMaster implements MasterContext, Scheduler {
       components.forEach(component -> component.reconcileState(builder));
       ClusterState previous = state;
       if (!builder.getChanges().isEmpty()) {
-        state =
-            state.applyDelta(
-                new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges()));
+        StateDelta delta =
+            new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges());
+        state = state.applyDelta(delta, StateDelta.CODEC.encodeValue(delta));
       }
       Set<ShardId> changedShards = new TreeSet<>();
       for (StateChange change : builder.getChanges()) {
