@@ -39,8 +39,21 @@ were served.
 The same probe found that a search for 600 documents of 1 MB ended the JVM, and that an `_mget` or
 `_msearch` of 2 GB never got a response. `ResponseBudget` now bounds the sources of one response at
 an eighth of the heap where they are read and where they are gathered. A cap on the rendered size was rejected: it would turn the
-large response of a bulk that was written into a 4xx, which promises that nothing was written. The
-counter is per request, so many concurrent large responses can still exhaust the heap.
+large response of a bulk that was written into a 4xx, which promises that nothing was written. That
+counter was per request: 30 concurrent requests for 50 MB each, of any of seven kinds, still gave 500s or
+ended a 512 MB node, and so did one search with large highlights.
+
+Now every budget also reserves from one pool of the process (`MemoryPool`). A result is counted while it is
+fetched, until the transport's send queue has drained, while the coordinator gathers it, and until the
+client has read it. Only producers are refused. The HTTP layer counts a response without refusing it, because by then
+a write has happened or a scroll has advanced, and a client that retried the 429 would skip a page.
+The first 32 KB of a reservation stay outside the pool, so a small request touches no shared counter.
+`filter_path` and `pretty` became token copies instead of trees, and large responses are rendered and
+compressed off the event loops.
+
+Updates have their own pool, so that slow readers cannot reject writes. A batch holds its reservation
+until the store has applied it. A pool of 20% of the heap still ran out of memory with 1 MB documents
+in 24 shards; 10% does not. The likely cause, not confirmed: G1 gives such an array two 1 MB regions.
 
 ## Cost
 

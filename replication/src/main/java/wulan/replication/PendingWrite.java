@@ -7,6 +7,7 @@ import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.ResponseBudget;
 
 /** One attempt of one request on one shard, from its arrival until its outcome. */
 final class PendingWrite {
@@ -18,6 +19,9 @@ final class PendingWrite {
   final long deadlineNanos;
   final long bytes;
 
+  /** Counts the sources that the updates of all shards of the request return. */
+  final ResponseBudget responseBudget;
+
   /** Results that need no resolution: recognized retries, and refused mapping changes. */
   final @Nullable WriteResult[] knownResults;
 
@@ -27,11 +31,13 @@ final class PendingWrite {
       WriteRequest parent,
       WriteRequest.Shard request,
       long deadlineNanos,
+      ResponseBudget responseBudget,
       Consumer<WriteResponse.Outcome> onOutcome) {
     this.requestId = parent.requestId();
     this.request = request;
     this.refresh = parent.refresh();
     this.deadlineNanos = deadlineNanos;
+    this.responseBudget = responseBudget;
     this.bytes = estimateBytes(request);
     this.knownResults = new WriteResult[request.items().size()];
     this.onOutcome = onOutcome;

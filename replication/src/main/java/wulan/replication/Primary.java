@@ -64,6 +64,7 @@ final class Primary {
 
   void close() {
     group.close();
+    writes.releaseRewrittenBatches(Long.MAX_VALUE);
     writes.refuseExpired(Long.MAX_VALUE, "the term has ended on this node");
     fileCopies.releaseIdle(Long.MAX_VALUE);
   }

@@ -22,6 +22,7 @@ final class ReplicationContext {
   final NodeIdentity identity;
   final Scheduler scheduler;
   final Network network;
+  final Lane dataLane;
   final Lane recoveryLane;
   final ClusterView clusterView;
   final MasterClient masterClient;
@@ -58,6 +59,7 @@ final class ReplicationContext {
     this.identity = runtime.getIdentity();
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.network = runtime.getLane(Lane.Kind.DATA).network();
+    this.dataLane = runtime.getLane(Lane.Kind.DATA);
     this.recoveryLane = runtime.getLane(Lane.Kind.RECOVERY);
     this.clusterView = clusterView;
     this.masterClient = masterClient;

@@ -89,6 +89,7 @@ final class ShardRequestHandlers {
 
   private void handleWrite(
       NodeIdentity sender, WriteRequest request, Callback<WriteResponse> reply) {
+    ResponseBudget budget = new ResponseBudget();
     long deadlineNanos = computeDeadline(request.timeoutNanos());
     gatherOutcomes(
         request.shards(),
@@ -101,7 +102,7 @@ final class ShardRequestHandlers {
                     primary -> {
                       if (primary.group.primaryTerm == shard.primaryTerm()) {
                         primary.writes.submitWrite(
-                            new PendingWrite(request, shard, deadlineNanos, done));
+                            new PendingWrite(request, shard, deadlineNanos, budget, done));
                       } else {
                         refuseWrite(
                             request,
@@ -112,7 +113,10 @@ final class ShardRequestHandlers {
                       }
                     },
                     failure -> refuseWrite(request, shard, failure.getFailure(), done))),
-        outcomes -> reply.onSuccess(new WriteResponse(outcomes)));
+        outcomes ->
+            budget
+                .closeAfterReply(context.dataLane, sender.address(), reply)
+                .onSuccess(new WriteResponse(outcomes)));
   }
 
   /** The network can repeat an attempt that an earlier term or process of this node executed. */
@@ -153,7 +157,10 @@ final class ShardRequestHandlers {
               callback.onResult(
                   primary -> primary.getDocuments(shard, budget, deadlineNanos, callback)));
         },
-        outcomes -> reply.onSuccess(new GetResponse(outcomes)));
+        outcomes ->
+            budget
+                .closeAfterReply(context.dataLane, sender.address(), reply)
+                .onSuccess(new GetResponse(outcomes)));
   }
 
   private void handleMaintenance(

@@ -19,6 +19,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.MemoryPool;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
 
@@ -41,6 +42,11 @@ final class WritePipeline {
   private final Deque<Operation> unappliedOperations = new ArrayDeque<>();
 
   private final Map<String, Operation> unappliedById = new HashMap<>();
+
+  /** The memory of the documents that a batch rewrote, held until the store has {@code seqNo}. */
+  private record RewrittenBatch(long seqNo, MemoryPool.Reservation reservation) {}
+
+  private final Deque<RewrittenBatch> rewrittenBatches = new ArrayDeque<>();
   private long inFlightBytes;
   private boolean batchScheduled;
   private boolean resolving;
@@ -103,12 +109,20 @@ final class WritePipeline {
   }
 
   void handleStoreProgress() {
+    releaseRewrittenBatches(store.getAppliedSeqNo());
     while (!unappliedOperations.isEmpty()
         && unappliedOperations.getFirst().seqNo() <= store.getAppliedSeqNo()) {
       Operation operation = unappliedOperations.removeFirst();
       if (unappliedById.get(operation.id()) == operation) {
         unappliedById.remove(operation.id());
       }
+    }
+  }
+
+  /** Releases the memory of the batches up to {@code seqNo}. */
+  void releaseRewrittenBatches(long seqNo) {
+    while (!rewrittenBatches.isEmpty() && rewrittenBatches.getFirst().seqNo() <= seqNo) {
+      rewrittenBatches.removeFirst().reservation().close();
     }
   }
 
@@ -166,6 +180,7 @@ final class WritePipeline {
       }
     }
     IndexMetadata index = store.getIndex();
+    MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
     WriteResolver resolver =
         new WriteResolver(
             context.documents,
@@ -174,7 +189,8 @@ final class WritePipeline {
             group.primaryTerm,
             log.getLastSeqNo() + 1,
             context.scheduler.getWallMillis(),
-            context.options.maxInFlightBytes() / 2,
+            context.options.maxInFlightBytes() / 4,
+            rewrittenBytes,
             unapplied);
     store.runTask(
         bytes <= MAX_SHARED_TASK_BYTES ? context.lookupExecutor : context.writeExecutor,
@@ -183,13 +199,34 @@ final class WritePipeline {
           for (PendingWrite write : batch) {
             resolutions.add(
                 resolver.resolveRequest(
-                    shardStore, write.requestId, write.request.items(), write.knownResults));
+                    shardStore,
+                    write.requestId,
+                    write.request.items(),
+                    write.knownResults,
+                    write.responseBudget));
           }
           return resolutions;
         },
         Callback.createCallback(
-            resolutions -> finishBatch(batch, resolutions, index.mapping().version()),
-            failure -> refuseBatch(batch, failure.getFailure())));
+            resolutions -> {
+              finishBatch(batch, resolutions, index.mapping().version());
+              holdUntilApplied(rewrittenBytes);
+            },
+            failure -> {
+              rewrittenBytes.close();
+              refuseBatch(batch, failure.getFailure());
+            }));
+  }
+
+  private void holdUntilApplied(MemoryPool.Reservation reservation) {
+    if (reservation.isPooled()
+        && !group.isClosed()
+        && store.getAppliedSeqNo() < log.getLastSeqNo()) {
+      rewrittenBatches.add(new RewrittenBatch(log.getLastSeqNo(), reservation));
+      store.requestApply(log.getLastSeqNo());
+    } else {
+      reservation.close();
+    }
   }
 
   private void awaitCapacity() {

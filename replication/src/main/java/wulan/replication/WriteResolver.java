@@ -16,6 +16,9 @@ import wulan.api.write.WriteResult;
 import wulan.api.write.WriteResult.Kind;
 import wulan.replication.log.LogEntry;
 import wulan.runtime.Failure;
+import wulan.runtime.Limit;
+import wulan.runtime.MemoryPool;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
@@ -48,7 +51,10 @@ final class WriteResolver {
   private long nextSeqNo;
 
   /** The size of the documents that this batch has updated, which its requests' size omits. */
-  private long rewrittenBytes;
+  private final MemoryPool.Reservation rewrittenBytes;
+
+  /** Set once an update does not fit in memory. */
+  private @Nullable WulanException rejection;
 
   WriteResolver(
       DocumentProcessor documents,
@@ -58,8 +64,10 @@ final class WriteResolver {
       long nextSeqNo,
       long wallMillis,
       long maxRewrittenBytes,
+      MemoryPool.Reservation rewrittenBytes,
       Map<String, Operation> unappliedOperations) {
     this.maxRewrittenBytes = maxRewrittenBytes;
+    this.rewrittenBytes = rewrittenBytes;
     this.documents = documents;
     this.index = index;
     this.shardId = shardId;
@@ -71,9 +79,13 @@ final class WriteResolver {
 
   /** Resolves the items that have no result in {@code knownResults}. */
   Resolution resolveRequest(
-      ShardStore store, long requestId, List<WriteItem> items, @Nullable WriteResult[] knownResults)
+      ShardStore store,
+      long requestId,
+      List<WriteItem> items,
+      @Nullable WriteResult[] knownResults,
+      ResponseBudget responseBudget)
       throws IOException {
-    RequestResolution request = new RequestResolution(store, requestId);
+    RequestResolution request = new RequestResolution(store, requestId, responseBudget);
     WriteResult[] results = new WriteResult[items.size()];
     for (int itemIndex = 0; itemIndex < results.length; itemIndex++) {
       WriteResult known = knownResults[itemIndex];
@@ -117,18 +129,22 @@ final class WriteResolver {
   private final class RequestResolution {
     private final ShardStore store;
     private final long requestId;
+    private final ResponseBudget responseBudget;
     private final List<LogEntry> entries = new ArrayList<>();
     private final Map<String, Operation> operations = new HashMap<>();
     private final SortedMap<Integer, JsonNode> patches = new TreeMap<>();
 
-    RequestResolution(ShardStore store, long requestId) {
+    RequestResolution(ShardStore store, long requestId, ResponseBudget responseBudget) {
+      this.responseBudget = responseBudget;
       this.store = store;
       this.requestId = requestId;
     }
 
     WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
       // Every later item is rejected too, so that a client's retry keeps their order.
-      if (rewrittenBytes > maxRewrittenBytes) {
+      if (rejection != null) {
+        throw rejection;
+      } else if (rewrittenBytes.getHeldBytes() > maxRewrittenBytes) {
         throw WulanException.createRejection(
             "the updates before this item rewrite more than "
                 + maxRewrittenBytes
@@ -174,7 +190,16 @@ final class WriteResolver {
         WriteItem item, int itemIndex, WriteItem.Update update, StoredDocument live) {
       computeVersion(item, live);
       byte[] source = requireNonNull(live.source());
-      rewrittenBytes += source.length;
+      try {
+        // Capped, so that every stored document can be updated by itself.
+        rewrittenBytes.reserveBytes(Math.min(source.length, Limit.UPDATE_MEMORY.getValue()));
+        if (update.returnSource()) {
+          responseBudget.reserveBytes(source.length);
+        }
+      } catch (WulanException failure) {
+        rejection = WulanException.createRejection(failure.getFailure().reason());
+        throw rejection;
+      }
       byte[] merged = documents.mergeSource(source, update.partial());
       if (merged == null && update.detectNoop()) {
         return createSuccess(item, Kind.NOOP, live);

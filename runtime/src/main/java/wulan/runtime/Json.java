@@ -15,7 +15,13 @@ import java.io.IOException;
 
 /** The one JSON configuration: duplicate keys, trailing tokens and deep nesting are errors. */
 public final class Json {
-  public static final int MAX_DEPTH = Integer.getInteger("wulan.json.max_depth", 100);
+  /**
+   * Above every value of {@link Limit#JSON_DEPTH}, so that stored JSON stays readable when it is
+   * lowered.
+   */
+  private static final int MAX_STORED_DEPTH = 256;
+
+  private static final int HEAP_BYTES_PER_NODE = 80;
 
   public static final ObjectMapper MAPPER =
       new ObjectMapper(
@@ -24,9 +30,11 @@ public final class Json {
                   .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
                   .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS)
                   .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                      StreamReadConstraints.builder().maxNestingDepth(MAX_STORED_DEPTH).build())
                   .build())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private static volatile ObjectMapper requestMapper = MAPPER;
 
   private Json() {}
 
@@ -36,11 +44,36 @@ public final class Json {
 
   /** Parses one JSON value; blank input gives a missing node, and malformed input a 400. */
   public static JsonNode parseJson(byte[] bytes, int offset, int length) {
-    try {
-      return MAPPER.readTree(bytes, offset, length);
-    } catch (IOException exception) {
-      throw toParseFailure(exception);
+    return readTree(MAPPER, bytes, offset, length);
+  }
+
+  /** As {@link #parseJson(byte[], int, int)}, within the depth limit of a client's JSON. */
+  public static JsonNode parseRequest(byte[] bytes, int offset, int length) {
+    return readTree(getRequestMapper(), bytes, offset, length);
+  }
+
+  /** Returns {@link #MAPPER} with the depth limit of a client's JSON. */
+  public static ObjectMapper getRequestMapper() {
+    ObjectMapper mapper = requestMapper;
+    int maxDepth = Limit.JSON_DEPTH.getCount();
+    if (mapper.getFactory().streamReadConstraints().getMaxNestingDepth() != maxDepth) {
+      mapper = MAPPER.copy();
+      mapper
+          .getFactory()
+          .setStreamReadConstraints(
+              StreamReadConstraints.builder().maxNestingDepth(maxDepth).build());
+      requestMapper = mapper;
     }
+    return mapper;
+  }
+
+  /** Estimates the heap that a tree takes. */
+  public static long estimateBytes(JsonNode node) {
+    long byteCount = HEAP_BYTES_PER_NODE + (node.isTextual() ? node.textValue().length() : 0L);
+    for (JsonNode child : node) {
+      byteCount += estimateBytes(child);
+    }
+    return byteCount;
   }
 
   public static JsonNode parseJson(byte[] bytes) {
@@ -72,6 +105,18 @@ public final class Json {
               + "] "
               + parseException.getOriginalMessage();
     }
-    return new WulanException(400, "json_parse_exception", reason);
+    return new WulanException(
+        400,
+        "json_parse_exception",
+        reason.replace(
+            "`StreamReadConstraints.getMaxNestingDepth()`", Limit.JSON_DEPTH.toString()));
+  }
+
+  private static JsonNode readTree(ObjectMapper mapper, byte[] bytes, int offset, int length) {
+    try {
+      return mapper.readTree(bytes, offset, length);
+    } catch (IOException exception) {
+      throw toParseFailure(exception);
+    }
   }
 }

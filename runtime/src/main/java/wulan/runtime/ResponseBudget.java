@@ -1,25 +1,72 @@
 package wulan.runtime;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
- * Bounds the documents that one request gathers on one node. The first reservation always succeeds,
- * so that every stored document can be read by itself. Thread-safe.
+ * Bounds what one request gathers on one node, and what all requests gather together; see
+ * journal/request-memory.md. Its owner closes it when it passes the result on. Thread-safe.
  */
-public final class ResponseBudget {
-  private static final long MAX_BYTES =
-      Long.getLong("wulan.response.max_bytes", Runtime.getRuntime().maxMemory() / 8);
+public final class ResponseBudget implements AutoCloseable {
+  private static final long SEND_POLL_INTERVAL_NANOS = Nanos.ofMillis(5);
 
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation();
 
-  /** Counts {@code byteCount} more; throws a 400 if the total exceeds the limit. */
+  /**
+   * Counts {@code byteCount} more. Throws a 400 if the response is too large, and a 429 if it does
+   * not fit beside the others. The first part is never too large, so that every stored document can
+   * be read.
+   */
   public void reserveBytes(long byteCount) {
-    long previousBytes = reservedBytes.getAndAdd(byteCount);
-    if (previousBytes > 0 && previousBytes + byteCount > MAX_BYTES) {
+    long heldBytes = reservation.getHeldBytes();
+    if (heldBytes > 0 && heldBytes + byteCount > Limit.RESPONSE_SIZE.getValue()) {
       throw WulanException.createIllegalArgument(
-          "the documents of the response take more than the "
-              + MAX_BYTES
-              + " bytes of [wulan.response.max_bytes]; request fewer documents at a time");
+          "the response takes more than the %d bytes of %s; request fewer documents or buckets at a time"
+              .formatted(Limit.RESPONSE_SIZE.getValue(), Limit.RESPONSE_SIZE));
+    }
+    reservation.reserveBytes(byteCount);
+  }
+
+  public void releaseBytes(long byteCount) {
+    reservation.adjustBytes(-byteCount);
+  }
+
+  /** Returns a callback that closes this budget and then calls {@code next}. */
+  public <T> Callback<T> closeBefore(Callback<T> next) {
+    return Callback.createCallback(
+        result -> {
+          close();
+          next.onSuccess(result);
+        },
+        failure -> {
+          close();
+          next.onFailure(failure);
+        });
+  }
+
+  /**
+   * Returns a callback that replies, and closes this budget once the send queue to {@code caller}
+   * has drained.
+   */
+  public <T> Callback<T> closeAfterReply(Lane lane, NodeAddress caller, Callback<T> reply) {
+    return Callback.createCallback(
+        result -> {
+          reply.onSuccess(result);
+          closeWhenWritable(lane, caller);
+        },
+        failure -> {
+          close();
+          reply.onFailure(failure);
+        });
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+
+  private void closeWhenWritable(Lane lane, NodeAddress caller) {
+    if (reservation.isPooled() && !lane.network().isWritable(caller)) {
+      lane.scheduler().scheduleTask(SEND_POLL_INTERVAL_NANOS, () -> closeWhenWritable(lane, caller));
+    } else {
+      close();
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.NodeServices;
@@ -28,10 +29,12 @@ import wulan.rest.search.SearchRoutes;
 import wulan.rest.security.CredentialRoutes;
 import wulan.rest.ui.StatusPageRoutes;
 import wulan.runtime.Lane;
+import wulan.runtime.Limit;
 import wulan.server.metrics.NodeMetrics;
 import wulan.server.runtime.FileDisk;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.server.security.SecurityDirectory;
+import wulan.state.ClusterSettings;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
@@ -83,6 +86,16 @@ final class NodeAssembly implements Closeable {
                 heapBytes / 8,
                 storage));
     clusterService = services.getClusterService();
+    clusterService
+        .getClusterView()
+        .addListener(
+            (previous, current, _) -> {
+              if (!previous.persistentSettings().equals(current.persistentSettings())
+                  || !previous.transientSettings().equals(current.transientSettings())) {
+                ClusterSettings.applyLimits(current);
+                IndexSearcher.setMaxClauseCount(Limit.CLAUSE_COUNT.getCount());
+              }
+            });
     registerRoutes(runtime, options, schemas);
     metrics = new NodeMetrics(runtime);
     metrics.registerRoute(router);

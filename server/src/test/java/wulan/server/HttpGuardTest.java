@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests that the HTTP server must refuse before any handler sees them. */
 class HttpGuardTest {
@@ -109,6 +111,57 @@ class HttpGuardTest {
       assertThat(cluster.sendOk("GET", "/?filter_path=version.dist*", null).toString())
           .isEqualTo("{\"version\":{\"distribution\":\"opensearch\"}}");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "http.idle_timeout,''",
+    "http.idle_timeout,'GET / HTTP/1.1\r\n\r\n'",
+    "http.transfer_timeout,'GET / HTTP/1.1\r\nHost: loc'"
+  })
+  void closesConnectionAfterTimeout(String setting, String sentText) throws IOException {
+    String update = "{\"transient\":{\"" + setting + "\":%s}}";
+    String head = "PUT /_cluster/settings HTTP/1.1\r\nContent-Type: application/json\r\n";
+    assertThat(sendWithLength(head, update.formatted("\"1s\"").getBytes(UTF_8)))
+        .startsWith("HTTP/1.1 200");
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), cluster.getUri(0).getPort())) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(sentText.getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes().length > 0)
+          .isEqualTo(sentText.endsWith("\n"));
+    } finally {
+      sendWithLength(head, update.formatted("null").getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void endsHealthWaitWhenClientDisconnects() throws Exception {
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), cluster.getUri(0).getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              "GET /_cluster/health?wait_for_nodes=9&timeout=-1 HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+    }
+    TestCluster.waitUntil(
+        () ->
+            cluster
+                .sendRequest("GET", "/_metrics", null)
+                .body()
+                .lines()
+                .anyMatch(line -> line.contains("/_cluster/health") && line.contains("\"4")));
+  }
+
+  @Test
+  void doesNotInflateRefusedBody() throws IOException {
+    // Inflating the body would find it malformed, and close the connection before the second
+    // request.
+    String refused =
+        "POST /_unknown/path/a/b HTTP/1.1\r\nContent-Encoding: gzip\r\nContent-Length: 20\r\n\r\n"
+            + "x".repeat(20);
+    assertThat(sendRaw(refused + "GET / HTTP/1.1\r\n", new byte[0]))
+        .containsSubsequence("no handler found", "HTTP/1.1 200");
   }
 
   @Test

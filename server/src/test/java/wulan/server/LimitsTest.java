@@ -55,9 +55,14 @@ class LimitsTest {
     options.dataNodeCount = 1;
     options.heapSize = "512m";
     options.processorCount = 2;
-    options.javaOptions = "-Dwulan.http.max_connections=" + MAX_CONNECTION_COUNT;
+
     options.firstHttpPort = TestCluster.findFreePortRange(1);
     manifest = ClusterLauncher.startCluster(options);
+    assertSuccess(
+        sendRequest(
+            "PUT",
+            "/_cluster/settings",
+            "{\"persistent\":{\"http.max_connections\":" + MAX_CONNECTION_COUNT + "}}"));
     assertSuccess(
         sendRequest(
             "PUT",
@@ -160,7 +165,7 @@ class LimitsTest {
                             + i
                             + "\":{\"cardinality\":{\"field\":\"price\",\"precision_threshold\":40000}}")
                 + "}}}}",
-            "wulan.search.max_"),
+            "search.max_"),
         Arguments.of(
             "wildcard length",
             search,
@@ -188,7 +193,7 @@ class LimitsTest {
     byte[] body = encoding.equals("gzip") ? compressSpaces(1_024) : new byte[101 * MEGABYTE];
     HttpResponse<String> response = sendAsync("POST", "/notes/_bulk", body, encoding).join();
     assertThat(response.statusCode()).isEqualTo(413);
-    assertThat(response.body()).contains("--max-content-length");
+    assertThat(response.body()).contains("http.max_request_memory");
   }
 
   @Test
@@ -218,7 +223,7 @@ class LimitsTest {
     }
     HttpResponse<String> response = sendRequest("POST", "/cars/_search?scroll=10m&size=1", "");
     assertThat(response.statusCode()).isEqualTo(429);
-    assertThat(response.body()).contains("wulan.search.max_open_contexts");
+    assertThat(response.body()).contains("search.max_open_scroll_context");
     assertSuccess(sendRequest("DELETE", "/_search/scroll/_all", ""));
     assertSuccess(sendRequest("POST", "/cars/_search?scroll=1s&size=1", ""));
     assertSuccess(sendRequest("DELETE", "/_search/scroll/_all", ""));
@@ -271,21 +276,10 @@ class LimitsTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("listRequestsWithExcessiveResponses")
   void refusesResponseThatDoesNotFitInHeap(String path, String body) {
-    if (sendRequest("GET", "/scans", "").statusCode() == 404) {
-      assertSuccess(
-          sendRequest(
-              "PUT",
-              "/scans",
-              "{\"mappings\":{\"dynamic\":false,\"properties\":{\"id\":{\"type\":\"long\"}}}}"));
-      for (int i = 0; i < 300; i++) {
-        String scan = "{\"id\":" + i + ",\"data\":\"" + "x".repeat(2 * MEGABYTE) + "\"}";
-        assertThat(sendRequest("PUT", "/scans/_doc/" + i, scan).statusCode()).isEqualTo(201);
-      }
-      assertSuccess(sendRequest("POST", "/scans/_refresh", ""));
-    }
+    createScans();
     HttpResponse<String> response = sendRequest("POST", path, body);
     assertThat(response.statusCode()).isLessThan(500);
-    assertThat(response.body().contains("wulan.response.max_bytes")).isTrue();
+    assertThat(response.body().contains("http.max_response_size")).isTrue();
   }
 
   static Stream<Arguments> listRequestsWithExcessiveResponses() {
@@ -294,6 +288,7 @@ class LimitsTest {
         Arguments.of("/scans/_mget", ids),
         Arguments.of("/scans/_mget?realtime=false", ids),
         Arguments.of("/scans/_search", "{\"size\":300}"),
+        Arguments.of("/cars/_search?size=10000", createHighlightSearch()),
         Arguments.of(
             "/scans/_search?size=300&_source=false",
             "{\"collapse\":{\"field\":\"id\",\"inner_hits\":{\"name\":\"all\"}}}"),
@@ -319,6 +314,105 @@ class LimitsTest {
                 .path("price")
                 .asInt())
         .isEqualTo(statuses.lastIndexOf(200));
+  }
+
+  static Stream<Arguments> listRequestsWithLargeResponses() {
+    String ids = "{\"ids\":[" + joinItems(25, ",", i -> "\"" + i + "\"") + "]}";
+    return Stream.of(
+        Arguments.of("/scans/_search?size=25", ""),
+        Arguments.of("/scans/_search?size=25&pretty&filter_path=-took", ""),
+        Arguments.of("/scans/_search?size=0", "{\"aggs\":{\"a\":{\"top_hits\":{\"size\":25}}}}"),
+        Arguments.of("/cars/_search?size=250", createHighlightSearch()),
+        Arguments.of("/scans/_mget", ids),
+        Arguments.of("/scans/_mget?realtime=false", ids),
+        Arguments.of("/scans/_msearch", "{}\n{\"size\":1}\n".repeat(25)));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listRequestsWithLargeResponses")
+  void rejectsLargeResponsesWhileOthersAreUnread(String path, String body) throws Exception {
+    createScans();
+    URI uri = URI.create(manifest.nodes().getFirst().http());
+    byte[] request =
+        "POST %s HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(path, body.length(), body)
+            .getBytes(UTF_8);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < 30) {
+        sockets.add(new Socket(uri.getHost(), uri.getPort()));
+        sockets.getLast().setSoTimeout(120_000);
+        sockets.getLast().getOutputStream().write(request);
+      }
+      for (Socket socket : sockets) {
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+            .isIn("HTTP/1.1 200", "HTTP/1.1 429");
+      }
+      assertSuccess(sendRequest("GET", "/cars/_search", ""));
+    } finally {
+      IOUtils.close(sockets);
+    }
+    TestCluster.waitUntil(() -> sendRequest("POST", path, body).body().length() > 23 * MEGABYTE);
+  }
+
+  @Test
+  void rejectsUpdatesOfManyShardsThatRewriteTooManyBytes() {
+    assertSuccess(
+        sendRequest(
+            "PUT",
+            "/catalogs",
+            "{\"settings\":{\"number_of_shards\":24},\"mappings\":{\"dynamic\":false}}"));
+    for (int id = 0; id < 40; id++) {
+      sendRequest("PUT", "/catalogs/_doc/" + id, "{\"data\":\"" + "x".repeat(MEGABYTE) + "\"}");
+    }
+    String updates =
+        joinItems(
+            4_000,
+            "",
+            i -> "{\"update\":{\"_id\":\"%d\"}}\n{\"doc\":{\"price\":%d}}\n".formatted(i % 40, i));
+    assertThat(
+            Json.parseJson(sendRequest("POST", "/catalogs/_bulk", updates).body()).findValuesAsText("status"))
+        .hasSize(4_000)
+        .containsOnly("200", "429");
+    assertSuccess(sendRequest("DELETE", "/catalogs", ""));
+  }
+
+  static Stream<Arguments> listLimitSettings() {
+    return Stream.of(
+        Arguments.of(
+            "search.max_buckets",
+            3,
+            "/cars/_search",
+            "{\"aggs\":{\"a\":{\"terms\":{\"field\":\"seller\"}}}}"),
+        Arguments.of(
+            "indices.query.bool.max_clause_count", 2, "/cars/_search?q=seller:(a+OR+b+OR+c)", ""),
+        Arguments.of(
+            "search.max_pattern_length",
+            2,
+            "/cars/_search",
+            "{\"query\":{\"prefix\":{\"seller\":\"abc\"}}}"),
+        Arguments.of("search.max_open_scroll_context", 0, "/cars/_search?scroll=1ms", ""),
+        Arguments.of("document.max_id_bytes", 2, "/notes/_doc/abc", "{}"),
+        Arguments.of("document.max_multi_get_count", 1, "/cars/_mget", "{\"ids\":[1,2]}"),
+        Arguments.of(
+            "http.max_json_depth",
+            10,
+            "/notes/_doc/2",
+            "{\"n\":" + "[".repeat(10) + "]".repeat(10) + "}"),
+        Arguments.of("http.max_response_size", "1mb", "/cars/_search?size=10000", ""),
+        Arguments.of("http.max_response_memory", "1mb", "/cars/_search?size=10000", ""));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listLimitSettings")
+  void appliesLimitFromClusterSetting(String key, Object value, String path, String body) {
+    String update = "{\"transient\":{\"" + key + "\":%s}}";
+    assertSuccess(sendRequest("PUT", "/_cluster/settings", update.formatted("\"" + value + "\"")));
+    HttpResponse<String> refusal = sendRequest("POST", path, body);
+    assertSuccess(sendRequest("PUT", "/_cluster/settings", update.formatted("null")));
+    assertThat(refusal.statusCode()).isBetween(400, 499);
+    assertThat(refusal.body()).contains(key);
+    assertThat(sendRequest("POST", path, body).statusCode()).isBetween(200, 201);
   }
 
   @Test
@@ -359,8 +453,32 @@ class LimitsTest {
                 sendRequest("POST", "/photos/_msearch", "{}\n{}\n".repeat(100))))
         .extracting(
             response ->
-                response.statusCode() < 500 && response.body().contains("wulan.response.max_bytes"))
+                response.statusCode() < 500 && response.body().contains("http.max_response_size"))
         .containsExactly(true, true, true);
+  }
+
+  /** Returns a search in which the highlight of each hit has 100,000 characters. */
+  private static String createHighlightSearch() {
+    return """
+   {"query": {"prefix": {"seller": "s"}},
+    "highlight": {"pre_tags": ["%s"], "post_tags": [""], "fields": {"seller": {}}}}
+   """
+        .formatted("x".repeat(100_000));
+  }
+
+  private static void createScans() {
+    if (sendRequest("GET", "/scans", "").statusCode() == 404) {
+      assertSuccess(
+          sendRequest(
+              "PUT",
+              "/scans",
+              "{\"mappings\":{\"dynamic\":false,\"properties\":{\"id\":{\"type\":\"long\"}}}}"));
+      for (int i = 0; i < 300; i++) {
+        String scan = "{\"id\":" + i + ",\"data\":\"" + "x".repeat(2 * MEGABYTE) + "\"}";
+        assertThat(sendRequest("PUT", "/scans/_doc/" + i, scan).statusCode()).isEqualTo(201);
+      }
+      assertSuccess(sendRequest("POST", "/scans/_refresh", ""));
+    }
   }
 
   private static byte[] compressSpaces(int megabytes) throws IOException {

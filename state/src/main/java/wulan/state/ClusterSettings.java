@@ -7,6 +7,7 @@ import static wulan.state.Setting.ofInt;
 import static wulan.state.Setting.ofList;
 
 import java.util.List;
+import wulan.runtime.Limit;
 
 /** Every cluster setting. A key that is not defined here is refused. */
 public final class ClusterSettings {
@@ -80,5 +81,18 @@ public final class ClusterSettings {
           Setting.ofChoice(
               "cluster.routing.recovery.throttle", "feedback", "feedback", "fixed", "none"));
 
+  static {
+    Limit.listLimits().forEach(limit -> REGISTRY.registerSetting(toSetting(limit)));
+  }
+
   private ClusterSettings() {}
+
+  /** Sets the limits of this process to their values in {@code state}. */
+  public static void applyLimits(ClusterState state) {
+    Limit.listLimits().forEach(limit -> limit.setValue(toSetting(limit).getValue(state)));
+  }
+
+  private static Setting<Long> toSetting(Limit limit) {
+    return Setting.ofScalar(limit.getKey(), limit.getDefaultText(), limit::parseValue);
+  }
 }

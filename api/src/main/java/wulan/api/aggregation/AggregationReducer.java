@@ -21,8 +21,11 @@ import wulan.runtime.WulanException;
  * throw a 400.
  */
 public final class AggregationReducer {
-  /** The maximum number of buckets of one merged result, before the final ones are selected. */
-  private static final int MAX_MERGED_BUCKET_COUNT = 4 * Aggregation.MAX_BUCKET_COUNT;
+  /**
+   * A merged result can have this many times the buckets of one node's, before the final ones are
+   * selected.
+   */
+  private static final int MAX_MERGED_SIZE_FACTOR = 4;
 
   private AggregationReducer() {}
 
@@ -165,7 +168,7 @@ public final class AggregationReducer {
     }
     merged.addAll(left.subList(leftIndex, left.size()));
     merged.addAll(right.subList(rightIndex, right.size()));
-    if (merged.size() > MAX_MERGED_BUCKET_COUNT) {
+    if (merged.size() > MAX_MERGED_SIZE_FACTOR * TermsRefinement.getMaxNodeSize()) {
       throw Aggregation.createTooManyBucketsFailure(merged.size());
     }
     return merged;

@@ -5,6 +5,11 @@ import wulan.api.search.Hits;
 
 /** The immutable result of one aggregation over some shards; see {@link AggregationReducer}. */
 public sealed interface AggregationResult {
+  /** Returns the buckets; a metric has none. */
+  default List<Bucket> buckets() {
+    return List.of();
+  }
+
   /**
    * @param otherDocCount the sum of the counts of the omitted buckets
    * @param countError an upper bound on the count of a key that has no bucket. With an order that

@@ -8,6 +8,7 @@ import wulan.api.aggregation.AggregationResult.RangeBuckets;
 import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationResult.TopHits;
 import wulan.api.search.HitsRequest;
+import wulan.runtime.Limit;
 
 /** Turns one fully merged result into the buckets of the response, within the bucket limit. */
 final class ResultFinisher {
@@ -104,7 +105,7 @@ final class ResultFinisher {
       List<AggregationResult> emptyChildren) {
     for (double key = firstKey; key <= maxKey; key = rounding.getNextKey(key)) {
       buckets.add(new Bucket(key, 0, 0, emptyChildren));
-      if (buckets.size() > Aggregation.MAX_BUCKET_COUNT) {
+      if (buckets.size() > Limit.BUCKET_COUNT.getCount()) {
         throw Aggregation.createTooManyBucketsFailure(buckets.size());
       }
     }
@@ -112,7 +113,7 @@ final class ResultFinisher {
 
   private List<Bucket> finishBuckets(Aggregation aggregation, List<Bucket> buckets) {
     bucketCount += buckets.size();
-    if (bucketCount > Aggregation.MAX_BUCKET_COUNT) {
+    if (bucketCount > Limit.BUCKET_COUNT.getCount()) {
       throw Aggregation.createTooManyBucketsFailure(bucketCount);
     }
     if (aggregation.children().isEmpty()) {

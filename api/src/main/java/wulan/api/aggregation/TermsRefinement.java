@@ -9,6 +9,7 @@ import wulan.api.aggregation.AggregationResult.HistogramBuckets;
 import wulan.api.aggregation.AggregationResult.RangeBuckets;
 import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationType.Terms;
+import wulan.runtime.Limit;
 
 /**
  * Decides whether a merged terms result is exact, and what to request if it is not.
@@ -19,13 +20,18 @@ import wulan.api.aggregation.AggregationType.Terms;
  * grows in every round up to the bucket limit, the number of rounds is bounded.
  */
 public final class TermsRefinement {
-  /** The most buckets that a node returns for one terms result. */
-  public static final int MAX_NODE_SIZE = Aggregation.MAX_BUCKET_COUNT;
+  /** Results stay exact when the bucket limit is set lower than this. */
+  private static final int MIN_NODE_LIMIT = 65_535;
 
   private static final int MIN_GROWTH_FACTOR = 2;
   private static final int GROWTH_FACTOR = 16;
 
   private TermsRefinement() {}
+
+  /** Returns the most buckets that a node returns for one terms result. */
+  public static int getMaxNodeSize() {
+    return Math.max(MIN_NODE_LIMIT, Limit.BUCKET_COUNT.getCount());
+  }
 
   /** Returns whether the top buckets by the merged order are among each node's top buckets. */
   public static boolean isOrderedByKey(Terms type) {
@@ -84,7 +90,7 @@ public final class TermsRefinement {
     long growthFactor = 1;
     for (AggregationResult result : results) {
       TermBuckets terms = (TermBuckets) result;
-      if (terms.countError() == 0 || type.nodeSize() >= MAX_NODE_SIZE) {
+      if (terms.countError() == 0 || type.nodeSize() >= getMaxNodeSize()) {
         continue;
       }
       List<Bucket> topBuckets = ResultFinisher.selectTopBuckets(aggregation, terms);
@@ -95,7 +101,7 @@ public final class TermsRefinement {
       growthFactor = Math.max(growthFactor, boundsUnseenKeys ? MIN_GROWTH_FACTOR : GROWTH_FACTOR);
       for (Bucket bucket :
           boundsUnseenKeys ? findCandidates(type, terms, topBuckets) : topBuckets) {
-        if (requiredKeys.size() < MAX_NODE_SIZE) {
+        if (requiredKeys.size() < getMaxNodeSize()) {
           requiredKeys.add(bucket.key());
         }
       }
@@ -103,7 +109,7 @@ public final class TermsRefinement {
     return growthFactor == 1
         ? type
         : type.withRefinement(
-            (int) Math.min(MAX_NODE_SIZE, type.nodeSize() * growthFactor), requiredKeys);
+            (int) Math.min(getMaxNodeSize(), type.nodeSize() * growthFactor), requiredKeys);
   }
 
   /** Returns the least count with which a key could be among the top buckets. */

@@ -10,8 +10,6 @@ import wulan.api.search.HitsRequest;
  * Every {@code Object} value is a {@code String}, {@code Long}, {@code Double} or {@code Boolean}.
  */
 public sealed interface Query {
-  /** The maximum number of clauses of one query, after analysis and field expansion. */
-  int MAX_CLAUSE_COUNT = Integer.getInteger("wulan.query.max_clause_count", 1024);
 
   Query MATCH_ALL = new MatchAll();
 

@@ -2,6 +2,7 @@ package wulan.api.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Json;
 
 /**
  * The fetched parts of a hit.
@@ -22,6 +23,9 @@ public record HitContent(
   private static final long OVERHEAD_BYTES = 200;
 
   long estimateBytes() {
-    return OVERHEAD_BYTES + (source == null ? 0 : source.length);
+    return OVERHEAD_BYTES
+        + (source == null ? 0 : source.length)
+        + id.length()
+        + (extras == null ? 0 : Json.estimateBytes(extras));
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.ResultSizes;
 import wulan.runtime.Message;
 
 /**
@@ -45,12 +46,14 @@ public record SearchResponse(
         newContextId);
   }
 
-  /** Estimates the heap that the content of the hits and the inner hits takes. */
+  /** Estimates the heap that the hits, inner hits and aggregations take. */
   public long estimateContentBytes() {
-    return hits.estimateContentBytes()
-        + innerHits.stream()
-            .flatMap(group -> group.values().stream())
-            .mapToLong(Hits::estimateContentBytes)
-            .sum();
+    long byteCount = hits.estimateContentBytes() + ResultSizes.estimateBytes(aggregations);
+    for (Map<String, Hits> group : innerHits) {
+      for (Hits groupHits : group.values()) {
+        byteCount += groupHits.estimateContentBytes();
+      }
+    }
+    return byteCount;
   }
 }

@@ -23,7 +23,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
 
   ReadDispatch(DispatchContext context, long deadlineNanos, Callback<List<ReadOutcome>> callback) {
     super(context, deadlineNanos);
-    this.callback = callback;
+    this.callback = budget.closeBefore(callback);
   }
 
   void startReads(List<DocumentRead> reads) {

@@ -49,12 +49,13 @@ public final class RefreshedReader {
   /** Reads the documents one after another, and calls back with one outcome for each. */
   public void readDocuments(
       List<DocumentRead> reads, Preference preference, Callback<List<ReadOutcome>> callback) {
+    ResponseBudget budget = new ResponseBudget();
     clusterView.awaitLease(
         LEASE_TIMEOUT_NANOS,
         callback.onResult(
             _ ->
                 readRemaining(
-                    reads, preference, new ResponseBudget(), new ArrayList<>(), callback)));
+                    reads, preference, budget, new ArrayList<>(), budget.closeBefore(callback))));
   }
 
   private void readRemaining(

@@ -40,7 +40,7 @@ final class GroupExpansion {
     this.body = body;
     this.collapse = collapse;
     this.searcher = searcher;
-    this.callback = callback;
+    this.callback = budget.closeBefore(callback);
   }
 
   /**

@@ -104,9 +104,11 @@ final class NodeQuery {
     for (int i = 0; i < fetchedHits.size(); i++) {
       hits.set(quota.fetchStart() + i, fetchedHits.get(i));
     }
+    PartialResult fetchedResult = result.withHits(hits);
+    work.getBudget().reserveBytes(fetchedResult.estimateBytes());
     return new Outcome(
         job,
-        result.withHits(hits),
+        fetchedResult,
         result.hits().hits(),
         fetchedHits.size() == hits.size(),
         job != fullJob && hits.size() == quota.limit());

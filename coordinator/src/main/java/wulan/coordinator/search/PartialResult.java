@@ -3,6 +3,7 @@ package wulan.coordinator.search;
 import java.util.List;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.ResultSizes;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
@@ -36,5 +37,9 @@ public record PartialResult(
 
   PartialResult withHits(List<Hit> newHits) {
     return new PartialResult(hits.withHits(newHits), aggregations, terminatedEarly);
+  }
+
+  long estimateBytes() {
+    return hits.estimateContentBytes() + ResultSizes.estimateBytes(aggregations);
   }
 }

@@ -7,13 +7,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Limit;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 
 /** The readers that this node keeps for scrolls and points in time. Data loop only. */
 final class ReaderContexts {
-  static final int MAX_CONTEXT_COUNT = Integer.getInteger("wulan.search.max_open_contexts", 1_000);
 
   private static final class Context {
     final Map<Integer, Shard> shardsByOrdinal = new TreeMap<>();
@@ -29,8 +29,10 @@ final class ReaderContexts {
 
   static WulanException createLimitFailure() {
     return WulanException.createRejection(
-        "too many scrolls and points in time are open on this node; the limit [wulan.search.max_open_contexts] is "
-            + MAX_CONTEXT_COUNT);
+        "too many scrolls and points in time are open on this node; the limit "
+            + Limit.CONTEXT_COUNT
+            + " is "
+            + Limit.CONTEXT_COUNT.getCount());
   }
 
   int getCount() {
@@ -39,7 +41,7 @@ final class ReaderContexts {
 
   /** Adds its own references to {@code shards}. A shard that the context has keeps its reader. */
   void openContext(long contextId, List<Shard> shards, long keepAliveNanos) {
-    if (contexts.size() >= MAX_CONTEXT_COUNT && !contexts.containsKey(contextId)) {
+    if (contexts.size() >= Limit.CONTEXT_COUNT.getCount() && !contexts.containsKey(contextId)) {
       throw createLimitFailure();
     }
     Context context = contexts.computeIfAbsent(contextId, _ -> new Context());

@@ -44,7 +44,11 @@ final class ScatterRound {
   private static final long MAX_HEDGE_DELAY_NANOS = Nanos.ofSeconds(5);
 
   /** One node's reduced result for {@code shards}. */
-  record Part(SearchPeer peer, List<SearchTargets.Shard> shards, ShardsResult result) {}
+  record Part(SearchPeer peer, List<SearchTargets.Shard> shards, ShardsResult result) {
+    long estimateBytes() {
+      return result instanceof QueryResult query ? query.result().estimateBytes() : 0;
+    }
+  }
 
   record Outcome(List<Part> parts, List<ShardFailure> failures) {}
 
@@ -82,7 +86,10 @@ final class ScatterRound {
   private final Consumer<Outcome> listener;
   private final List<Attempt> attempts = new ArrayList<>();
   private final Outcome outcome = new Outcome(new ArrayList<>(), new ArrayList<>());
-  private final ResponseBudget budget = new ResponseBudget();
+
+  /** Holds the size of each part in the outcome. */
+  private final ResponseBudget budget;
+
   private @Nullable SearchPeer avoidedPeer;
   private Cancellable hedgeTimer = () -> {};
   private long maxDelayNanos;
@@ -109,12 +116,14 @@ final class ScatterRound {
   ScatterRound(
       SearchServices services,
       SearchTargets targets,
+      ResponseBudget budget,
       long deadlineNanos,
       OperationFactory operationFactory,
       Consumer<Outcome> listener) {
     this.lane = services.lane();
     this.services = services;
     this.targets = targets;
+    this.budget = budget;
     this.deadlineNanos = deadlineNanos;
     this.operationFactory = operationFactory;
     this.listener = listener;
@@ -279,14 +288,6 @@ final class ScatterRound {
               long delayNanos = arrivalNanos - nowNanos - response.serviceNanos();
               peer.getHostDelay().recordDelay(delayNanos, arrivalNanos);
               maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
-              try {
-                if (response.result() instanceof QueryResult query) {
-                  budget.reserveBytes(query.result().hits().estimateContentBytes());
-                }
-              } catch (WulanException failure) {
-                failAttempt(attempt, failure);
-                return;
-              }
               completeAttempt(attempt, response.result(), response.failures());
             },
             failure -> failAttempt(attempt, failure)));
@@ -342,15 +343,20 @@ final class ScatterRound {
       // A reduced result cannot be split, so it is dropped, and its node can be asked again.
       answeredStates.forEach(state -> state.triedPeers.remove(attempt.peer));
     } else if (!answeredStates.isEmpty()) {
-      answeredStates.forEach(state -> state.finished = true);
-      unfinishedCount -= answeredStates.size();
-      outcome
-          .parts()
-          .add(
-              new Part(
-                  attempt.peer,
-                  answeredStates.stream().map(state -> state.shard).toList(),
-                  requireNonNull(result)));
+      Part part =
+          new Part(
+              attempt.peer,
+              answeredStates.stream().map(state -> state.shard).toList(),
+              requireNonNull(result));
+      try {
+        budget.reserveBytes(part.estimateBytes());
+        answeredStates.forEach(state -> state.finished = true);
+        unfinishedCount -= answeredStates.size();
+        outcome.parts().add(part);
+      } catch (WulanException failure) {
+        answeredStates.forEach(
+            state -> failShard(state, state.shard.toFailure(attempt.peer, failure.getFailure())));
+      }
     }
     // A failed hedge moves on to the next copy at once, since the first request may never return.
     dispatchShards(

@@ -23,8 +23,10 @@ import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
+import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterView;
@@ -140,7 +142,7 @@ final class SearchContexts {
   private void openContext(
       SearchScope scope, SearchTargets targets, long keepAliveNanos, Callback<Context> callback) {
     checkKeepAlive(keepAliveNanos);
-    if (contexts.size() + openingCount >= ReaderContexts.MAX_CONTEXT_COUNT) {
+    if (contexts.size() + openingCount >= Limit.CONTEXT_COUNT.getCount()) {
       throw ReaderContexts.createLimitFailure();
     }
     Scheduler scheduler = lane.scheduler();
@@ -154,6 +156,7 @@ final class SearchContexts {
     new ScatterRound(
             services,
             targets,
+            new ResponseBudget(),
             scheduler.getNanos() + READER_GRACE_NANOS,
             _ -> operation,
             outcome -> {

@@ -63,7 +63,7 @@ final class SearchExecution {
   private final long startNanos;
   private final List<NodeResult> nodeResults = new ArrayList<>();
   private final List<ShardFailure> failures = new ArrayList<>();
-  private final ResponseBudget fetchBudget = new ResponseBudget();
+  private final ResponseBudget budget = new ResponseBudget();
   private SearchJob job;
 
   /** The fetches and repeated searches that the next merge waits for. */
@@ -81,7 +81,7 @@ final class SearchExecution {
     this.services = services;
     this.targets = targets;
     this.request = request;
-    this.callback = callback;
+    this.callback = budget.closeBefore(callback);
     this.startNanos = lane.scheduler().getNanos();
     this.job = new SearchJob(request.body(), nowMillis, null);
   }
@@ -208,6 +208,7 @@ final class SearchExecution {
   private void searchAgain(
       NodeResult nodeResult, @Nullable SearchPeer lastResortPeer, HitQuota quota) {
     nodeResults.remove(nodeResult);
+    budget.releaseBytes(nodeResult.result.estimateBytes());
     RunQuery query = new RunQuery(SharedJob.wrapJob(job), quota);
     scatterQuery(nodeResult.part.shards(), lastResortPeer, _ -> query, this::addParts);
   }
@@ -243,7 +244,7 @@ final class SearchExecution {
     private void addContents(List<Hit> fetchedHits) {
       List<Hit> hits = new ArrayList<>(nodeResult.result.hits().hits());
       for (int i = 0; i < ranks.length; i++) {
-        fetchBudget.reserveBytes(fetchedHits.get(i).estimateContentBytes());
+        budget.reserveBytes(fetchedHits.get(i).estimateContentBytes());
         hits.set(ranks[i], fetchedHits.get(i));
       }
       nodeResult.result = nodeResult.result.withHits(hits);
@@ -305,11 +306,21 @@ final class SearchExecution {
     }
     SearchBody body = job.body().toAggregationsOnly(refined);
     RunQuery query = new RunQuery(SharedJob.wrapJob(job.withBody(body)), new HitQuota(0, 0, 0));
+    int failureCount = failures.size();
     scatterQuery(
         shards.get(),
         null,
         _ -> query,
         parts -> {
+          if (failures.size() > failureCount) {
+            // The hits include the shards that have just failed, and cannot be split (P5).
+            parts.forEach(part -> budget.releaseBytes(part.estimateBytes()));
+            nodeResults.forEach(
+                nodeResult -> budget.releaseBytes(nodeResult.result.estimateBytes()));
+            nodeResults.clear();
+            runQuery(listShards(parts));
+            return;
+          }
           PartialResult merged =
               PartialResult.combineResults(
                   body,
@@ -375,6 +386,7 @@ final class SearchExecution {
     new ScatterRound(
             services,
             targets,
+            budget,
             computeDeadlineNanos(),
             operationFactory,
             outcome ->

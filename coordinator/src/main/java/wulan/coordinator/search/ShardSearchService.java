@@ -29,7 +29,9 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -51,6 +53,7 @@ public final class ShardSearchService {
 
   private static final int MAX_TASK_COUNT = 8;
 
+  private final Lane lane;
   private final Scheduler scheduler;
   private final ClusterView clusterView;
   private final ReadLeases leases;
@@ -70,7 +73,7 @@ public final class ShardSearchService {
       NodeSearcher searcher,
       ShardSearchCounter counter,
       LongConsumer latencyListener) {
-    Lane lane = runtime.getLane(Lane.Kind.DATA);
+    this.lane = runtime.getLane(Lane.Kind.DATA);
     this.scheduler = lane.scheduler();
     this.clusterView = clusterView;
     this.leases = leases;
@@ -84,12 +87,11 @@ public final class ShardSearchService {
     lane.rpc()
         .registerHandler(
             ShardsRequest.class,
-            (_, request, reply) -> {
+            (sender, request, reply) -> {
               queue.checkCapacity();
-              new Execution(request, reply).acquireShards();
+              new Execution(sender, request, reply).acquireShards();
             });
-    lane.rpc()
-        .registerHandler(FetchRequest.class, (_, request, reply) -> fetchHits(request, reply));
+    lane.rpc().registerHandler(FetchRequest.class, this::fetchHits);
     lane.network()
         .registerHandler(
             RenewContext.class,
@@ -132,22 +134,25 @@ public final class ShardSearchService {
         : 1;
   }
 
-  private void fetchHits(FetchRequest request, Callback<FetchResponse> reply) {
+  private void fetchHits(NodeIdentity sender, FetchRequest request, Callback<FetchResponse> reply) {
     PendingFetches.Entry entry = pendingFetches.findFetch(request.fetchId());
     if (entry == null) {
       throw SearchFailures.createContextMissing(Long.toString(request.fetchId())).toException();
     }
     entry.shards().forEach(shard -> shard.reader().retainReference());
+    ResponseBudget budget = new ResponseBudget();
     queue.submitTask(
         () -> {
           try {
             List<Hit> hits = Arrays.stream(request.ranks()).mapToObj(entry.hits()::get).toList();
-            return new FetchResponse(searcher.fetchHits(entry.job(), entry.shards(), hits));
+            List<Hit> fetchedHits = searcher.fetchHits(entry.job(), entry.shards(), hits);
+            budget.reserveBytes(fetchedHits.stream().mapToLong(Hit::estimateContentBytes).sum());
+            return new FetchResponse(fetchedHits);
           } finally {
             releaseReaders(entry.shards());
           }
         },
-        reply);
+        budget.closeAfterReply(lane, sender.address(), reply));
   }
 
   /** One request. Its fields pass from the data loop to one pool task and back. */
@@ -161,10 +166,11 @@ public final class ShardSearchService {
     private int pendingAcquireCount = 1;
     private long leaseWaitNanos;
 
-    Execution(ShardsRequest request, Callback<ShardsResponse> reply) {
+    Execution(NodeIdentity sender, ShardsRequest request, Callback<ShardsResponse> reply) {
       this.request = request;
-      this.reply = reply;
+
       this.work = new ShardsWork(scheduler, startNanos + request.timeoutNanos());
+      this.reply = work.getBudget().closeAfterReply(lane, sender.address(), reply);
       this.failures = work.getFailures();
     }
 

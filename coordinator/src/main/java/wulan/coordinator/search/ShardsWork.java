@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.runtime.Failure;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
@@ -28,11 +29,17 @@ final class ShardsWork {
   private final Scheduler scheduler;
   private final long deadlineNanos;
   private final Map<Integer, Failure> failures = Collections.synchronizedMap(new TreeMap<>());
+  private final ResponseBudget budget = new ResponseBudget();
   private final AtomicLong runNanos = new AtomicLong();
 
   ShardsWork(Scheduler scheduler, long deadlineNanos) {
     this.scheduler = scheduler;
     this.deadlineNanos = deadlineNanos;
+  }
+
+  /** Returns the budget that holds the result until it is sent. */
+  ResponseBudget getBudget() {
+    return budget;
   }
 
   /** Returns the failures by shard ordinal. */

@@ -8,9 +8,16 @@ import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.Bucket;
+import wulan.api.aggregation.BucketOrder;
+import wulan.api.aggregation.ValueSource;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
 import wulan.api.search.FetchOptions;
@@ -110,6 +117,47 @@ class SearchCoordinatorTest {
     cluster.tiedScores = false;
     assertThat(searchAndCheck(cluster.nodes.getFirst(), 5, 20).failures()).isEmpty();
     assertThat(cluster.getClientNode().searchCount).isEqualTo(3);
+  }
+
+  @Test
+  void omitsHitsOfShardThatFailsOnlyInTermsRefinement() {
+    cluster.shardsFailingInRefinement.add(3);
+    AggregationType terms =
+        new AggregationType.Terms(
+            new ValueSource("category", null, null, null),
+            1,
+            1,
+            List.of(BucketOrder.COUNT_DESCENDING),
+            null,
+            false,
+            1,
+            Set.of());
+    SearchRequest page = createRequest(0, 100, null);
+    SearchBody body =
+        new SearchBody(
+            Query.MATCH_ALL,
+            null,
+            null,
+            page.body().hits(),
+            null,
+            null,
+            SearchBody.COUNT_ALL,
+            0,
+            List.of(new Aggregation("categories", terms, List.of(), null)));
+
+    SearchResponse response =
+        cluster
+            .getClientNode()
+            .searchShards(new SearchRequest(page.scope(), body, page.timeoutNanos(), true, false));
+
+    long expectedCount = (SHARD_COUNT - 1L) * DOCUMENTS_PER_SHARD;
+    assertThat(response.failures()).extracting(ShardFailure::shard).containsExactly(3);
+    assertThat(response.hits().totalCount()).isEqualTo(expectedCount);
+    assertThat(listIds(response)).isEqualTo(cluster.listExpectedIds(response.failures(), 0, 100));
+    assertThat(((AggregationResult.TermBuckets) response.aggregations().getFirst()).buckets())
+        .extracting(Bucket::docCount)
+        .containsExactly(expectedCount);
+    assertAllReadersReleased();
   }
 
   @Test

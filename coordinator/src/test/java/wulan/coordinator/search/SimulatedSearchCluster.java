@@ -13,6 +13,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.Bucket;
+import wulan.api.aggregation.ValueFormat;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
@@ -62,6 +67,9 @@ final class SimulatedSearchCluster {
   /** Whether all scores are equal, so that the first shard holds the whole first page. */
   boolean tiedScores;
 
+  /** The shards that fail on every copy in a round without hits. */
+  final Set<Integer> shardsFailingInRefinement = new HashSet<>();
+
   private ClusterState state = ClusterState.EMPTY;
 
   /** A node whose searcher and leases are fakes. */
@@ -109,7 +117,9 @@ final class SimulatedSearchCluster {
       searchCount++;
       List<Hits> parts = new ArrayList<>();
       for (Shard shard : shards) {
-        if (failingShards.contains(shard.ordinal())) {
+        if (failingShards.contains(shard.ordinal())
+            || (job.body().hits().size() == 0
+                && shardsFailingInRefinement.contains(shard.ordinal()))) {
           throw new IOException("corrupt segment");
         }
         SearchAfter after = job.body().searchAfter();
@@ -134,7 +144,12 @@ final class SimulatedSearchCluster {
                     .sorted(order)
                     .toList()));
       }
-      return new PartialResult(job.body().mergeHits(parts), List.of(), false);
+      return new PartialResult(
+          job.body().mergeHits(parts),
+          job.body().aggregations().stream()
+              .map(aggregation -> countTerms(aggregation, shards.size()))
+              .toList(),
+          false);
     }
 
     @Override
@@ -290,6 +305,16 @@ final class SimulatedSearchCluster {
         .limit(size)
         .map(SimulatedSearchCluster::formatId)
         .toList();
+  }
+
+  /** Returns one bucket of all documents, whose count is uncertain until its key is required. */
+  private static AggregationResult countTerms(Aggregation aggregation, long shardCount) {
+    boolean refined = !((AggregationType.Terms) aggregation.type()).requiredKeys().isEmpty();
+    return new AggregationResult.TermBuckets(
+        ValueFormat.UNMAPPED,
+        List.of(new Bucket("cars", shardCount * DOCUMENTS_PER_SHARD, 0, List.of())),
+        0,
+        refined ? 0 : 1);
   }
 
   private Stream<Hit> listHits(int shard) {

@@ -29,7 +29,6 @@ final class TopHitsCollector implements BucketCollector {
   private static final int INTS_PER_MATCH = 3;
 
   private static final int MAX_BUFFER_LENGTH = 4096 * INTS_PER_MATCH;
-  private static final int BYTES_PER_HIT = 200;
 
   private static final class BucketState {
     int[] matches = {};
@@ -100,8 +99,7 @@ final class TopHitsCollector implements BucketCollector {
     for (Hit hit : buckets[parent].ranked.hits()) {
       Hit fetched =
           fetcher.fetchHit(requireNonNull(snapshotsByOrdinal.get(hit.shardOrdinal())), hit);
-      byte[] source = requireNonNull(fetched.content()).source();
-      context.reserveBytes(BYTES_PER_HIT + (source == null ? 0L : source.length));
+      context.reserveBytes(fetched.estimateContentBytes());
       hits.add(fetched);
     }
     return new AggregationResult.TopHits(buckets[parent].ranked.withHits(hits));

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import wulan.runtime.Json;
@@ -27,13 +28,13 @@ final class SourceJson {
   }
 
   /** Passes the top-level object to {@code consumer}. Malformed JSON is a 400. */
-  static void readSource(byte[] source, ObjectConsumer consumer) {
+  static void readSource(ObjectMapper mapper, byte[] source, ObjectConsumer consumer) {
     // Jackson would detect another encoding from a byte order mark or from a zero byte.
     if (source.length < 2 || source[0] <= 0 || source[1] == 0) {
       throw MappingErrors.createParsingError(
           "failed to parse: a document must be a JSON object in UTF-8");
     }
-    try (JsonParser parser = Json.MAPPER.getFactory().createParser(source)) {
+    try (JsonParser parser = mapper.getFactory().createParser(source)) {
       parser.disable(JsonReadFeature.ALLOW_JAVA_COMMENTS.mappedFeature());
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw MappingErrors.createParsingError("failed to parse: a document must be a JSON object");

@@ -31,7 +31,7 @@ final class SourceMerger {
    * Returns null if nothing changes. {@code source} is valid; a malformed {@code partial} is a 400.
    */
   static byte @Nullable [] mergeSource(byte[] source, byte[] partial) {
-    SourceJson.readSource(partial, JsonParser::skipChildren);
+    SourceJson.readSource(Json.MAPPER, partial, JsonParser::skipChildren);
     SourceMerger merger = new SourceMerger(source, partial);
     merger.mergeObjects(0, 0);
     return merger.changed ? merger.output.toByteArray() : null;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.document.Document;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.IndexSettings;
 import wulan.state.mapping.FieldNames;
@@ -59,6 +60,7 @@ final class SourceParser {
   static @Nullable JsonNode validateSource(IndexSchema schema, String id, byte[] source) {
     DynamicFields dynamicFields = new DynamicFields(schema);
     SourceJson.readSource(
+        Json.getRequestMapper(),
         source,
         parser ->
             new SourceParser(schema, id, parser, dynamicFields, List.of())
@@ -70,6 +72,7 @@ final class SourceParser {
     List<Document> documents = new ArrayList<>(1);
     Document root = new Document();
     SourceJson.readSource(
+        Json.MAPPER,
         source,
         parser ->
             new SourceParser(schema, "", parser, null, documents)

@@ -25,13 +25,13 @@ import wulan.api.query.Query.Prefix;
 import wulan.api.query.Query.Regexp;
 import wulan.api.query.Query.Wildcard;
 import wulan.engine.document.SchemaField;
+import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
 /** Creates the prefix, wildcard, regexp and fuzzy queries of one search, in bounded memory. */
 final class PatternQueries {
-  private static final int MAX_PATTERN_LENGTH =
-      Integer.getInteger("wulan.query.max_pattern_length", 1000);
+
   private static final int MAX_FUZZY_LENGTH = 255;
   private static final long MAX_AUTOMATON_BYTES = 16 << 20;
   private static final Pattern TOP_TERMS =
@@ -46,13 +46,14 @@ final class PatternQueries {
   private final AtomicLong fuzzyCost = new AtomicLong();
 
   static void checkLength(int length) {
-    if (length > MAX_PATTERN_LENGTH) {
+    if (length > Limit.PATTERN_LENGTH.getCount()) {
       throw WulanException.createIllegalArgument(
           "The length of the pattern ["
               + length
               + "] has exceeded the allowed maximum of ["
-              + MAX_PATTERN_LENGTH
-              + "], set by [wulan.query.max_pattern_length].");
+              + Limit.PATTERN_LENGTH.getCount()
+              + "], set by "
+              + Limit.PATTERN_LENGTH);
     }
   }
 

@@ -8,6 +8,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
+import wulan.runtime.Limit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
@@ -21,9 +22,6 @@ import wulan.state.mapping.DateMath;
  * rewrites it with its own searcher. It can match nested documents, which the caller excludes.
  */
 public final class QueryCompiler {
-  static {
-    IndexSearcher.setMaxClauseCount(wulan.api.query.Query.MAX_CLAUSE_COUNT);
-  }
 
   /** Shared by all compilations, so that its limits apply to the search as a whole. */
   final PatternQueries patterns = new PatternQueries();
@@ -93,7 +91,8 @@ public final class QueryCompiler {
           createFailure(
               "too_many_clauses: maxClauseCount is set to "
                   + IndexSearcher.getMaxClauseCount()
-                  + " by [wulan.query.max_clause_count]");
+                  + " by "
+                  + Limit.CLAUSE_COUNT);
       case TooComplexToDeterminizeException _, FuzzyTermsEnum.FuzzyTermsException _ ->
           createFailure("failed to create query: " + exception.getMessage());
       default -> exception;

@@ -7,13 +7,14 @@ import wulan.api.query.MatchOptions;
 import wulan.api.query.Query.MatchType;
 import wulan.api.query.Query.Prefix;
 import wulan.engine.document.SchemaField;
-import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
 /** What query_string and simple_query_string have in common. */
 final class QuerySyntax {
   private static final int MAX_LENGTH = 32_000;
+
+  private static final int MAX_DEPTH = 100;
 
   private QuerySyntax() {}
 
@@ -28,14 +29,14 @@ final class QuerySyntax {
       maxDepth = Math.max(maxDepth, depth);
     }
     // A quoted or escaped ')' hides depth, so the number of '(' is limited as well.
-    if (text.length() > MAX_LENGTH || maxDepth > Json.MAX_DEPTH || openCount > 5 * Json.MAX_DEPTH) {
+    if (text.length() > MAX_LENGTH || maxDepth > MAX_DEPTH || openCount > 5 * MAX_DEPTH) {
       throw WulanException.createIllegalArgument(
           "a query string can have "
               + MAX_LENGTH
               + " characters and "
-              + 5 * Json.MAX_DEPTH
+              + 5 * MAX_DEPTH
               + " groups with depth "
-              + Json.MAX_DEPTH
+              + MAX_DEPTH
               + ", but had "
               + text.length()
               + " and "

@@ -133,14 +133,15 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         () -> {
           Map<IndexUuid, IndexFetch> fetches = new HashMap<>();
           List<Hit> fetchedHits = new ArrayList<>(hits.size());
-          ResponseBudget budget = new ResponseBudget();
-          for (Hit hit : hits) {
-            Shard shard = findShard(shards, hit);
-            fetchedHits.add(
-                fetches
-                    .computeIfAbsent(shard.id().index(), _ -> new IndexFetch(job, shard, schemas))
-                    .fetchHit(shard, hit));
-            budget.reserveBytes(fetchedHits.getLast().estimateContentBytes());
+          try (ResponseBudget budget = new ResponseBudget()) {
+            for (Hit hit : hits) {
+              Shard shard = findShard(shards, hit);
+              fetchedHits.add(
+                  fetches
+                      .computeIfAbsent(shard.id().index(), _ -> new IndexFetch(job, shard, schemas))
+                      .fetchHit(shard, hit));
+              budget.reserveBytes(fetchedHits.getLast().estimateContentBytes());
+            }
           }
           return fetchedHits;
         });

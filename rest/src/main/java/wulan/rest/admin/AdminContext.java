@@ -42,6 +42,9 @@ public record AdminContext(
   public static final String CLUSTER_NAME = "wulan";
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
+  /** A longer wait checks at this interval whether its client is still connected. */
+  private static final long CANCELLATION_CHECK_NANOS = Nanos.ofSeconds(60);
+
   /** The part of a request that runs on the data loop once a cluster state is available. */
   @FunctionalInterface
   public interface StateAction {
@@ -59,6 +62,26 @@ public record AdminContext(
             callback.onFailure(WulanException.convertException(exception));
           }
         });
+  }
+
+  /** Runs {@code wait}, which fails only at its timeout, and gives up if the client disconnects. */
+  public static void awaitUnlessCancelled(
+      RestRequest request,
+      long timeoutNanos,
+      BiConsumer<Long, Callback<ClusterState>> wait,
+      Callback<ClusterState> callback) {
+    wait.accept(
+        Math.min(timeoutNanos, CANCELLATION_CHECK_NANOS),
+        Callback.createCallback(
+            callback::onSuccess,
+            failure -> {
+              if (timeoutNanos <= CANCELLATION_CHECK_NANOS || request.isCancelled()) {
+                callback.onFailure(failure);
+              } else {
+                awaitUnlessCancelled(
+                    request, timeoutNanos - CANCELLATION_CHECK_NANOS, wait, callback);
+              }
+            }));
   }
 
   public static long parseTimeout(RestRequest request) {
@@ -99,8 +122,11 @@ public record AdminContext(
       if (local) {
         action.executeAction(clusterView.getState(), callback);
       } else {
-        clusterView.awaitLease(
-            timeoutNanos, continueWith(callback, state -> action.executeAction(state, callback)));
+        awaitUnlessCancelled(
+            request,
+            timeoutNanos,
+            clusterView::awaitLease,
+            continueWith(callback, state -> action.executeAction(state, callback)));
       }
     };
   }

@@ -13,6 +13,8 @@ import wulan.state.Settings;
 
 /** Converts settings between their flat form and the JSON of requests and responses. */
 public final class SettingsJson {
+  private static final int MAX_KEY_DEPTH = 50;
+
   private SettingsJson() {}
 
   /** Flattens {@code json}, keeping nulls, and starts every key with {@code requiredPrefix}. */
@@ -54,9 +56,8 @@ public final class SettingsJson {
         continue;
       }
       String fullKey = key.startsWith(requiredPrefix) ? key : requiredPrefix + key;
-      if (fullKey.chars().filter(character -> character == '.').count() > Json.MAX_DEPTH / 2) {
-        throw WulanException.createIllegalArgument(
-            "setting [" + fullKey + "] has too many key segments");
+      if (fullKey.chars().filter(character -> character == '.').count() > MAX_KEY_DEPTH) {
+        throw WulanException.createIllegalArgument("setting [" + fullKey + "] has too many key segments");
       }
       if (values.put(fullKey, normalizeValue(fullKey, field.getValue())) != null) {
         throw WulanException.createIllegalArgument("duplicate settings key [" + fullKey + "]");

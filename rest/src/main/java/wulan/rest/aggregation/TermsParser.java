@@ -44,11 +44,11 @@ final class TermsParser {
       nodeSize =
           Math.max(nodeSize, children.isEmpty() ? MIN_NODE_SIZE : MIN_NODE_SIZE_WITH_CHILDREN);
     } else {
-      nodeSize = TermsRefinement.MAX_NODE_SIZE;
+      nodeSize = TermsRefinement.getMaxNodeSize();
     }
     // One more than the limit is enough to detect that the response would exceed it.
     return terms.withRefinement(
-        (int) Math.min(nodeSize, TermsRefinement.MAX_NODE_SIZE + 1L), Set.of());
+        (int) Math.min(nodeSize, TermsRefinement.getMaxNodeSize() + 1L), Set.of());
   }
 
   private static @Nullable TermFilter findTermFilter(JsonOptions options) {

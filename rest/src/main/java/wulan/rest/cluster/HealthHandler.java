@@ -33,6 +33,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
   private static final List<String> LEVELS = List.of("cluster", "indices", "shards");
 
   private record Query(
+      RestRequest request,
       List<String> expression,
       IndexOptions options,
       HealthCondition condition,
@@ -48,6 +49,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
     }
     Query query =
         new Query(
+            request,
             request.getList("index"),
             IndexParameters.parseOptions(request, IndexOptions.LENIENT),
             HealthCondition.parseCondition(request),
@@ -70,13 +72,17 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       if (local) {
         start.onSuccess(context.clusterView().getState());
       } else {
-        context.clusterView().awaitLease(leaseTimeoutNanos, start);
+        AdminContext.awaitUnlessCancelled(
+            request, leaseTimeoutNanos, context.clusterView()::awaitLease, start);
       }
     };
   }
 
   private void pollHealth(
       Query query, long checkedVersion, long deadlineNanos, Callback<RestResponse> callback) {
+    if (query.request().isCancelled()) {
+      throw RestRequest.createCancellation();
+    }
     ClusterState state = context.clusterView().getState();
     long remainingNanos = deadlineNanos - context.getScheduler().getNanos();
     if (state.version() != checkedVersion || remainingNanos <= 0) {

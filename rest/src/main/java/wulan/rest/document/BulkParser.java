@@ -14,7 +14,8 @@ import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 
 /**
- * Splits a bulk body into items. Byte order marks, carriage returns and blank lines are skipped.
+ * Splits a bulk body into items. Byte order marks, carriage returns and blank lines are skipped,
+ * and the last line needs no newline: a truncated line is not valid JSON.
  *
  * <p>A malformed action line fails the whole request, because the lines after it can no longer be
  * paired. Any other defect fails only its own item. Single use.
@@ -107,13 +108,7 @@ final class BulkParser {
         lineEnd--;
       }
       if (lineStart < lineEnd) {
-        if (nextOffset > body.length) {
-          // Without this rule, a truncated upload could not be told from a complete one.
-          throw WulanException.createIllegalArgument(
-              "The bulk request must be terminated by a newline [\\n], but line ["
-                  + lineNumber
-                  + "] has none");
-        }
+
         return true;
       }
     }

@@ -7,6 +7,7 @@ import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.ReadOutcome;
 import wulan.coordinator.document.RefreshedReader;
 import wulan.coordinator.search.Preference;
+import wulan.replication.StoredDocument;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
@@ -29,7 +30,17 @@ record DocumentReader(DocumentCoordinator coordinator, RefreshedReader refreshed
     Preference preference = Preference.parsePreference(request.getString("preference"));
     return callback -> {
       Callback<List<ReadOutcome>> respond =
-          callback.onResult(outcomes -> callback.onSuccess(responder.apply(outcomes)));
+          callback.onResult(
+              outcomes ->
+                  callback.onSuccess(
+                      responder
+                          .apply(outcomes)
+                          .withAdmittedBytes(
+                              outcomes.stream()
+                                  .mapToLong(
+                                      outcome ->
+                                          StoredDocument.countSourceBytes(outcome.document()))
+                                  .sum())));
       Runnable readDocuments =
           realtime
               ? () -> coordinator.readDocuments(reads, respond)

@@ -12,12 +12,11 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
+import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
 /** Serves {@code _mget}. */
 record MultiGetHandler(DocumentReader reader) implements RestHandler {
-  private static final int MAX_DOCUMENT_COUNT =
-      Integer.getInteger("wulan.document.max_multi_get_count", 65_536);
 
   /** The URL's parameters, which an element of {@code docs} can override. */
   private record Defaults(
@@ -41,11 +40,12 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
         throw WulanException.createParsingError(
             "unexpected key or value [" + entry.getKey() + "], expected an array [docs] or [ids]");
       }
-      if (gets.size() + entry.getValue().size() > MAX_DOCUMENT_COUNT) {
+      if (gets.size() + entry.getValue().size() > Limit.MULTI_GET_COUNT.getCount()) {
         throw WulanException.createIllegalArgument(
             "a multi-get can name at most "
-                + MAX_DOCUMENT_COUNT
-                + " documents, the limit [wulan.document.max_multi_get_count]");
+                + Limit.MULTI_GET_COUNT.getCount()
+                + " documents, the limit "
+                + Limit.MULTI_GET_COUNT);
       }
       for (JsonNode element : entry.getValue()) {
         gets.add(

@@ -11,6 +11,7 @@ import wulan.api.document.SourceFilter;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteItem.Condition;
 import wulan.rest.http.RestRequest;
+import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
 /**
@@ -18,7 +19,7 @@ import wulan.runtime.WulanException;
  * body. {@link #toWrite} checks that they are consistent.
  */
 final class WriteSpec {
-  private static final int MAX_ID_BYTES = Integer.getInteger("wulan.document.max_id_bytes", 512);
+
   private static final long UNSET = Long.MIN_VALUE;
 
   /** {@code index}, {@code create}, {@code update} or {@code delete}. */
@@ -132,14 +133,16 @@ final class WriteSpec {
       throw WulanException.createIllegalArgument("if _id is specified it must not be empty");
     }
     byte[] encodedId = id.getBytes(UTF_8);
-    if (encodedId.length > MAX_ID_BYTES) {
+    if (encodedId.length > Limit.ID_BYTES.getCount()) {
       throw WulanException.createValidationError(
           "id ["
-              + id.substring(0, Math.min(id.length(), MAX_ID_BYTES))
+              + id.substring(0, Math.min(id.length(), Limit.ID_BYTES.getCount()))
               + "] is too long, must be no longer than "
-              + MAX_ID_BYTES
+              + Limit.ID_BYTES.getCount()
               + " bytes but was: "
-              + encodedId.length);
+              + encodedId.length
+              + "; the limit is "
+              + Limit.ID_BYTES);
     }
     // An unpaired surrogate would not survive encoding, and the document would be routed by another
     // ID than it is stored under.

@@ -1,6 +1,7 @@
 package wulan.rest.http;
 
 import java.util.concurrent.atomic.AtomicLong;
+import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
 /**
@@ -21,13 +22,12 @@ final class BodyBudget {
   /** A bulk item with its outcome. */
   private static final int HEAP_BYTES_PER_LINE = 512;
 
-  private final long maxBodyBytes;
-  private final long maxHeapBytes;
+  private final long maxContentLength;
+
   private final AtomicLong reservedHeapBytes = new AtomicLong();
 
-  BodyBudget(long maxBodyBytes, long maxHeapBytes) {
-    this.maxBodyBytes = Math.min(maxBodyBytes, maxHeapBytes / HEAP_BYTES_PER_BODY_BYTE);
-    this.maxHeapBytes = maxHeapBytes;
+  BodyBudget(long maxContentLength) {
+    this.maxContentLength = maxContentLength;
   }
 
   /**
@@ -64,11 +64,14 @@ final class BodyBudget {
 
   /** Throws a 413 if one body cannot have {@code bodyBytes}. */
   void checkBodySize(long bodyBytes) {
+    long maxBodyBytes =
+        Math.min(maxContentLength, Limit.REQUEST_MEMORY.getValue() / HEAP_BYTES_PER_BODY_BYTE);
     if (bodyBytes > maxBodyBytes) {
       throw createTooLong(
           "request body exceeds "
               + maxBodyBytes
-              + " bytes, the smaller of [--max-content-length] and a third of [wulan.http.max_request_heap_bytes]");
+              + " bytes, the smaller of [--max-content-length] and a third of "
+              + Limit.REQUEST_MEMORY);
     }
   }
 
@@ -77,20 +80,24 @@ final class BodyBudget {
    * request can never fit, and a 429 if it does not fit beside the others.
    */
   void reserveBytes(long heldBytes, long heapBytes) {
+    long maxHeapBytes = Limit.REQUEST_MEMORY.getValue();
     if (heldBytes + heapBytes > maxHeapBytes) {
       throw createTooLong(
           "the parsed request body would take about "
               + (heldBytes + heapBytes)
               + " bytes of heap, more than the "
               + maxHeapBytes
-              + " of [wulan.http.max_request_heap_bytes]; send smaller requests");
+              + " of "
+              + Limit.REQUEST_MEMORY
+              + "; send smaller requests");
     }
     if (reservedHeapBytes.addAndGet(heapBytes) > maxHeapBytes) {
       releaseBytes(heapBytes);
       throw WulanException.createRejection(
           "the request bodies in flight would take more than the "
               + maxHeapBytes
-              + " bytes of [wulan.http.max_request_heap_bytes]");
+              + " bytes of "
+              + Limit.REQUEST_MEMORY);
     }
   }
 

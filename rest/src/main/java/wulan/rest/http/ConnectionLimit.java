@@ -7,24 +7,26 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.runtime.Limit;
 
 /** Keeps clients from taking the file descriptors that the WAL and the stores need. Thread-safe. */
 final class ConnectionLimit {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimit.class);
-  private static final long MAX_CONNECTION_COUNT =
-      Long.getLong("wulan.http.max_connections", getMaxFileDescriptorCount() / 2);
+  private static final long MAX_DESCRIPTOR_COUNT = getMaxFileDescriptorCount() / 2;
 
   private final AtomicLong connectionCount = new AtomicLong();
   private final AtomicBoolean refusing = new AtomicBoolean();
 
   /** Counts {@code channel} until it closes, and returns whether it is within the limit. */
   boolean tryAdmit(Channel channel) {
-    boolean admitted = connectionCount.incrementAndGet() <= MAX_CONNECTION_COUNT;
+    long maxCount = Math.min(MAX_DESCRIPTOR_COUNT, Limit.CONNECTION_COUNT.getValue());
+    boolean admitted = connectionCount.incrementAndGet() <= maxCount;
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
     if (!refusing.getAndSet(!admitted) && !admitted) {
       LOG.warn(
-          "closing new HTTP connections: the limit [wulan.http.max_connections] is {}",
-          MAX_CONNECTION_COUNT);
+          "closing new HTTP connections: the smaller of {} and half of the open-file limit is {}",
+          Limit.CONNECTION_COUNT,
+          maxCount);
     }
     return admitted;
   }

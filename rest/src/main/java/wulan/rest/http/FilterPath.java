@@ -1,17 +1,15 @@
 package wulan.rest.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.filter.FilteringGeneratorDelegate;
+import com.fasterxml.jackson.core.filter.TokenFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 
 /**
@@ -53,53 +51,60 @@ public final class FilterPath {
 
   /** Returns whether the value at this path of names would be in the response. */
   public boolean includesPath(String... names) {
-    JsonNode value = TextNode.valueOf("");
-    for (String name : List.of(names).reversed()) {
-      value = Json.createObject().set(name, value);
-    }
-    return !applyFilter(value).isEmpty();
+    return !matchesPath(excludes, names) && (includes.isEmpty() || matchesPath(includes, names));
   }
 
-  JsonNode applyFilter(JsonNode response) {
-    JsonNode filtered = excludes.isEmpty() ? response : filterValue(response, excludes, false);
-    if (filtered != null && !includes.isEmpty()) {
-      filtered = filterValue(filtered, includes, true);
-    }
-    return filtered != null ? filtered : Json.createObject();
+  /** Returns a generator that passes the selected values on to {@code target}. */
+  JsonGenerator wrapGenerator(JsonGenerator target) {
+    return addFilter(addFilter(target, includes, true), excludes, false);
   }
 
-  /** Returns what remains of {@code value}, or null; {@code paths} are relative to it. */
-  private static @Nullable JsonNode filterValue(
-      JsonNode value, Collection<List<String>> paths, boolean keepMatches) {
-    if (paths.contains(List.<String>of())) {
-      return keepMatches ? value : null;
+  private static JsonGenerator addFilter(
+      JsonGenerator target, List<List<String>> paths, boolean keepMatches) {
+    return paths.isEmpty()
+        ? target
+        : new FilteringGeneratorDelegate(
+            target,
+            new PathFilter(paths, keepMatches),
+            TokenFilter.Inclusion.INCLUDE_ALL_AND_PATH,
+            true);
+  }
+
+  private static boolean matchesPath(Collection<List<String>> paths, String... names) {
+    Collection<List<String>> remainingPaths = paths;
+    for (String name : names) {
+      remainingPaths = descendPaths(remainingPaths, name);
+      if (remainingPaths.contains(List.<String>of())) {
+        return true;
+      }
     }
-    if (paths.isEmpty() || !value.isContainerNode()) {
-      return keepMatches ? null : value;
+    return false;
+  }
+
+  /** Filters one value, to which {@code paths} are relative. */
+  private static final class PathFilter extends TokenFilter {
+    private final Collection<List<String>> paths;
+    private final boolean keepMatches;
+
+    PathFilter(Collection<List<String>> paths, boolean keepMatches) {
+      this.paths = paths;
+      this.keepMatches = keepMatches;
     }
-    JsonNode remainder;
-    if (value.isArray()) {
-      remainder =
-          Json.MAPPER
-              .createArrayNode()
-              .addAll(
-                  value
-                      .valueStream()
-                      .map(element -> filterValue(element, paths, keepMatches))
-                      .filter(Objects::nonNull)
-                      .toList());
-    } else {
-      ObjectNode object = Json.createObject();
-      value.forEachEntry(
-          (name, child) -> {
-            JsonNode filteredChild = filterValue(child, descendPaths(paths, name), keepMatches);
-            if (filteredChild != null) {
-              object.set(name, filteredChild);
-            }
-          });
-      remainder = object;
+
+    @Override
+    public @Nullable TokenFilter includeProperty(String name) {
+      Set<List<String>> remainingPaths = descendPaths(paths, name);
+      boolean matched = remainingPaths.contains(List.<String>of());
+      if (matched || remainingPaths.isEmpty()) {
+        return matched == keepMatches ? INCLUDE_ALL : null;
+      }
+      return new PathFilter(remainingPaths, keepMatches);
     }
-    return remainder.isEmpty() ? null : remainder;
+
+    @Override
+    protected boolean _includeScalar() {
+      return !keepMatches;
+    }
   }
 
   private static Set<List<String>> descendPaths(Collection<List<String>> paths, String name) {

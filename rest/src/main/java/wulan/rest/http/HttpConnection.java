@@ -3,7 +3,6 @@ package wulan.rest.http;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.compression.DecompressionException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -17,11 +16,10 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
 /**
@@ -31,24 +29,29 @@ import wulan.runtime.WulanException;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
-  /** The time that a client has to send a request's body, or to read a response. */
-  private static final long TRANSFER_TIMEOUT_SECONDS =
-      Long.getLong("wulan.http.transfer_timeout_seconds", 120);
-
   /** How much of a refused body is read and dropped, so that the client gets to see the error. */
   private static final long MAX_DISCARDED_BYTES = 256L << 20;
 
   private final HttpServer server;
   private final BodyBudget budget;
+  private final ConnectionTimer timer;
   private final Deque<HttpExchange> queuedExchanges = new ArrayDeque<>();
   private @Nullable HttpExchange receivingExchange;
-  private @Nullable Future<?> receiveTimer;
-  private long discardedBytes;
-  private boolean executing;
 
-  HttpConnection(HttpServer server, BodyBudget budget) {
+  private long discardedBytes;
+
+  /** The request that is being executed or answered. */
+  private @Nullable HttpExchange activeExchange;
+
+  HttpConnection(HttpServer server, BodyBudget budget, ConnectionTimer timer) {
     this.server = server;
     this.budget = budget;
+    this.timer = timer;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    timer.startTimeout(Limit.IDLE_TIMEOUT);
   }
 
   @Override
@@ -69,27 +72,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (receivingExchange != null && receiveTimer == null) {
-      receiveTimer = scheduleClose(context);
+    if (activeExchange == null) {
+      timer.startTimeout(Limit.TRANSFER_TIMEOUT);
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    queuedExchanges.forEach(HttpExchange::releaseBody);
+    if (activeExchange != null) {
+      activeExchange.cancelRequest();
+    }
+    queuedExchanges.forEach(HttpExchange::releaseMemory);
     queuedExchanges.clear();
     HttpExchange unfinished = takeReceivingExchange();
     if (unfinished != null) {
-      unfinished.releaseBody();
+      unfinished.releaseMemory();
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (receivingExchange != null && cause instanceof DecompressionException) {
-      abortRequest(context, receivingExchange, cause);
-      return;
-    }
+
     if (!(cause instanceof IOException || cause instanceof DecoderException)) {
       LOG.warn("closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
     }
@@ -134,10 +137,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable HttpExchange takeReceivingExchange() {
     HttpExchange exchange = receivingExchange;
     receivingExchange = null;
-    if (receiveTimer != null) {
-      receiveTimer.cancel(false);
-      receiveTimer = null;
-    }
+
     return exchange;
   }
 
@@ -150,21 +150,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void executeNext(ChannelHandlerContext context) {
-    HttpExchange exchange = executing ? null : queuedExchanges.poll();
+    HttpExchange exchange = activeExchange != null ? null : queuedExchanges.poll();
     context.channel().config().setAutoRead(queuedExchanges.isEmpty());
     if (exchange != null) {
-      executing = true;
+      activeExchange = exchange;
+      timer.stopTimeout();
       server.activeRequests().addRequest();
       exchange.executeRequest(
           context.executor(),
           context.alloc(),
-          response -> sendResponse(context, exchange.getRequest(), response));
+          response -> sendResponse(context, exchange, response));
     }
   }
 
-  /** Callable from any thread; the listener runs on the connection's loop. */
   private void sendResponse(
-      ChannelHandlerContext context, HttpRequest request, FullHttpResponse response) {
+      ChannelHandlerContext context, HttpExchange exchange, FullHttpResponse response) {
+    HttpRequest request = exchange.getRequest();
     boolean keepAlive = HttpUtil.isKeepAlive(request) && !server.activeRequests().isDraining();
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
     if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
@@ -173,25 +174,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           .set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"wulan\", charset=\"UTF-8\"");
     }
     var write = context.writeAndFlush(response);
-    Future<?> sendTimer = write.isDone() ? null : scheduleClose(context);
+    if (!write.isDone()) {
+      timer.startTimeout(Limit.TRANSFER_TIMEOUT);
+    }
     write.addListener(
         result -> {
           server.activeRequests().removeRequest();
-          if (sendTimer != null) {
-            sendTimer.cancel(false);
-          }
+          exchange.releaseMemory();
           if (keepAlive && result.isSuccess()) {
-            executing = false;
+            activeExchange = null;
+            timer.stopTimeout();
+            timer.startTimeout(
+                receivingExchange == null ? Limit.IDLE_TIMEOUT : Limit.TRANSFER_TIMEOUT);
             executeNext(context);
           } else {
             context.close();
           }
         });
-  }
-
-  private static Future<?> scheduleClose(ChannelHandlerContext context) {
-    return context
-        .executor()
-        .schedule(() -> context.close(), TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 }

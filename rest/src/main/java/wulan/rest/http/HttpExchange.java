@@ -6,11 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,19 +21,29 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
+import wulan.runtime.MemoryPool;
 import wulan.runtime.WulanException;
 
 /** One request, from its headers to its rendered response. One thread uses it at a time. */
 final class HttpExchange {
   private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
-  private static final int MAX_INLINE_BODY_BYTES = 64 * 1024;
+
+  /** A larger body is parsed, and a larger response is rendered, off the event loops. */
+  private static final int MAX_INLINE_BYTES = 64 * 1024;
+
+  /** A smaller body is not scanned for its parsed size. */
+  private static final int MAX_UNESTIMATED_BODY_BYTES = 4 * 1024;
+
+  /** Health checks and metrics stay below this size, and are always answered. */
+  private static final int MIN_REJECTED_RESPONSE_BYTES = 1 << 20;
 
   /** A browser sends these types to another origin only after a preflight, which is refused. */
   private static final Pattern JSON_CONTENT_TYPE =
       Pattern.compile("(?i)application/(vnd\\.opensearch\\+)?(json|x-ndjson)\\s*(;.*)?");
 
   private final HttpServer server;
-  private final BodyBudget budget;
+  private final RequestBody body;
+  private final MemoryPool.Reservation responseMemory = MemoryPool.RESPONSES.createReservation();
   private final HttpRequest request;
   private final long startNanos;
   private final Map<String, String> parameters = new HashMap<>();
@@ -43,14 +52,11 @@ final class HttpExchange {
   private Authorizer authorizer = Authorizer.UNRESTRICTED;
   private ResponseFormat format = ResponseFormat.DEFAULT;
   private @Nullable WulanException failure;
-  private byte[] body = new byte[0];
-  private int bodyLength;
-  private long declaredLength = -1;
-  private long reservedBytes;
+  private volatile boolean cancelled;
 
   HttpExchange(HttpServer server, BodyBudget budget, HttpRequest request) {
     this.server = server;
-    this.budget = budget;
+    this.body = new RequestBody(budget);
     this.request = request;
     this.startNanos = server.dataLoop().getNanos();
     try {
@@ -73,76 +79,65 @@ final class HttpExchange {
 
   void failExchange(WulanException cause) {
     failure = Objects.requireNonNullElse(failure, cause);
-    releaseBody();
+    body.releaseMemory();
+  }
+
+  /** Tells the handler that the client has disconnected. Callable from any thread. */
+  void cancelRequest() {
+    cancelled = true;
   }
 
   void appendBody(ByteBuf chunk) {
-    int newLength = bodyLength + chunk.readableBytes();
-    if (failure != null || newLength == bodyLength) {
-      return;
-    }
     try {
-      budget.checkBodySize(newLength);
-      reserveHeap((long) chunk.readableBytes() * BodyBudget.HEAP_BYTES_PER_BODY_BYTE);
+      body.appendChunk(chunk);
     } catch (WulanException refusal) {
       failExchange(refusal);
-      return;
     }
-    if (newLength > body.length) {
-      // Grown as bytes arrive, so that a declared length alone cannot take memory.
-      long capacity = Math.max(newLength, 2L * body.length);
-      body =
-          Arrays.copyOf(
-              body,
-              (int) (declaredLength >= newLength ? Math.min(capacity, declaredLength) : capacity));
-    }
-    chunk.readBytes(body, bodyLength, chunk.readableBytes());
-    bodyLength = newLength;
   }
 
-  /** Executes the request and passes the response to {@code sender}, on any thread. */
+  /** Executes the request and passes the response to {@code sender} on {@code connectionLoop}. */
   void executeRequest(
       Executor connectionLoop, ByteBufAllocator allocator, Consumer<FullHttpResponse> sender) {
-    boolean large = bodyLength > MAX_INLINE_BODY_BYTES;
-    Executor renderer = large ? server.parsingExecutor() : connectionLoop;
     AtomicBoolean answered = new AtomicBoolean();
     Consumer<RestResponse> respond =
         response -> {
-          if (!answered.getAndSet(true)) {
-            renderer.execute(() -> sender.accept(renderResponse(response, allocator)));
+          if (answered.getAndSet(true)) {
+            return;
+          }
+          responseMemory.adjustBytes(response.admittedBytes());
+          if (Math.max(body.getLength(), response.admittedBytes()) <= MAX_INLINE_BYTES) {
+            connectionLoop.execute(() -> sender.accept(renderResponse(response, allocator)));
+          } else {
+            server
+                .parsingExecutor()
+                .execute(
+                    () -> {
+                      FullHttpResponse rendered = renderResponse(response, allocator);
+                      connectionLoop.execute(() -> sender.accept(rendered));
+                    });
           }
         };
     Callback<RestResponse> callback =
-        Callback.createCallback(
-            respond, cause -> respond.accept(RestResponse.ofFailure(cause.getFailure())));
-    Runnable preparation =
-        () ->
-            runGuarded(
-                callback,
-                () -> {
-                  RestHandler.Action action = prepareAction();
-                  server
-                      .dataLoop()
-                      .executeTask(
-                          () -> runGuarded(callback, () -> action.executeAction(callback)));
-                });
-    if (large) {
-      server.parsingExecutor().execute(preparation);
+        Callback.createCallback(respond, cause -> respond.accept(RestResponse.ofFailure(cause.getFailure())));
+    runGuarded(callback, () -> startAction(MAX_INLINE_BYTES, callback));
+  }
+
+  /** Releases the reservations of the body and the response. */
+  void releaseMemory() {
+    body.releaseMemory();
+    responseMemory.close();
+  }
+
+  /** Moves off the event loop if the body is longer than {@code maxBodyLength}. */
+  private void startAction(int maxBodyLength, Callback<RestResponse> callback) {
+    if (body.inflateUpTo(maxBodyLength)) {
+      RestHandler.Action action = prepareAction();
+      server.dataLoop().executeTask(() -> runGuarded(callback, () -> action.executeAction(callback)));
     } else {
-      preparation.run();
+      server
+          .parsingExecutor()
+          .execute(() -> runGuarded(callback, () -> startAction(Integer.MAX_VALUE, callback)));
     }
-  }
-
-  void releaseBody() {
-    budget.releaseBytes(reservedBytes);
-    reservedBytes = 0;
-    body = new byte[0];
-    bodyLength = 0;
-  }
-
-  private void reserveHeap(long heapBytes) {
-    budget.reserveBytes(reservedBytes, heapBytes);
-    reservedBytes += heapBytes;
   }
 
   private void admitRequest() {
@@ -163,8 +158,7 @@ final class HttpExchange {
     if (queryIndex != null) {
       parameters.putIfAbsent("index", queryIndex);
     }
-    declaredLength = HttpUtil.getContentLength(request, -1L);
-    budget.checkBodySize(declaredLength);
+    body.readHeaders(request);
   }
 
   private RestHandler.Action prepareAction() {
@@ -172,7 +166,7 @@ final class HttpExchange {
       throw failure;
     }
     String contentType = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-    if (bodyLength > 0
+    if (body.getLength() > 0
         && !contentType.equals("application/json")
         && !JSON_CONTENT_TYPE.matcher(contentType).matches()) {
       throw new WulanException(
@@ -182,14 +176,14 @@ final class HttpExchange {
               + contentType
               + "] is not supported; send application/json or application/x-ndjson");
     }
-    body = body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
+    byte[] content = body.takeBytes();
     RestHandler handler = requireNonNull(route).handler();
-    if (bodyLength > MAX_INLINE_BODY_BYTES) {
-      reserveHeap(BodyBudget.estimateParsedBytes(body, handler.parsesBodyByLine()));
+    if (content.length > MAX_UNESTIMATED_BODY_BYTES) {
+      body.reserveHeap(BodyBudget.estimateParsedBytes(content, handler.parsesBodyByLine()));
     }
     RestRequest restRequest =
-        new RestRequest(request.method().name(), path, parameters, body, authorizer);
-    body = new byte[0];
+        new RestRequest(
+            request.method().name(), path, parameters, content, authorizer, () -> cancelled);
     format = ResponseFormat.parseFormat(restRequest);
     RestHandler.Action action = handler.prepareAction(restRequest);
     restRequest.checkFullyRead();
@@ -206,8 +200,21 @@ final class HttpExchange {
 
   private FullHttpResponse renderResponse(RestResponse response, ByteBufAllocator allocator) {
     try {
-      FullHttpResponse rendered = format.renderResponse(response, allocator);
-      releaseBody();
+      // A write or a scroll page has taken effect by now, so only another GET can be rejected.
+      boolean rejectable = request.method().equals(HttpMethod.GET) && response.admittedBytes() == 0;
+      FullHttpResponse rendered =
+          ResponseCompressor.compressIfAccepted(request, format.renderResponse(response, allocator));
+      long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
+      try {
+        if (rejectable && addedBytes > MIN_REJECTED_RESPONSE_BYTES) {
+          responseMemory.reserveBytes(addedBytes);
+        } else {
+          responseMemory.adjustBytes(addedBytes);
+        }
+      } catch (WulanException rejection) {
+        rendered.release();
+        throw rejection;
+      }
       server
           .observer()
           .onRequestCompleted(

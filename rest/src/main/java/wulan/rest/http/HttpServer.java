@@ -7,9 +7,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
-import io.netty.handler.codec.compression.StandardCompressionOptions;
-import io.netty.handler.codec.http.HttpContentCompressor;
-import io.netty.handler.codec.http.HttpContentDecompressor;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -22,7 +19,8 @@ import wulan.runtime.Scheduler;
  * The HTTP port.
  *
  * @param dataLoop runs each request's action
- * @param parsingExecutor parses large bodies and renders their responses, off the event loops
+ * @param parsingExecutor inflates and parses large bodies and renders large responses, off the
+ *     event loops
  * @param maxBodyBytes the limit of one request body, after decompression
  */
 public record HttpServer(
@@ -34,15 +32,13 @@ public record HttpServer(
     ActiveRequests activeRequests,
     @Nullable SslContext sslContext,
     long maxBodyBytes) {
-  private static final long MAX_REQUEST_HEAP_BYTES =
-      Long.getLong("wulan.http.max_request_heap_bytes", Runtime.getRuntime().maxMemory() / 2);
+
   private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
-  private static final int MIN_COMPRESSED_RESPONSE_BYTES = 32 * 1024;
 
   /** Starts to accept connections. The port closes with {@code loops}. */
   public ChannelFuture bindAddress(
       NodeAddress address, EventLoopGroup loops, Class<? extends ServerChannel> channelType) {
-    BodyBudget budget = new BodyBudget(maxBodyBytes, MAX_REQUEST_HEAP_BYTES);
+    BodyBudget budget = new BodyBudget(maxBodyBytes);
     ConnectionLimit connectionLimit = new ConnectionLimit();
     return new ServerBootstrap()
         .group(loops)
@@ -66,11 +62,7 @@ public record HttpServer(
                             new HttpDecoderConfig()
                                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                                 .setMaxChunkSize(64 * 1024)),
-                        new HttpContentDecompressor(0),
-                        new HttpContentCompressor(
-                            MIN_COMPRESSED_RESPONSE_BYTES,
-                            StandardCompressionOptions.gzip(1, 15, 8)),
-                        new HttpConnection(HttpServer.this, budget));
+                        new HttpConnection(HttpServer.this, budget, new ConnectionTimer(channel)));
               }
             })
         .bind(address.host(), address.port());

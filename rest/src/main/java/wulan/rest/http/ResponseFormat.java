@@ -4,12 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
@@ -24,8 +20,11 @@ import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
+import wulan.runtime.MemoryPool;
 
 /** Renders responses according to the parameters that every request accepts. */
 record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
@@ -39,16 +38,18 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
           "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
               + "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'");
 
-  /** Reads back a rendered response, keeping its numbers as they were written. */
-  private static final ObjectReader EXACT_READER =
-      new ObjectMapper(
-              JsonFactory.builder()
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
-                  .build())
-          .reader()
-          .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+  /** Reads back a rendered response. */
+  private static final JsonFactory RESPONSE_READER =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+          .build();
+
+  /** Writes a body. */
+  @FunctionalInterface
+  interface BodyWriter {
+    void writeBody(OutputStream output) throws IOException;
+  }
 
   static ResponseFormat parseFormat(RestRequest request) {
     // Expected failures have no stack trace, and most responses have no human-readable variant.
@@ -65,8 +66,8 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
     return switch (response) {
       case RestResponse.RawBody(int status, String contentType, byte[] body) ->
           restrictBrowser(createResponse(status, contentType, Unpooled.wrappedBuffer(body)));
-      case RestResponse.JsonBody(int status, RestResponse.JsonWriter writer) ->
-          createResponse(status, JSON_TYPE, renderJson(status, writer, allocator));
+      case RestResponse.JsonBody body ->
+          createResponse(body.status(), JSON_TYPE, renderJson(body, allocator));
     };
   }
 
@@ -79,35 +80,92 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
     return response;
   }
 
-  private ByteBuf renderJson(int status, RestResponse.JsonWriter writer, ByteBufAllocator allocator)
-      throws IOException {
-    ByteBuf compact = writeJson(writer, allocator);
-    // An error is never filtered away.
-    FilterPath filter = status < 400 ? filterPath : null;
-    if (!pretty && filter == null) {
-      return compact;
-    }
-    JsonNode tree;
-    try (InputStream input = new ByteBufInputStream(compact, true)) {
-      tree = EXACT_READER.readTree(input);
-    }
-    JsonNode filtered = filter == null ? tree : filter.applyFilter(tree);
-    return pretty
-        ? Unpooled.copiedBuffer(filtered.toPrettyString() + "\n", UTF_8)
-        : Unpooled.wrappedBuffer(Json.toBytes(filtered));
-  }
-
-  private static ByteBuf writeJson(RestResponse.JsonWriter writer, ByteBufAllocator allocator)
-      throws IOException {
-    ByteBuf buffer = allocator.ioBuffer();
-    try (JsonGenerator generator =
-        Json.MAPPER.createGenerator((OutputStream) new ByteBufOutputStream(buffer))) {
-      writer.writeJson(generator);
+  /** Returns {@code buffer} with the output of {@code writer}, or releases it and throws. */
+  static ByteBuf fillBuffer(ByteBuf buffer, BodyWriter writer) throws IOException {
+    try {
+      writer.writeBody(new ByteBufOutputStream(buffer));
+      return buffer;
     } catch (IOException | RuntimeException | OutOfMemoryError exception) {
       buffer.release();
       throw exception;
     }
-    return buffer;
+  }
+
+  private ByteBuf renderJson(RestResponse.JsonBody body, ByteBufAllocator allocator)
+      throws IOException {
+    ByteBuf json =
+        writeJson(
+            allocator.ioBuffer(Math.clamp(body.admittedBytes(), 256, 1 << 30)), body.writer());
+    // An error is never filtered away.
+    if (filterPath != null && body.status() < 400) {
+      try (InputStream input = new ByteBufInputStream(json, true)) {
+        json =
+            writeJson(
+                allocator.ioBuffer(),
+                generator -> copyJson(input, filterPath.wrapGenerator(generator), () -> true));
+      }
+      if (!json.isReadable()) {
+        json.writeCharSequence("{}", UTF_8);
+      }
+    }
+    return pretty ? indentJson(json) : json;
+  }
+
+  /**
+   * Takes over {@code compact}. Indentation can multiply the size, so it is omitted if it does not
+   * fit in memory.
+   */
+  private static ByteBuf indentJson(ByteBuf compact) throws IOException {
+    try (InputStream input = new ByteBufInputStream(compact.slice(), true);
+        MemoryPool.Reservation memory = MemoryPool.RESPONSES.createReservation()) {
+      ByteBuf indented = compact.alloc().ioBuffer();
+      AtomicBoolean complete = new AtomicBoolean();
+      writeJson(
+          indented,
+          generator ->
+              complete.set(
+                  copyJson(
+                      input,
+                      generator.useDefaultPrettyPrinter(),
+                      () -> memory.tryReserveBytes(indented.capacity() - memory.getHeldBytes()))));
+      if (complete.get()) {
+        return indented.writeByte('\n');
+      }
+      indented.release();
+      return compact.retain();
+    }
+  }
+
+  /**
+   * Copies tokens while {@code condition} holds, numbers as they were written. Returns whether it
+   * copied all.
+   */
+  private static boolean copyJson(
+      InputStream input, JsonGenerator generator, BooleanSupplier condition) throws IOException {
+    try (JsonParser parser =
+        RESPONSE_READER.createParser(input).disable(JsonParser.Feature.AUTO_CLOSE_SOURCE)) {
+      while (parser.nextToken() != null) {
+        if (!condition.getAsBoolean()) {
+          return false;
+        } else if (parser.currentToken().isNumeric()) {
+          generator.writeNumber(parser.getText());
+        } else {
+          generator.copyCurrentEvent(parser);
+        }
+      }
+      return true;
+    }
+  }
+
+  private static ByteBuf writeJson(ByteBuf buffer, RestResponse.JsonWriter writer)
+      throws IOException {
+    return fillBuffer(
+        buffer,
+        output -> {
+          try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+            writer.writeJson(generator);
+          }
+        });
   }
 
   private static FullHttpResponse createResponse(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.Units;
@@ -22,6 +23,7 @@ public final class RestRequest {
   private final Set<String> unreadParameters;
   private final byte[] body;
   private final Authorizer authorizer;
+  private final BooleanSupplier cancelled;
   private boolean bodyRead;
 
   public RestRequest(
@@ -29,7 +31,8 @@ public final class RestRequest {
       String path,
       Map<String, String> parameters,
       byte[] body,
-      Authorizer authorizer) {
+      Authorizer authorizer,
+      BooleanSupplier cancelled) {
     this.method = method;
     this.path = path;
     this.parameters = parameters;
@@ -41,6 +44,23 @@ public final class RestRequest {
     }
     this.body = source == null ? body : source.getBytes(UTF_8);
     this.authorizer = authorizer;
+    this.cancelled = cancelled;
+  }
+
+  /**
+   * Returns the failure that ends a request whose client has disconnected. Only the metrics show
+   * its status.
+   */
+  public static WulanException createCancellation() {
+    return new WulanException(499, "task_cancelled_exception", "the client closed the connection");
+  }
+
+  /**
+   * Returns whether the client has disconnected. Waits end then; changes still complete.
+   * Thread-safe.
+   */
+  public boolean isCancelled() {
+    return cancelled.getAsBoolean();
   }
 
   public String getMethod() {
@@ -125,7 +145,8 @@ public final class RestRequest {
 
   /** Returns the body as a JSON object; an absent body is an empty object. */
   public ObjectNode getJsonBody() {
-    JsonNode json = body.length == 0 ? Json.createObject() : Json.parseJson(getBody());
+    JsonNode json =
+        body.length == 0 ? Json.createObject() : Json.parseRequest(getBody(), 0, body.length);
     if (json.isMissingNode()) {
       return Json.createObject();
     }

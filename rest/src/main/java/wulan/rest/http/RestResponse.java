@@ -6,10 +6,19 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import wulan.runtime.Failure;
+import wulan.runtime.ResponseBudget;
 
 /** An HTTP response. Its body is rendered later, on any thread, so it captures immutable values. */
 public sealed interface RestResponse {
   int status();
+
+  /**
+   * Returns the size of the hits or documents that a {@link ResponseBudget} has admitted for the
+   * body.
+   */
+  default long admittedBytes() {
+    return 0;
+  }
 
   /** Writes one JSON value. */
   @FunctionalInterface
@@ -18,17 +27,21 @@ public sealed interface RestResponse {
   }
 
   /** A JSON body, to which the server applies {@code pretty} and {@code filter_path}. */
-  record JsonBody(int status, JsonWriter writer) implements RestResponse {}
+  record JsonBody(int status, JsonWriter writer, long admittedBytes) implements RestResponse {}
 
   /** A body that is sent as it is. */
   record RawBody(int status, String contentType, byte[] body) implements RestResponse {}
 
   static RestResponse ofJson(int status, JsonWriter writer) {
-    return new JsonBody(status, writer);
+    return new JsonBody(status, writer, 0);
+  }
+
+  default RestResponse withAdmittedBytes(long byteCount) {
+    return this instanceof JsonBody body ? new JsonBody(status(), body.writer(), byteCount) : this;
   }
 
   static RestResponse ofJson(int status, JsonNode body) {
-    return new JsonBody(status, generator -> generator.writeTree(body));
+    return ofJson(status, generator -> generator.writeTree(body));
   }
 
   static RestResponse ofText(int status, String body) {
@@ -36,7 +49,7 @@ public sealed interface RestResponse {
   }
 
   static RestResponse ofFailure(Failure failure) {
-    return new JsonBody(
+    return ofJson(
         failure.status(), generator -> FailureWriter.writeErrorResponse(generator, failure));
   }
 }

@@ -56,6 +56,7 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
                 new IndexUuid(context.generateId()), name, settings, mapping, aliases),
         (acknowledged, callback) ->
             awaitCopies(
+                request,
                 name,
                 requiredCount,
                 timeoutNanos,
@@ -69,7 +70,11 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
   }
 
   private void awaitCopies(
-      String name, int requiredCount, long timeoutNanos, Consumer<Boolean> respond) {
+      RestRequest request,
+      String name,
+      int requiredCount,
+      long timeoutNanos,
+      Consumer<Boolean> respond) {
     Predicate<List<CopyView>> hasRequiredCopies =
         copies ->
             requiredCount == 0
@@ -79,21 +84,22 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
         copies ->
             requiredCount == 0
                 || copies.stream().noneMatch(copy -> copy.state() == CopyView.State.INITIALIZING);
-    context
-        .clusterView()
-        .awaitState(
-            state -> matchAllShards(state, name, hasRequiredCopies),
-            timeoutNanos,
-            Callback.createCallback(
-                _ ->
-                    context
-                        .clusterView()
-                        .awaitState(
-                            state -> matchAllShards(state, name, isSettled),
-                            Math.min(timeoutNanos, REPLICA_WAIT_NANOS),
-                            Callback.createCallback(
-                                _ -> respond.accept(true), _ -> respond.accept(true))),
-                _ -> respond.accept(false)));
+    AdminContext.awaitUnlessCancelled(
+        request,
+        timeoutNanos,
+        (nanos, done) ->
+            context
+                .clusterView()
+                .awaitState(state -> matchAllShards(state, name, hasRequiredCopies), nanos, done),
+        Callback.createCallback(
+            _ ->
+                context
+                    .clusterView()
+                    .awaitState(
+                        state -> matchAllShards(state, name, isSettled),
+                        Math.min(timeoutNanos, REPLICA_WAIT_NANOS),
+                        Callback.createCallback(_ -> respond.accept(true), _ -> respond.accept(true))),
+            _ -> respond.accept(false)));
   }
 
   private static boolean matchAllShards(

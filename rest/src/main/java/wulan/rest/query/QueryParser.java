@@ -16,7 +16,7 @@ import wulan.runtime.WulanException;
 
 /** Parses the query DSL. Malformed input is a 400. */
 public final class QueryParser {
-  private static final int MAX_TERM_COUNT = Integer.getInteger("wulan.query.max_terms", 65_536);
+
   private static final String OBJECT_PARSER_ERROR = "x_content_parse_exception";
 
   private QueryParser() {}
@@ -58,8 +58,7 @@ public final class QueryParser {
       case "exists" ->
           parseOptions(type, body, options -> new Query.Exists(options.getString("field")));
       case "ids" ->
-          parseOptions(
-              type, body, options -> new Query.Ids(checkTermCount(options.getStrings("values"))));
+          parseOptions(type, body, options -> new Query.Ids(options.getStrings("values")));
       case "prefix" -> parseFieldQuery(type, body, "value", QueryParser::parsePrefix);
       case "wildcard" -> parseFieldQuery(type, body, "value", QueryParser::parseWildcard);
       case "regexp" -> parseFieldQuery(type, body, "value", QueryParser::parseRegexp);
@@ -214,7 +213,7 @@ public final class QueryParser {
     } catch (IllegalArgumentException exception) {
       throw options.createFailure("[query] is not valid Base64: " + exception.getMessage());
     }
-    JsonNode query = Json.parseJson(json);
+    JsonNode query = Json.parseRequest(json, 0, json.length);
     // Nested wrappers would multiply the limit on JSON depth.
     if (query.findValue("wrapper") != null) {
       throw options.createFailure("[query] cannot contain another [wrapper]");
@@ -242,20 +241,7 @@ public final class QueryParser {
                   : ""));
     }
     return new Query.Terms(
-        field,
-        checkTermCount(JsonOptions.toList(values, value -> JsonOptions.toScalar(field, value))));
-  }
-
-  private static <T> List<T> checkTermCount(List<T> terms) {
-    if (terms.size() > MAX_TERM_COUNT) {
-      throw WulanException.createIllegalArgument(
-          "The number of terms ["
-              + terms.size()
-              + "] has exceeded the allowed maximum of ["
-              + MAX_TERM_COUNT
-              + "], set by [wulan.query.max_terms].");
-    }
-    return terms;
+        field, JsonOptions.toList(values, value -> JsonOptions.toScalar(field, value)));
   }
 
   private static Query parseRange(String field, JsonOptions options) {

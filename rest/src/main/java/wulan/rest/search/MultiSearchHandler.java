@@ -82,16 +82,13 @@ final class MultiSearchHandler implements RestHandler {
           "the last header line of the msearch request has no body line");
     }
     return callback ->
-        new Execution(items, writer, callback)
+        new Execution(request, items, writer, callback)
             .startSearches(Math.min(concurrency, MAX_CONCURRENT_SEARCHES));
   }
 
   /** Parses each line; a blank line is an empty object, except at the start and the end. */
   private static List<JsonNode> parseLines(byte[] body) {
-    if (body.length > 0 && body[body.length - 1] != '\n') {
-      throw WulanException.createIllegalArgument(
-          "The msearch request must be terminated by a newline [\\n]");
-    }
+
     int length = body.length;
     while (length > 0 && Character.isWhitespace(body[length - 1])) {
       length--;
@@ -99,10 +96,10 @@ final class MultiSearchHandler implements RestHandler {
     List<JsonNode> lines = new ArrayList<>();
     for (int start = 0; start < length; ) {
       int end = start;
-      while (body[end] != '\n') {
+      while (end < length && body[end] != '\n') {
         end++;
       }
-      JsonNode line = Json.parseJson(body, start, end - start);
+      JsonNode line = Json.parseRequest(body, start, end - start);
       lines.add(line.isMissingNode() ? Json.createObject() : line);
       if (lines.size() > 2 * MAX_SEARCH_COUNT) {
         throw WulanException.createIllegalArgument(
@@ -132,26 +129,38 @@ final class MultiSearchHandler implements RestHandler {
     }
     options.checkFullyRead();
     return new RestRequest(
-        request.getMethod(), "/_msearch", parameters, new byte[0], request.getAuthorizer());
+        request.getMethod(),
+        "/_msearch",
+        parameters,
+        new byte[0],
+        request.getAuthorizer(),
+        request::isCancelled);
   }
 
   /** The searches of one request. Data loop only. */
   private final class Execution {
+    private final RestRequest request;
     private final List<Item> items;
     private final SearchResponseWriter writer;
     private final Callback<RestResponse> callback;
     private final RestResponse.JsonWriter[] responses;
     private final long startNanos = System.nanoTime();
     private final ResponseBudget budget = new ResponseBudget();
+    private long admittedBytes;
     private int startedCount;
     private int completedCount;
     private int freeSlotCount;
     private boolean starting;
 
-    Execution(List<Item> items, SearchResponseWriter writer, Callback<RestResponse> callback) {
+    Execution(
+        RestRequest request,
+        List<Item> items,
+        SearchResponseWriter writer,
+        Callback<RestResponse> callback) {
+      this.request = request;
       this.items = items;
       this.writer = writer;
-      this.callback = callback;
+      this.callback = budget.closeBefore(callback);
       this.responses = new RestResponse.JsonWriter[items.size()];
     }
 
@@ -166,6 +175,10 @@ final class MultiSearchHandler implements RestHandler {
         freeSlotCount--;
         int index = startedCount++;
         Item item = items.get(index);
+        if (request.isCancelled()) {
+          failSearch(index, RestRequest.createCancellation());
+          continue;
+        }
         SearchHandler.runSearch(
             coordinator,
             item.parsed(),
@@ -179,7 +192,9 @@ final class MultiSearchHandler implements RestHandler {
 
     private void acceptResponse(int index, SearchResponse response) {
       try {
-        budget.reserveBytes(response.estimateContentBytes());
+        long byteCount = response.estimateContentBytes();
+        budget.reserveBytes(byteCount);
+        admittedBytes += byteCount;
       } catch (WulanException failure) {
         failSearch(index, failure);
         return;
@@ -208,17 +223,18 @@ final class MultiSearchHandler implements RestHandler {
       long tookMillis = Nanos.toMillis(System.nanoTime() - startNanos);
       callback.onSuccess(
           RestResponse.ofJson(
-              200,
-              generator -> {
-                generator.writeStartObject();
-                generator.writeNumberField("took", tookMillis);
-                generator.writeArrayFieldStart("responses");
-                for (RestResponse.JsonWriter item : responses) {
-                  item.writeJson(generator);
-                }
-                generator.writeEndArray();
-                generator.writeEndObject();
-              }));
+                  200,
+                  generator -> {
+                    generator.writeStartObject();
+                    generator.writeNumberField("took", tookMillis);
+                    generator.writeArrayFieldStart("responses");
+                    for (RestResponse.JsonWriter item : responses) {
+                      item.writeJson(generator);
+                    }
+                    generator.writeEndArray();
+                    generator.writeEndObject();
+                  })
+              .withAdmittedBytes(admittedBytes));
     }
   }
 }

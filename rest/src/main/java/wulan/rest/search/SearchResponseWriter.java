@@ -41,12 +41,13 @@ record SearchResponseWriter(boolean typedKeys, boolean totalAsInteger, boolean h
         response ->
             callback.onSuccess(
                 RestResponse.ofJson(
-                    200,
-                    generator -> {
-                      generator.writeStartObject();
-                      writeFields(generator, response, contextIdName);
-                      generator.writeEndObject();
-                    })));
+                        200,
+                        generator -> {
+                          generator.writeStartObject();
+                          writeFields(generator, response, contextIdName);
+                          generator.writeEndObject();
+                        })
+                    .withAdmittedBytes(response.estimateContentBytes())));
   }
 
   void writeFields(JsonGenerator generator, SearchResponse response, String contextIdName)

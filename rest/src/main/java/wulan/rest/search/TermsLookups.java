@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.function.Supplier;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.SourcePaths;
-import wulan.api.query.Query;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.ReadOutcome;
 import wulan.rest.http.Access;
@@ -19,6 +18,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.query.JsonOptions;
 import wulan.runtime.Json;
+import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
 /**
@@ -46,10 +46,10 @@ record TermsLookups(DocumentCoordinator coordinator) {
     if (lookups.isEmpty()) {
       return action;
     }
-    if (lookups.size() > Query.MAX_CLAUSE_COUNT) {
+    if (lookups.size() > Limit.CLAUSE_COUNT.getCount()) {
       throw WulanException.createIllegalArgument(
           "a request can have at most "
-              + Query.MAX_CLAUSE_COUNT
+              + Limit.CLAUSE_COUNT.getCount()
               + " terms lookups, but had "
               + lookups.size());
     }

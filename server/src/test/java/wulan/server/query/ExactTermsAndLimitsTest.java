@@ -115,7 +115,7 @@ class ExactTermsAndLimitsTest {
             + "{'from': 0}]}, "
             + inner
             + "}}}}}",
-        "max_aggregation_bytes");
+        "max_aggregation_memory");
     returnsTheTrueTopTermsOfAnEvenDistribution();
   }
 

@@ -1,0 +1,133 @@
+package wulan.rest.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.WulanException;
+
+/**
+ * The body of one request, within a {@link BodyBudget}. A compressed body is inflated once it is
+ * complete. One thread uses it at a time.
+ */
+final class RequestBody {
+  private static final byte[] EMPTY = {};
+
+  private final BodyBudget budget;
+  private byte[] bytes = EMPTY;
+  private int length;
+  private long declaredLength = -1;
+  private long reservedBytes;
+  private String encoding = "identity";
+  private @Nullable InputStream inflater;
+
+  RequestBody(BodyBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Throws a 413 or a 415 if the headers announce a body that cannot be accepted. */
+  void readHeaders(HttpRequest request) {
+    declaredLength = HttpUtil.getContentLength(request, -1L);
+    budget.checkBodySize(declaredLength);
+    encoding =
+        request.headers().get(HttpHeaderNames.CONTENT_ENCODING, encoding).toLowerCase(Locale.ROOT);
+    if (!List.of("identity", "gzip", "x-gzip", "deflate").contains(encoding)) {
+      throw new WulanException(
+          415,
+          "media_type_header_exception",
+          "Content-Encoding header [" + encoding + "] is not supported; send gzip or deflate");
+    }
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  /** Throws a 413 or a 429 if the budget has no room for {@code chunk}. */
+  void appendChunk(ByteBuf chunk) {
+    int newLength = length + chunk.readableBytes();
+    if (newLength == length) {
+      return;
+    }
+    budget.checkBodySize(newLength);
+    reserveHeap((long) chunk.readableBytes() * BodyBudget.HEAP_BYTES_PER_BODY_BYTE);
+    if (newLength > bytes.length) {
+      // Grown as bytes arrive, so that a declared length alone cannot take memory.
+      long capacity = Math.max(newLength, 2L * bytes.length);
+      bytes =
+          Arrays.copyOf(
+              bytes,
+              (int) (declaredLength >= newLength ? Math.min(capacity, declaredLength) : capacity));
+    }
+    chunk.readBytes(bytes, length, chunk.readableBytes());
+    length = newLength;
+  }
+
+  /**
+   * Continues to inflate the complete body. Returns false as soon as its compressed or its inflated
+   * size exceeds {@code maxLength}, and true once all of it is inflated.
+   */
+  boolean inflateUpTo(int maxLength) {
+    try {
+      if (length > 0 && length <= maxLength && !encoding.equals("identity")) {
+        InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
+        inflater =
+            encoding.equals("deflate")
+                ? new InflaterInputStream(compressed)
+                : new GZIPInputStream(compressed, 8192);
+        encoding = "identity";
+        bytes = EMPTY;
+        length = 0;
+      }
+      while (inflater != null && length <= maxLength) {
+        byte[] chunk = inflater.readNBytes(16 * 1024);
+        appendChunk(Unpooled.wrappedBuffer(chunk));
+        if (chunk.length == 0) {
+          closeInflater();
+        }
+      }
+    } catch (IOException exception) {
+      throw WulanException.createIllegalArgument("malformed request body: " + exception);
+    }
+    return length <= maxLength;
+  }
+
+  /** Hands the bytes over. Their reservation stays until {@link #releaseMemory}. */
+  byte[] takeBytes() {
+    byte[] content = bytes.length == length ? bytes : Arrays.copyOf(bytes, length);
+    bytes = EMPTY;
+    return content;
+  }
+
+  void reserveHeap(long heapBytes) {
+    budget.reserveBytes(reservedBytes, heapBytes);
+    reservedBytes += heapBytes;
+  }
+
+  void releaseMemory() {
+    budget.releaseBytes(reservedBytes);
+    reservedBytes = 0;
+    bytes = EMPTY;
+    length = 0;
+    closeInflater();
+  }
+
+  private void closeInflater() {
+    try (InputStream _ = inflater) {
+      inflater = null;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
