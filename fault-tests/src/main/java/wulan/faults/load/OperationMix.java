@@ -50,7 +50,8 @@ final class OperationMix {
     if (random.nextInt(OPERATIONS_PER_FLUSH) == 0) {
       client.sendFlush();
     } else if (percentile < 25) {
-      client.sendWrite(chooseEdit(random), "false");
+      // A deposed primary can only answer this get with an older version.
+      otherClient.sendGet(client.sendWrite(chooseEdit(random), "false").key());
     } else if (percentile < 31) {
       client.sendBulk(Stream.generate(() -> chooseEdit(random)).limit(BULK_SIZE).toList(), "false");
     } else if (percentile < 43) {
