@@ -46,7 +46,10 @@ A wrong guess: I expected late repetitions to be harmless, because requests carr
 Two failures were errors of the simulator. It checked the history while a delayed write was still in the network, and
 now waits for all messages. And it blamed a whole batch for removing an intact last copy, when one change had dropped
 a failed copy and a later one had found the remaining copy on an old disk; it now checks each change. The second
-correction narrows a check, and nobody but its author has reviewed it.
+correction narrows a check, so a model that did not write it reviewed it. It found the correction right, because a batch
+boundary is arbitrary, but weaker than necessary: any remaining in-sync entry satisfied it, even an offline one. A
+scratch change that drops the only intact copy in that case passed 1,500 seeds. The check now requires an intact or
+active copy after each change, and catches that scratch change at seed 1,459.
 
 ## Disabled rules
 

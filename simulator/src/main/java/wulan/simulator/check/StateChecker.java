@@ -1,5 +1,6 @@
 package wulan.simulator.check;
 
+import wulan.state.StateBuilder;
 import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.HashMap;
@@ -69,19 +70,20 @@ public final class StateChecker {
   }
 
   private void checkRoutingChanges(ClusterState previous, List<StateChange> changes) {
-    Map<ShardId, ShardRouting> routings = new HashMap<>();
+    StateBuilder builder = new StateBuilder(previous);
     for (StateChange change : changes) {
       if (change instanceof StateChange.PutShard(ShardId shardId, ShardRouting routing)) {
-        ShardRouting before = routings.getOrDefault(shardId, previous.getShard(shardId));
+        ClusterState state = builder.getState();
+ShardRouting before = state.getShard(shardId);
         if (before != null) {
-          checkRoutingChange(shardId, before, routing);
+          checkRoutingChange(state, shardId, before, routing);
         }
-        routings.put(shardId, routing);
-      }
+        }
+builder.applyChange(change);
     }
   }
 
-  private void checkRoutingChange(ShardId shardId, ShardRouting before, ShardRouting after) {
+  private void checkRoutingChange(ClusterState state, ShardId shardId, ShardRouting before, ShardRouting after) {
     Supplier<String> description =
         () -> "shard " + shardId + " changed from " + before + " to " + after;
     checkCondition(
@@ -92,9 +94,9 @@ public final class StateChecker {
         () -> "two copies share a node: " + description.get());
     checkCondition(
         before.copies().stream().noneMatch(damage::isIntact)
-            || after.copies().stream().anyMatch(ShardCopy::isInSync),
+            || after.copies().stream().anyMatch(copy -> damage.isIntact(copy) || copy.isActive(state)),
         () ->
-            "P2: the last in-sync copy was removed, but its disk is intact: " + description.get());
+            "P2: the last intact copy was removed, and no active copy remains: " + description.get());
     if (after.primaryAllocationId() == 0
         || after.primaryAllocationId() == before.primaryAllocationId()
         || before.primaryTerm() == 0
