@@ -55,7 +55,7 @@ final class SimulatedProcess implements NodeRuntime {
               _ -> new SimulatedLoop(simulation, this));
       SimulatedEndpoint endpoint = new SimulatedEndpoint(simulation.getNetwork(), this, loop, kind);
       endpoints.put(kind, endpoint);
-      lanes.put(kind, new Lane(loop, endpoint, identity));
+      lanes.put(kind, createLane(kind));
     }
   }
 
@@ -71,7 +71,8 @@ final class SimulatedProcess implements NodeRuntime {
 
   @Override
   public Lane getLane(Lane.Kind kind) {
-    return requireNonNull(lanes.get(kind));
+    // A stopped process gets a new lane, which has no components and runs nothing.
+    return lanes.computeIfAbsent(kind, this::createLane);
   }
 
   @Override
@@ -123,6 +124,7 @@ final class SimulatedProcess implements NodeRuntime {
   void releaseComponents() {
     endpoints.values().forEach(SimulatedEndpoint::releaseComponents);
     poolThread.discardTasks();
+    lanes.clear();
   }
 
   boolean isAlive() {
@@ -147,6 +149,10 @@ final class SimulatedProcess implements NodeRuntime {
     } catch (SimulatedDisk.PowerLoss _) {
       machine.losePower();
     }
+  }
+
+  private Lane createLane(Lane.Kind kind) {
+    return new Lane(getEndpoint(kind).loop, getEndpoint(kind), identity);
   }
 
   private <T> void runBlockingTask(

@@ -1,6 +1,5 @@
 package wulan.simulator.check;
 
-import wulan.state.StateBuilder;
 import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 
 /**
@@ -74,16 +74,17 @@ public final class StateChecker {
     for (StateChange change : changes) {
       if (change instanceof StateChange.PutShard(ShardId shardId, ShardRouting routing)) {
         ClusterState state = builder.getState();
-ShardRouting before = state.getShard(shardId);
+        ShardRouting before = state.getShard(shardId);
         if (before != null) {
           checkRoutingChange(state, shardId, before, routing);
         }
-        }
-builder.applyChange(change);
+      }
+      builder.applyChange(change);
     }
   }
 
-  private void checkRoutingChange(ClusterState state, ShardId shardId, ShardRouting before, ShardRouting after) {
+  private void checkRoutingChange(
+      ClusterState state, ShardId shardId, ShardRouting before, ShardRouting after) {
     Supplier<String> description =
         () -> "shard " + shardId + " changed from " + before + " to " + after;
     checkCondition(
@@ -94,9 +95,11 @@ builder.applyChange(change);
         () -> "two copies share a node: " + description.get());
     checkCondition(
         before.copies().stream().noneMatch(damage::isIntact)
-            || after.copies().stream().anyMatch(copy -> damage.isIntact(copy) || copy.isActive(state)),
+            || after.copies().stream()
+                .anyMatch(copy -> damage.isIntact(copy) || copy.isActive(state)),
         () ->
-            "P2: the last intact copy was removed, and no active copy remains: " + description.get());
+            "P2: the last intact copy was removed, and no active copy remains: "
+                + description.get());
     if (after.primaryAllocationId() == 0
         || after.primaryAllocationId() == before.primaryAllocationId()
         || before.primaryTerm() == 0
