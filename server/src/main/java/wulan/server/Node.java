@@ -84,7 +84,7 @@ public final class Node implements Closeable {
         runtime.getTransport().bindAddress(options.getTransportBindAddress());
     ChannelFuture httpBinding =
         httpServer.bindAddress(
-            options.getHttpBindAddress(), httpLoops, EventLoops.getServerChannelType());
+            options.getHttpBindAddress(), EventLoops.createServerBootstrap(httpLoops));
     gracefulStop =
         new GracefulStop(
             runtime,

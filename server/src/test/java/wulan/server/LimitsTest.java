@@ -371,7 +371,8 @@ class LimitsTest {
             "",
             i -> "{\"update\":{\"_id\":\"%d\"}}\n{\"doc\":{\"price\":%d}}\n".formatted(i % 40, i));
     assertThat(
-            Json.parseJson(sendRequest("POST", "/catalogs/_bulk", updates).body()).findValuesAsText("status"))
+            Json.parseJson(sendRequest("POST", "/catalogs/_bulk", updates).body())
+                .findValuesAsText("status"))
         .hasSize(4_000)
         .containsOnly("200", "429");
     assertSuccess(sendRequest("DELETE", "/catalogs", ""));

@@ -1,11 +1,13 @@
 package wulan.transport;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -18,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Creates Netty event loops and matching channel types: epoll where available, NIO elsewhere. */
 public final class EventLoops {
+  private static final int MAX_ACCEPTS_PER_ITERATION = 256;
+
   private EventLoops() {}
 
   public static EventLoopGroup createGroup(String name, int threadCount) {
@@ -38,8 +42,20 @@ public final class EventLoops {
     return createGroup(name, 1).next();
   }
 
-  public static Class<? extends ServerChannel> getServerChannelType() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  /**
+   * Returns a bootstrap that accepts many connections in one loop iteration. Netty's default with
+   * epoll is one, so a busy loop would leave new clients waiting for many seconds.
+   */
+  public static ServerBootstrap createServerBootstrap(EventLoopGroup loops) {
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
   }
 
   static Class<? extends Channel> getChannelType() {

@@ -2,7 +2,6 @@ package wulan.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -38,9 +37,7 @@ public final class Transport {
 
   /** Starts to accept connections. The port closes with the control lane's loop. */
   public ChannelFuture bindAddress(NodeAddress address) {
-    return new ServerBootstrap()
-        .group(getNetwork(Lane.Kind.CONTROL).scheduler.getLoop())
-        .channel(EventLoops.getServerChannelType())
+    return EventLoops.createServerBootstrap(getNetwork(Lane.Kind.CONTROL).scheduler.getLoop())
         .childHandler(
             new ChannelInitializer<>() {
               @Override

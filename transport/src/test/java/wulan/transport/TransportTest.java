@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -76,6 +81,48 @@ class TransportTest {
                     TIMEOUT_NANOS,
                     Callback.createCallback(result::complete, result::completeExceptionally)));
     return result;
+  }
+
+  @Test
+  void acceptsAllWaitingConnectionsInOneLoopIteration() throws IOException {
+    LoopScheduler scheduler = new LoopScheduler("acceptor", 1, defects::add);
+    schedulers.add(scheduler);
+    NodeAddress address = findFreeAddress();
+    CompletableFuture<Integer> firstBatchSize = new CompletableFuture<>();
+    Channel server =
+        EventLoops.createServerBootstrap(scheduler.getLoop())
+            .option(ChannelOption.AUTO_READ, false)
+            .handler(
+                new ChannelInboundHandlerAdapter() {
+                  private int acceptedCount;
+
+                  @Override
+                  public void channelRead(ChannelHandlerContext context, Object child) {
+                    acceptedCount++;
+                    context.fireChannelRead(child);
+                  }
+
+                  @Override
+                  public void channelReadComplete(ChannelHandlerContext context) {
+                    firstBatchSize.complete(acceptedCount);
+                  }
+                })
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel child) {}
+                })
+            .bind(address.host(), address.port())
+            .syncUninterruptibly()
+            .channel();
+    for (int i = 0; i < 50; i++) {
+      new Socket(InetAddress.getLoopbackAddress(), address.port()).close();
+    }
+
+    server.config().setAutoRead(true);
+
+    // The last handshake can still be in the kernel.
+    assertThat(firstBatchSize.join()).isGreaterThan(40);
   }
 
   @Test

@@ -57,7 +57,8 @@ public final class SettingsJson {
       }
       String fullKey = key.startsWith(requiredPrefix) ? key : requiredPrefix + key;
       if (fullKey.chars().filter(character -> character == '.').count() > MAX_KEY_DEPTH) {
-        throw WulanException.createIllegalArgument("setting [" + fullKey + "] has too many key segments");
+        throw WulanException.createIllegalArgument(
+            "setting [" + fullKey + "] has too many key segments");
       }
       if (values.put(fullKey, normalizeValue(fullKey, field.getValue())) != null) {
         throw WulanException.createIllegalArgument("duplicate settings key [" + fullKey + "]");

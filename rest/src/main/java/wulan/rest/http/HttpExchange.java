@@ -118,7 +118,8 @@ final class HttpExchange {
           }
         };
     Callback<RestResponse> callback =
-        Callback.createCallback(respond, cause -> respond.accept(RestResponse.ofFailure(cause.getFailure())));
+        Callback.createCallback(
+            respond, cause -> respond.accept(RestResponse.ofFailure(cause.getFailure())));
     runGuarded(callback, () -> startAction(MAX_INLINE_BYTES, callback));
   }
 
@@ -132,7 +133,9 @@ final class HttpExchange {
   private void startAction(int maxBodyLength, Callback<RestResponse> callback) {
     if (body.inflateUpTo(maxBodyLength)) {
       RestHandler.Action action = prepareAction();
-      server.dataLoop().executeTask(() -> runGuarded(callback, () -> action.executeAction(callback)));
+      server
+          .dataLoop()
+          .executeTask(() -> runGuarded(callback, () -> action.executeAction(callback)));
     } else {
       server
           .parsingExecutor()
@@ -203,7 +206,8 @@ final class HttpExchange {
       // A write or a scroll page has taken effect by now, so only another GET can be rejected.
       boolean rejectable = request.method().equals(HttpMethod.GET) && response.admittedBytes() == 0;
       FullHttpResponse rendered =
-          ResponseCompressor.compressIfAccepted(request, format.renderResponse(response, allocator));
+          ResponseCompressor.compressIfAccepted(
+              request, format.renderResponse(response, allocator));
       long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
       try {
         if (rejectable && addedBytes > MIN_REJECTED_RESPONSE_BYTES) {

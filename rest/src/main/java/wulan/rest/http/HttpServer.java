@@ -5,8 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -35,14 +33,11 @@ public record HttpServer(
 
   private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
 
-  /** Starts to accept connections. The port closes with {@code loops}. */
-  public ChannelFuture bindAddress(
-      NodeAddress address, EventLoopGroup loops, Class<? extends ServerChannel> channelType) {
+  /** Starts to accept connections. The port closes with the loops of {@code bootstrap}. */
+  public ChannelFuture bindAddress(NodeAddress address, ServerBootstrap bootstrap) {
     BodyBudget budget = new BodyBudget(maxBodyBytes);
     ConnectionLimit connectionLimit = new ConnectionLimit();
-    return new ServerBootstrap()
-        .group(loops)
-        .channel(channelType)
+    return bootstrap
         .childOption(ChannelOption.SO_KEEPALIVE, true)
         .childHandler(
             new ChannelInitializer<>() {

@@ -98,7 +98,8 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
                     .awaitState(
                         state -> matchAllShards(state, name, isSettled),
                         Math.min(timeoutNanos, REPLICA_WAIT_NANOS),
-                        Callback.createCallback(_ -> respond.accept(true), _ -> respond.accept(true))),
+                        Callback.createCallback(
+                            _ -> respond.accept(true), _ -> respond.accept(true))),
             _ -> respond.accept(false)));
   }
 
