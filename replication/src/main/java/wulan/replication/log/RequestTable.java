@@ -13,6 +13,8 @@ public final class RequestTable {
   static final int MIN_SIZE = 256;
   static final int MAX_SIZE = 16_384;
   private static final long RETENTION_NANOS = Nanos.ofSeconds(60);
+  private static final long EVICTION_STEP_NANOS = Nanos.ofSeconds(10);
+  private static final int EVICTION_STEP_SIZE = 2048;
   private static final int MIN_BUCKET_COUNT = 16;
 
   /** An operation that a request has already caused. */
@@ -78,11 +80,16 @@ public final class RequestTable {
     }
   }
 
+  /**
+   * Evicts in large steps. A retry must name the current horizon, which it learns from a previous
+   * attempt, so a horizon that moved with every operation would refuse it forever.
+   */
   void evictExpired(long nowNanos) {
     long start = requestIds.getStart();
-    long end = requestIds.getEnd();
-    while (end - start > MAX_SIZE
-        || (end - start > MIN_SIZE && nowNanos - arrivalNanos.getValue(start) > RETENTION_NANOS)) {
+    if (!exceedsLimits(start, MAX_SIZE, nowNanos - RETENTION_NANOS - EVICTION_STEP_NANOS)) {
+      return;
+    }
+    while (exceedsLimits(start, MAX_SIZE - EVICTION_STEP_SIZE, nowNanos - RETENTION_NANOS)) {
       horizonNanos = arrivalNanos.getValue(start++);
     }
     for (LongWindow column : columns) {
@@ -105,6 +112,11 @@ public final class RequestTable {
     columns.forEach(column -> column.restartAt(seqNo));
     Arrays.fill(latestSeqNos, -1);
     horizonNanos = nowNanos;
+  }
+
+  private boolean exceedsLimits(long start, int maxSize, long minArrivalNanos) {
+    long size = requestIds.getEnd() - start;
+    return size > maxSize || (size > MIN_SIZE && arrivalNanos.getValue(start) < minArrivalNanos);
   }
 
   private int computeBucket(long requestId) {

@@ -3,10 +3,13 @@ package wulan.replication.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import wulan.replication.Operation;
 import wulan.runtime.Nanos;
 
@@ -41,6 +44,21 @@ final class LogIndexTest {
     }
     assertThat(entries.size() - 1 - index.requests.getHorizon())
         .isBetween((long) RequestTable.MIN_SIZE, 1300L);
+  }
+
+  @Property(tries = 10)
+  void horizonRarelyMovesUnderSteadyWrites(
+      @ForAll @IntRange(min = 100, max = 1000) int writesPerSecond) {
+    LogIndex index = new LogIndex();
+    Set<Long> horizons = new HashSet<>();
+    int writeCount = 200 * writesPerSecond;
+    for (int seqNo = 0; seqNo < writeCount; seqNo++) {
+      index.addEntries(
+          List.of(createEntry(1, seqNo, seqNo)), 0, Nanos.ofSeconds(seqNo) / writesPerSecond);
+      horizons.add(index.requests.getHorizon());
+    }
+
+    assertThat(horizons).hasSizeBetween(10, 100);
   }
 
   @Property(tries = 300)
