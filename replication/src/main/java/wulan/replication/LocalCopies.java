@@ -155,9 +155,12 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
   /** Releases the oldest segment, after flushing or rewriting what the copies still need of it. */
   private void trimWal() {
     WriteAheadLog wal = context.nodeLog.getWal();
-    if (wal.getSegmentCount() <= context.options.retainedSegmentCount()) {
+    int excessSegmentCount = wal.getSegmentCount() - context.options.retainedSegmentCount();
+    if (excessSegmentCount <= 0) {
       return;
     }
+    // Flushing all copies at once would delay requests, so they take turns while the WAL allows.
+    int flushQuota = excessSegmentCount * excessSegmentCount;
     boolean pinned = false;
     for (LocalCopy copy : copies.values()) {
       ShardLog log = copy.log;
@@ -167,7 +170,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
       pinned = true;
       StoreDriver store = copy.getStore();
       boolean overdue = wal.getSegmentCount() > 2 * context.options.retainedSegmentCount();
-      if (store != null && log.getCommitPoint() > log.getFlushedSeqNo()) {
+      if (store != null && log.getCommitPoint() > log.getFlushedSeqNo() && flushQuota-- > 0) {
         store.requestFlush();
       }
       if (overdue || (store != null && log.getCommitPoint() == log.getFlushedSeqNo())) {

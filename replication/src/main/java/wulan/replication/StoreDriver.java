@@ -41,7 +41,8 @@ final class StoreDriver {
   private static final long MAX_DEFERRED_BYTES = 128 << 10;
   private static final int MAX_SHARED_TASK_OPERATIONS = 32;
   private static final long MAX_UNFLUSHED_BYTES = 128 << 20;
-  private static final long MAX_UNFLUSHED_NANOS = Nanos.ofSeconds(300);
+  private static final long MIN_UNFLUSHED_NANOS = Nanos.ofSeconds(180);
+  private static final long MAX_UNFLUSHED_NANOS = Nanos.ofSeconds(600);
 
   /** Observes the store. */
   interface Listener {
@@ -62,6 +63,10 @@ final class StoreDriver {
   private final ShardLog log;
   private final ShardStore store;
   private final Listener listener;
+
+  /** Random, so that the copies of a cluster do not all flush at the same time. */
+  private final long maxUnflushedNanos;
+
   private final List<FlushWaiter> flushWaiters = new ArrayList<>();
   private final Deque<Runnable> queuedMerges = new ArrayDeque<>();
   private IndexMetadata index;
@@ -96,6 +101,8 @@ final class StoreDriver {
     this.log = log;
     this.store = store;
     this.listener = listener;
+    this.maxUnflushedNanos =
+        context.scheduler.getRandom().nextLong(MIN_UNFLUSHED_NANOS, MAX_UNFLUSHED_NANOS);
     this.index = index;
     this.refreshIntervalNanos = parseRefreshInterval(index);
     this.appliedSeqNo = log.getFlushedSeqNo();
@@ -172,7 +179,7 @@ final class StoreDriver {
 
   /** Bounds the time that a restart spends applying the log. */
   void flushIfOld(long nowNanos) {
-    if (unflushedBytes > 0 && nowNanos - unflushedSinceNanos > MAX_UNFLUSHED_NANOS) {
+    if (unflushedBytes > 0 && nowNanos - unflushedSinceNanos > maxUnflushedNanos) {
       requestFlush();
     }
   }

@@ -64,7 +64,8 @@ public final class ResponseBudget implements AutoCloseable {
 
   private void closeWhenWritable(Lane lane, NodeAddress caller) {
     if (reservation.isPooled() && !lane.network().isWritable(caller)) {
-      lane.scheduler().scheduleTask(SEND_POLL_INTERVAL_NANOS, () -> closeWhenWritable(lane, caller));
+      lane.scheduler()
+          .scheduleTask(SEND_POLL_INTERVAL_NANOS, () -> closeWhenWritable(lane, caller));
     } else {
       close();
     }
