@@ -2,7 +2,10 @@ package wulan.api.aggregation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.AggregationResult.CompositeBuckets;
 import wulan.api.aggregation.AggregationResult.DistinctValues;
 import wulan.api.aggregation.AggregationResult.FixedBuckets;
 import wulan.api.aggregation.AggregationResult.HistogramBuckets;
@@ -84,15 +87,22 @@ public final class AggregationReducer {
       }
       case FixedBuckets fixed ->
           new FixedBuckets(mergeByKey(children, fixed.buckets(), ((FixedBuckets) right).buckets()));
-      case Stats stats -> {
-        Stats other = (Stats) right;
-        yield new Stats(
-            chooseFormat(stats.format(), other.format()),
-            stats.count() + other.count(),
-            stats.sum() + other.sum(),
-            Math.min(stats.min(), other.min()),
-            Math.max(stats.max(), other.max()));
+      case Stats stats -> stats.addStats((Stats) right);
+      case AggregationResult.GeoStats stats -> {
+        AggregationResult.GeoStats other = (AggregationResult.GeoStats) right;
+        yield new AggregationResult.GeoStats(
+            stats.latitudes().addStats(other.latitudes()),
+            stats.westLongitudes().addStats(other.westLongitudes()),
+            stats.eastLongitudes().addStats(other.eastLongitudes()));
       }
+      case AggregationResult.Centroids centroids ->
+          Quantiles.mergeCentroids(
+              centroids,
+              (AggregationResult.Centroids) right,
+              ((AggregationType.Percentiles) aggregation.type()).compression());
+      case CompositeBuckets composite ->
+          mergeComposites(aggregation, composite, (CompositeBuckets) right);
+      case AggregationResult.PipelineValue _, AggregationResult.Omitted _ -> left;
       case TopHits(var hits) -> {
         HitsRequest request = ((AggregationType.TopHits) aggregation.type()).request();
         yield new TopHits(
@@ -130,6 +140,44 @@ public final class AggregationReducer {
         left.countError() + right.countError());
   }
 
+  private static CompositeBuckets mergeComposites(
+      Aggregation aggregation, CompositeBuckets left, CompositeBuckets right) {
+    AggregationType.Composite type = (AggregationType.Composite) aggregation.type();
+    List<ValueFormat> formats = new ArrayList<>();
+    for (int i = 0; i < type.sources().size(); i++) {
+      formats.add(chooseFormat(left.formats().get(i), right.formats().get(i)));
+      if (formats.get(i).kind()
+          != chooseFormat(right.formats().get(i), left.formats().get(i)).kind()) {
+        throw WulanException.createIllegalArgument(
+            "the composite source ["
+                + type.sources().get(i).name()
+                + "] has different types across indices");
+      }
+    }
+    NavigableMap<List<@Nullable Object>, Bucket> buckets = new TreeMap<>(type::compareKeys);
+    for (CompositeBuckets part : List.of(left, right)) {
+      for (int i = 0; i < part.keys().size(); i++) {
+        buckets.merge(
+            part.keys().get(i),
+            part.buckets().get(i),
+            (first, second) -> mergeBuckets(aggregation.children(), first, second));
+        if (buckets.size() > type.size()) {
+          buckets.pollLastEntry();
+        }
+      }
+    }
+    return new CompositeBuckets(
+        formats, List.copyOf(buckets.keySet()), List.copyOf(buckets.values()));
+  }
+
+  private static Bucket mergeBuckets(List<Aggregation> children, Bucket left, Bucket right) {
+    return new Bucket(
+        left.key(),
+        left.docCount() + right.docCount(),
+        left.resolvedError() + right.resolvedError(),
+        mergeParts(children, left.children(), right.children()));
+  }
+
   private static TermBuckets convertKeysToDouble(TermBuckets terms, ValueFormat format) {
     List<Bucket> buckets = new ArrayList<>();
     for (Bucket bucket : terms.buckets()) {
@@ -139,7 +187,7 @@ public final class AggregationReducer {
     return new TermBuckets(format, buckets, terms.otherDocCount(), terms.countError());
   }
 
-  private static ValueFormat chooseFormat(ValueFormat left, ValueFormat right) {
+  static ValueFormat chooseFormat(ValueFormat left, ValueFormat right) {
     return left.kind() == ValueFormat.Kind.UNMAPPED ? right : left;
   }
 
@@ -158,12 +206,7 @@ public final class AggregationReducer {
       if (comparison != 0) {
         merged.add(comparison < 0 ? leftBucket : rightBucket);
       } else {
-        merged.add(
-            new Bucket(
-                leftBucket.key(),
-                leftBucket.docCount() + rightBucket.docCount(),
-                leftBucket.resolvedError() + rightBucket.resolvedError(),
-                mergeParts(children, leftBucket.children(), rightBucket.children())));
+        merged.add(mergeBuckets(children, leftBucket, rightBucket));
       }
     }
     merged.addAll(left.subList(leftIndex, left.size()));

@@ -1,6 +1,7 @@
 package wulan.api.aggregation;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
 
 /** The immutable result of one aggregation over some shards; see {@link AggregationReducer}. */
@@ -38,8 +39,55 @@ public sealed interface AggregationResult {
   /** One bucket for each filter in request order, or the one bucket of a single-bucket type. */
   record FixedBuckets(List<Bucket> buckets) implements AggregationResult {}
 
-  record Stats(ValueFormat format, long count, double sum, double min, double max)
+  /**
+   * The buckets in the order of their {@code keys}, which have one value for each of {@code
+   * formats}.
+   */
+  record CompositeBuckets(
+      List<ValueFormat> formats, List<List<@Nullable Object>> keys, List<Bucket> buckets)
+      implements AggregationResult {}
+
+  /** Weighted means of neighboring values, ascending; see {@link Quantiles}. */
+  record Centroids(ValueFormat format, double[] means, long[] weights)
+      implements AggregationResult {}
+
+  /**
+   * The coordinates of geo points. Longitudes are split at 0, so that bounds can cross the date
+   * line.
+   */
+  record GeoStats(Stats latitudes, Stats westLongitudes, Stats eastLongitudes)
+      implements AggregationResult {}
+
+  /**
+   * The value of a pipeline, or NaN. {@code bucketIndices} are the sibling's buckets that have a
+   * minimum or maximum.
+   */
+  record PipelineValue(double value, List<Integer> bucketIndices) implements AggregationResult {}
+
+  /** The result of a pipeline on a node, and wherever the response omits it. */
+  record Omitted() implements AggregationResult {}
+
+  record Stats(
+      ValueFormat format, long count, double sum, double min, double max, double sumOfSquares)
       implements AggregationResult {
+    public static Stats createEmpty(ValueFormat format) {
+      return new Stats(format, 0, 0, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0);
+    }
+
+    public Stats addValue(double value) {
+      return addStats(new Stats(format, 1, value, value, value, value * value));
+    }
+
+    public Stats addStats(Stats other) {
+      return new Stats(
+          AggregationReducer.chooseFormat(format, other.format),
+          count + other.count,
+          sum + other.sum,
+          Math.min(min, other.min),
+          Math.max(max, other.max),
+          sumOfSquares + other.sumOfSquares);
+    }
+
     /** Returns the metric {@code name}, such as {@code avg}; NaN or infinite if it has no value. */
     public double getMetric(String name) {
       return switch (name) {
@@ -48,8 +96,17 @@ public sealed interface AggregationResult {
         case "min" -> min;
         case "max" -> max;
         case "avg" -> sum / (double) count;
+        case "sum_of_squares" -> sumOfSquares;
+        case "variance", "variance_population" -> computeVariance(count);
+        case "variance_sampling" -> computeVariance(count - 1);
+        case "std_deviation", "std_deviation_population" -> Math.sqrt(computeVariance(count));
+        case "std_deviation_sampling" -> Math.sqrt(computeVariance(count - 1));
         default -> throw new IllegalArgumentException("unknown metric " + name);
       };
+    }
+
+    private double computeVariance(long divisor) {
+      return Math.max(0, sumOfSquares - sum * sum / (double) count) / (double) divisor;
     }
   }
 

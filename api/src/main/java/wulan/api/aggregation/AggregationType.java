@@ -10,7 +10,15 @@ import wulan.api.search.HitsRequest;
 public sealed interface AggregationType {
   /** Returns whether the aggregation can have sub-aggregations. */
   default boolean hasBuckets() {
-    return !(this instanceof Metric || this instanceof Cardinality || this instanceof TopHits);
+    return !(this instanceof Metric
+        || this instanceof Cardinality
+        || this instanceof TopHits
+        || this instanceof ExtendedStats
+        || this instanceof Percentiles
+        || this instanceof GeoBounds
+        || this instanceof GeoCentroid
+        || this instanceof Pipeline
+        || this instanceof BucketSort);
   }
 
   /**
@@ -97,4 +105,86 @@ public sealed interface AggregationType {
   record Cardinality(ValueSource source, int precisionThreshold) implements AggregationType {}
 
   record TopHits(HitsRequest request) implements AggregationType {}
+
+  /** {@code sigma} is the width of the bounds, in standard deviations. */
+  record ExtendedStats(ValueSource source, double sigma) implements AggregationType {}
+
+  /**
+   * {@code percentiles} of the percents {@code keys}, or with {@code ranks}, {@code
+   * percentile_ranks} of those values.
+   */
+  record Percentiles(
+      ValueSource source, boolean ranks, List<Double> keys, int compression, boolean keyed)
+      implements AggregationType {}
+
+  record GeoBounds(ValueSource source, boolean wrapsLongitude) implements AggregationType {}
+
+  record GeoCentroid(ValueSource source) implements AggregationType {}
+
+  /**
+   * The first {@code size} combinations of the sources' values after the combination {@code after}.
+   */
+  record Composite(List<CompositeSource> sources, int size, @Nullable List<@Nullable Object> after)
+      implements AggregationType {
+    public int compareKeys(List<@Nullable Object> left, List<@Nullable Object> right) {
+      int order = 0;
+      for (int i = 0; order == 0 && i < sources.size(); i++) {
+        order = sources.get(i).compareValues(left.get(i), right.get(i));
+      }
+      return order;
+    }
+  }
+
+  /**
+   * One part of a composite key.
+   *
+   * @param rounding null for {@code terms}
+   * @param missingBucket whether a document without a value has the value null, instead of no
+   *     bucket
+   */
+  record CompositeSource(
+      String name,
+      ValueSource source,
+      @Nullable Rounding rounding,
+      boolean descending,
+      boolean missingBucket,
+      boolean missingFirst) {
+    private int compareValues(@Nullable Object left, @Nullable Object right) {
+      if (left == null || right == null) {
+        return (missingFirst ? -1 : 1) * Boolean.compare(left == null, right == null);
+      }
+      return descending
+          ? BucketComparators.compareKeys(right, left)
+          : BucketComparators.compareKeys(left, right);
+    }
+  }
+
+  /**
+   * A value that the coordinator computes from finished buckets.
+   *
+   * @param siblingName the aggregation that has the buckets; null for those of the parent
+   * @param path leads from each bucket to its value
+   * @param insertsZeros whether a bucket without a value counts as 0, instead of being skipped
+   */
+  record Pipeline(
+      PipelineKind kind,
+      @Nullable String siblingName,
+      String path,
+      boolean insertsZeros,
+      @Nullable String format)
+      implements AggregationType {}
+
+  enum PipelineKind {
+    DERIVATIVE,
+    CUMULATIVE_SUM,
+    MIN_BUCKET,
+    MAX_BUCKET,
+    SUM_BUCKET,
+    AVG_BUCKET,
+    STATS_BUCKET
+  }
+
+  /** Reorders and truncates the finished buckets of the parent. */
+  record BucketSort(List<BucketOrder> order, int from, int size, boolean insertsZeros)
+      implements AggregationType {}
 }

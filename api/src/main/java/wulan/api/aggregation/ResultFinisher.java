@@ -18,7 +18,17 @@ final class ResultFinisher {
       List<Aggregation> aggregations, List<AggregationResult> results) {
     List<AggregationResult> finished = new ArrayList<>(aggregations.size());
     for (int i = 0; i < aggregations.size(); i++) {
-      finished.add(finishResult(aggregations.get(i), results.get(i)));
+      if (aggregations.get(i).type() instanceof AggregationType.Pipeline pipeline
+          && pipeline.siblingName() != null) {
+        int siblingIndex = BucketPaths.findIndex(aggregations, pipeline.siblingName());
+        finished.add(
+            Pipelines.summarizeBuckets(
+                pipeline,
+                aggregations.get(siblingIndex).children(),
+                finished.get(siblingIndex).buckets()));
+      } else {
+        finished.add(finishResult(aggregations.get(i), results.get(i)));
+      }
     }
     return finished;
   }
@@ -39,6 +49,9 @@ final class ResultFinisher {
       case RangeBuckets(var format, var buckets, var from, var to) ->
           new RangeBuckets(format, finishBuckets(aggregation, buckets), from, to);
       case FixedBuckets(var buckets) -> new FixedBuckets(finishBuckets(aggregation, buckets));
+      case AggregationResult.CompositeBuckets(var formats, var keys, var buckets) ->
+          new AggregationResult.CompositeBuckets(
+              formats, keys, finishBuckets(aggregation, buckets));
       case TopHits(var hits) -> {
         HitsRequest request = ((AggregationType.TopHits) aggregation.type()).request();
         yield new TopHits(hits.sliceHits(request.from(), request.size()));
@@ -124,6 +137,6 @@ final class ResultFinisher {
       List<AggregationResult> children = finishAll(aggregation.children(), bucket.children());
       finished.add(new Bucket(bucket.key(), bucket.docCount(), bucket.resolvedError(), children));
     }
-    return finished;
+    return Pipelines.applyToParent(aggregation.children(), finished);
   }
 }

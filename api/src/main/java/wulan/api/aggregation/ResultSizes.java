@@ -1,6 +1,7 @@
 package wulan.api.aggregation;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
 
 /** Estimates the heap that aggregation results take. */
@@ -18,15 +19,25 @@ public final class ResultSizes {
                 case AggregationResult.TopHits(Hits hits) -> hits.estimateContentBytes();
                 case AggregationResult.DistinctValues(long[] hashes, byte[] registers) ->
                     (long) hashes.length * Long.BYTES + registers.length;
+                case AggregationResult.Centroids centroids ->
+                    2L * Long.BYTES * centroids.means().length;
+                case AggregationResult.CompositeBuckets composite ->
+                    composite.keys().stream()
+                        .flatMap(List::stream)
+                        .mapToLong(ResultSizes::estimateKeyBytes)
+                        .sum();
                 default -> 0;
               };
       for (Bucket bucket : result.buckets()) {
         byteCount +=
-            BYTES_PER_OBJECT
-                + (bucket.key() instanceof String key ? key.length() : 0)
+            estimateKeyBytes(bucket.key())
                 + (bucket.children().isEmpty() ? 0 : estimateBytes(bucket.children()));
       }
     }
     return byteCount;
+  }
+
+  private static long estimateKeyBytes(@Nullable Object key) {
+    return BYTES_PER_OBJECT + (key instanceof String text ? text.length() : 0);
   }
 }

@@ -4,9 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import wulan.api.aggregation.AggregationResult.FixedBuckets;
-import wulan.api.aggregation.AggregationResult.HistogramBuckets;
-import wulan.api.aggregation.AggregationResult.RangeBuckets;
 import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationType.Terms;
 import wulan.runtime.Limit;
@@ -128,12 +125,8 @@ public final class TermsRefinement {
 
   private static List<Bucket> listSelectedBuckets(
       Aggregation aggregation, AggregationResult result) {
-    return switch (result) {
-      case TermBuckets terms -> ResultFinisher.selectTopBuckets(aggregation, terms);
-      case HistogramBuckets histogram -> histogram.buckets();
-      case RangeBuckets ranges -> ranges.buckets();
-      case FixedBuckets fixed -> fixed.buckets();
-      default -> List.of();
-    };
+    return result instanceof TermBuckets terms
+        ? ResultFinisher.selectTopBuckets(aggregation, terms)
+        : result.buckets();
   }
 }

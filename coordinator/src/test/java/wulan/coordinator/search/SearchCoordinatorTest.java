@@ -124,7 +124,7 @@ class SearchCoordinatorTest {
     cluster.shardsFailingInRefinement.add(3);
     AggregationType terms =
         new AggregationType.Terms(
-            new ValueSource("category", null, null, null),
+            new ValueSource("category", null, null, null, null, null),
             1,
             1,
             List.of(BucketOrder.COUNT_DESCENDING),

@@ -3,6 +3,7 @@ package wulan.engine.aggregation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
@@ -127,9 +128,41 @@ final class CollectorGroup {
           new ReverseNestedCollector(context, nestedPath, path, children);
       case AggregationType.TopHits(var request) ->
           new TopHitsCollector(context, request, nestedPath);
-      case AggregationType.Metric metric -> new StatsCollector(context, metric);
+      case AggregationType.Metric metric ->
+          new StatsCollector(
+              context, metric.source(), metric.kind().name().toLowerCase(Locale.ROOT));
+      case AggregationType.ExtendedStats(var source, _) ->
+          new StatsCollector(context, source, "extended_stats");
+      case AggregationType.Percentiles percentiles ->
+          new PercentilesCollector(context, percentiles);
+      case AggregationType.GeoBounds(var source, _) ->
+          new GeoStatsCollector(context, source, "geo_bounds");
+      case AggregationType.GeoCentroid(var source) ->
+          new GeoStatsCollector(context, source, "geo_centroid");
+      case AggregationType.Composite composite ->
+          new CompositeCollector(context, composite, children);
+      case AggregationType.Pipeline _, AggregationType.BucketSort _ -> new PipelineCollector();
       case AggregationType.Cardinality cardinality ->
           new CardinalityCollector(context, cardinality);
     };
+  }
+
+  /** Reads nothing: the coordinator computes pipelines. */
+  private record PipelineCollector() implements BucketCollector {
+    @Override
+    public void beginSegment(Segment segment) {}
+
+    @Override
+    public void collectBatch(DocumentBatch batch) {}
+
+    @Override
+    public boolean collectSet(SearchSegment segment, long[] docs, int matchCount) {
+      return true;
+    }
+
+    @Override
+    public AggregationResult buildResult(int parent) {
+      return new AggregationResult.Omitted();
+    }
   }
 }

@@ -2,13 +2,12 @@ package wulan.engine.aggregation;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Locale;
 import wulan.api.aggregation.AggregationResult;
-import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.ValueSource;
 
 /**
- * Computes {@code min}, {@code max}, {@code sum}, {@code avg}, {@code stats} and {@code
- * value_count}.
+ * Computes {@code min}, {@code max}, {@code sum}, {@code avg}, {@code stats}, {@code
+ * extended_stats} and {@code value_count}.
  */
 final class StatsCollector implements BucketCollector {
   // The offsets of one bucket's numbers in the state array.
@@ -17,21 +16,23 @@ final class StatsCollector implements BucketCollector {
   private static final int ROUNDING_ERROR = 2;
   private static final int MIN = 3;
   private static final int MAX = 4;
-  private static final int STRIDE = 5;
+  private static final int SUM_OF_SQUARES = 5;
+  private static final int STRIDE = 6;
 
   private final AggregationContext context;
   private final ValueReader reader;
   private double[] state = {};
 
-  StatsCollector(AggregationContext context, AggregationType.Metric type) {
+  StatsCollector(AggregationContext context, ValueSource source, String typeName) {
     this.context = context;
-    boolean onlyCounts = type.kind() == AggregationType.MetricKind.VALUE_COUNT;
     reader =
         new ValueReader(
             context,
-            type.source(),
-            type.kind().name().toLowerCase(Locale.ROOT),
-            onlyCounts ? ValueReader.Usage.PRESENCE : ValueReader.Usage.NUMBERS);
+            source,
+            typeName,
+            typeName.equals("value_count")
+                ? ValueReader.Usage.PRESENCE
+                : ValueReader.Usage.NUMBERS);
   }
 
   @Override
@@ -62,14 +63,14 @@ final class StatsCollector implements BucketCollector {
       double addedPart = newSum - sum;
       state[base + ROUNDING_ERROR] += (sum - (newSum - addedPart)) + (value - addedPart);
       state[base + SUM] = newSum;
+      state[base + SUM_OF_SQUARES] += value * value;
     }
   }
 
   @Override
   public AggregationResult buildResult(int parent) {
     if ((parent + 1L) * STRIDE > state.length || state[parent * STRIDE + COUNT] == 0) {
-      return new AggregationResult.Stats(
-          reader.format, 0, 0, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
+      return AggregationResult.Stats.createEmpty(reader.format);
     }
     int base = parent * STRIDE;
     double sum = state[base + SUM];
@@ -78,6 +79,7 @@ final class StatsCollector implements BucketCollector {
         (long) state[base + COUNT],
         Double.isFinite(sum) ? sum + state[base + ROUNDING_ERROR] : sum,
         state[base + MIN],
-        state[base + MAX]);
+        state[base + MAX],
+        state[base + SUM_OF_SQUARES]);
   }
 }

@@ -2,6 +2,7 @@ package wulan.engine.aggregation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.GeoFunction;
 import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueFormat.Kind;
 import wulan.api.aggregation.ValueSource;
@@ -31,6 +33,7 @@ import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DateMath;
 import wulan.state.mapping.FieldType;
+import wulan.state.mapping.GeoPoint;
 
 /**
  * Reads the values of one field for batches of documents, as longs that mean the same in every
@@ -45,6 +48,8 @@ final class ValueReader {
     /** Only the number of values matters. */
     PRESENCE,
     NUMBERS,
+    /** Encoded geo points. */
+    POINTS,
     /** Numbers, formatted as dates whatever the type of the field. */
     DATES
   }
@@ -62,6 +67,7 @@ final class ValueReader {
   private final @Nullable SchemaField field;
   private final boolean hasMissingValue;
   private final boolean readsIds;
+  private final @Nullable GeoFunction geoFunction;
   private final long missingValue;
 
   /** Whether integers become doubles, because {@code missing} has a fraction. */
@@ -91,7 +97,11 @@ final class ValueReader {
   ValueReader(AggregationContext context, ValueSource source, String aggregationType, Usage usage) {
     this.context = context;
     this.usage = usage;
-    field = ValueSources.findField(context, source.field(), aggregationType, usage);
+    geoFunction = source.geoFunction();
+    boolean readsPoints = geoFunction != null || usage == Usage.POINTS;
+    field =
+        ValueSources.findField(
+            context, source.field(), aggregationType, readsPoints ? Usage.POINTS : usage);
     numericKey = new NumericColumn.Key(field == null ? "" : field.getPath());
     keywordKey = new KeywordColumn.Key(field == null ? "" : field.getPath());
     // Every document has one string in _index and in _id, as it has in an unmapped field with
@@ -102,7 +112,7 @@ final class ValueReader {
         isId || source.field().equals("_index")
             ? context.compiler.getIndexName()
             : source.missing();
-    Kind kind = ValueSources.resolveKind(field, missing, usage);
+    Kind kind = ValueSources.resolveKind(field, source, missing, usage);
     convertsToDouble =
         kind == Kind.LONG
             && missing != null
@@ -124,7 +134,14 @@ final class ValueReader {
             kind == Kind.UNMAPPED ? null : pattern,
             source.timeZone());
     hasMissingValue = missing != null;
-    missingValue = missing == null ? 0 : parseValue(missing);
+    missingValue =
+        missing == null
+            ? 0
+            : readsPoints
+                ? convertNumber(
+                    GeoValues.encodePoint(
+                        GeoPoint.parsePoint(TextNode.valueOf(missing.toString()))))
+                : parseValue(missing);
   }
 
   boolean hasStringKeys() {
@@ -133,11 +150,9 @@ final class ValueReader {
         || format.kind() == Kind.UNMAPPED;
   }
 
-  /**
-   * Returns the field if it is mapped and there is no {@code missing} value, and null otherwise.
-   */
+  /** Returns the field if it is mapped and its values are used as they are, and null otherwise. */
   @Nullable SchemaField findPlainField() {
-    return hasMissingValue ? null : field;
+    return hasMissingValue || geoFunction != null ? null : field;
   }
 
   void beginSegment(Segment segment) {
@@ -268,6 +283,9 @@ final class ValueReader {
                 : readsTerms ? lookUpTerm(terms.nextOrd()) : convertNumber(numbers.nextValue());
         entries[length++] = entry;
       }
+      if (geoFunction != null) {
+        Arrays.sort(values, start, length);
+      }
       if (count == 0 && hasMissingValue) {
         values[length] = missingValue;
         entries[length++] = entry;
@@ -296,7 +314,7 @@ final class ValueReader {
   }
 
   double toDouble(long value) {
-    if (field == null || convertsToDouble) {
+    if (field == null || convertsToDouble || geoFunction != null) {
       return format.kind() == Kind.DOUBLE
           ? NumericUtils.sortableLongToDouble(value)
           : (double) value;
@@ -317,10 +335,9 @@ final class ValueReader {
     String text = value.toString();
     return switch (format.kind()) {
       case STRING, UNMAPPED -> convertTerm(new BytesRef(text));
-      case IP -> convertTerm(requireNonNull(field).toTerm(text));
+      case IP -> convertTerm(SchemaField.encodeAddress(text));
       case DATE -> (long) parseNumber(value, 0);
-      case BOOLEAN ->
-          text.equals("1") ? 1 : text.equals("0") ? 0 : requireNonNull(field).toSortableLong(text);
+      case BOOLEAN -> text.equals("1") ? 1 : text.equals("0") ? 0 : SchemaField.parseBoolean(text);
       case LONG ->
           value instanceof Long number
               ? number
@@ -352,6 +369,9 @@ final class ValueReader {
   }
 
   private long convertNumber(long value) {
+    if (geoFunction != null) {
+      return GeoValues.applyFunction(geoFunction, value);
+    }
     return convertsToDouble ? NumericUtils.doubleToSortableLong((double) value) : value;
   }
 

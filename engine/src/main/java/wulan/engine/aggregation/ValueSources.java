@@ -2,7 +2,9 @@ package wulan.engine.aggregation;
 
 import java.text.DecimalFormat;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.GeoFunction;
 import wulan.api.aggregation.ValueFormat.Kind;
+import wulan.api.aggregation.ValueSource;
 import wulan.engine.aggregation.ValueReader.Usage;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
@@ -12,9 +14,17 @@ import wulan.state.mapping.FieldType;
 final class ValueSources {
   private ValueSources() {}
 
-  static Kind resolveKind(@Nullable SchemaField field, @Nullable Object missing, Usage usage) {
+  static Kind resolveKind(
+      @Nullable SchemaField field, ValueSource source, @Nullable Object missing, Usage usage) {
     if (usage == Usage.DATES) {
       return Kind.DATE;
+    } else if (source.geoFunction() != null || usage == Usage.POINTS) {
+      return source.geoFunction() instanceof GeoFunction.Distance ? Kind.DOUBLE : Kind.LONG;
+    } else if (field == null
+        && missing != null
+        && source.unmappedKind() != null
+        && (usage != Usage.NUMBERS || source.unmappedKind() == Kind.DATE)) {
+      return source.unmappedKind();
     } else if (field == null) {
       return missing == null ? Kind.UNMAPPED : usage == Usage.NUMBERS ? Kind.DOUBLE : Kind.STRING;
     }
@@ -53,6 +63,7 @@ final class ValueSources {
     boolean isSupported =
         switch (usage) {
           case NUMBERS, DATES -> isNumber;
+          case POINTS -> type == FieldType.GEO_POINT;
           case KEYS -> type != FieldType.GEO_POINT && type != FieldType.BINARY;
           case HASHES, PRESENCE -> type != FieldType.BINARY;
         };

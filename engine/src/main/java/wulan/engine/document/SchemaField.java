@@ -214,7 +214,7 @@ public final class SchemaField {
   public BytesRef toTerm(String text) {
     return switch (getType()) {
       case BOOLEAN -> new BytesRef(toSortableLong(text) == 1 ? "T" : "F");
-      case IP -> new BytesRef(InetAddressPoint.encode(parseAddress(text)));
+      case IP -> encodeAddress(text);
       default ->
           normalized ? indexAnalyzer.analyzer().normalize(getPath(), text) : new BytesRef(text);
     };
@@ -227,14 +227,7 @@ public final class SchemaField {
   public long toSortableLong(String text) {
     return switch (getType()) {
       case DATE -> dateFormat.parseMillis(text);
-      case BOOLEAN ->
-          switch (text) {
-            case "true" -> 1;
-            case "false" -> 0;
-            default ->
-                throw WulanException.createIllegalArgument(
-                    "Failed to parse value [" + text + "] as only [true] or [false] are allowed.");
-          };
+      case BOOLEAN -> parseBoolean(text);
       default -> Numbers.parseSortableLong(getType(), text, true);
     };
   }
@@ -263,6 +256,21 @@ public final class SchemaField {
     return getType() == FieldType.IP
         ? formatAddress(InetAddressPoint.decode(BytesRef.deepCopyOf(term).bytes))
         : term.utf8ToString();
+  }
+
+  public static BytesRef encodeAddress(String text) {
+    return new BytesRef(InetAddressPoint.encode(parseAddress(text)));
+  }
+
+  /** Returns the sortable long of {@code true} or {@code false}. */
+  public static long parseBoolean(String text) {
+    return switch (text) {
+      case "true" -> 1;
+      case "false" -> 0;
+      default ->
+          throw WulanException.createIllegalArgument(
+              "Failed to parse value [" + text + "] as only [true] or [false] are allowed.");
+    };
   }
 
   private static InetAddress parseAddress(String text) {

@@ -13,22 +13,32 @@ import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.AggregationType.MetricKind;
 import wulan.api.aggregation.BucketComparators;
 import wulan.api.aggregation.BucketOrder;
+import wulan.api.aggregation.GeoFunction;
+import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueSource;
+import wulan.api.query.Distances;
 import wulan.api.query.Query;
+import wulan.api.search.SortKey;
 import wulan.rest.query.JsonOptions;
 import wulan.rest.query.QueryParser;
 import wulan.rest.search.HitsParser;
 import wulan.runtime.WulanException;
+import wulan.state.mapping.GeoPoint;
 
 /** Parses the {@code aggs} section of a search. Malformed input is a 400. */
 public final class AggregationParser {
   private static final String ERROR_TYPE = "x_content_parse_exception";
   private static final int MAX_PRECISION_THRESHOLD = 40_000;
+  private static final int MAX_PERCENTILE_COUNT = 128;
 
   private AggregationParser() {}
 
   /** Parses an object that maps names to aggregations. */
   public static List<Aggregation> parseAggregations(JsonNode json) {
+    return PipelineParser.orderByDependency(parseSiblings(json), null);
+  }
+
+  private static List<Aggregation> parseSiblings(JsonNode json) {
     if (!json.isObject()) {
       throw WulanException.createParsingError(
           "[aggs] must be an object, but was [" + json.getNodeType() + "]");
@@ -62,7 +72,7 @@ public final class AggregationParser {
         throw WulanException.createParsingError(
             "Found a second definition [" + key + "] in [" + name + "]");
       } else if (isChildren) {
-        children = parseAggregations(entry.getValue());
+        children = parseSiblings(entry.getValue());
       } else {
         typeName = key;
       }
@@ -86,7 +96,7 @@ public final class AggregationParser {
       throw WulanException.createIllegalArgument(
           "Aggregator [" + name + "] of type [" + typeName + "] cannot accept sub-aggregations");
     }
-    return new Aggregation(name, type, children, meta);
+    return new Aggregation(name, type, PipelineParser.orderByDependency(children, type), meta);
   }
 
   private static AggregationType parseType(
@@ -98,10 +108,48 @@ public final class AggregationParser {
     AggregationType type =
         switch (typeName) {
           case "terms" -> TermsParser.parseTerms(options, children);
-          case "range" -> parseRange(options, false);
-          case "date_range" -> parseRange(options, true);
-          case "histogram" -> HistogramParser.parseHistogram(options, children);
-          case "date_histogram" -> HistogramParser.parseDateHistogram(options, children);
+          case "range" -> parseRange(options, parseValueSource(options), false);
+          case "date_range" -> parseRange(options, parseValueSource(options), true);
+          case "geo_distance" ->
+              parseRange(
+                  options,
+                  parseValueSource(options).withGeoFunction(parseDistance(options)),
+                  false);
+          case "geohash_grid" ->
+              TermsParser.parseGrid(
+                  options,
+                  new GeoFunction.GeohashGrid(options.getInt("precision", 5, 1, 12)),
+                  children);
+          case "geotile_grid" ->
+              TermsParser.parseGrid(
+                  options,
+                  new GeoFunction.TileGrid(options.getInt("precision", 7, 0, 29)),
+                  children);
+          case "geo_bounds" ->
+              new AggregationType.GeoBounds(
+                  parseValueSource(options), options.getBoolean("wrap_longitude", true));
+          case "geo_centroid" -> new AggregationType.GeoCentroid(parseValueSource(options));
+          case "composite" -> CompositeParser.parseComposite(options);
+          case "extended_stats" ->
+              new AggregationType.ExtendedStats(
+                  parseValueSource(options), options.getFloat("sigma", 2, Float.MAX_VALUE));
+          case "percentiles", "percentile_ranks" ->
+              parsePercentiles(options, typeName.equals("percentile_ranks"));
+          case "derivative",
+              "cumulative_sum",
+              "min_bucket",
+              "max_bucket",
+              "sum_bucket",
+              "avg_bucket",
+              "stats_bucket" ->
+              PipelineParser.parsePipeline(typeName, options);
+          case "bucket_sort" -> PipelineParser.parseBucketSort(options);
+          case "histogram" ->
+              HistogramParser.parseHistogram(
+                  options, HistogramParser.parseNumericRounding(options), children);
+          case "date_histogram" ->
+              HistogramParser.parseHistogram(
+                  options, HistogramParser.parseDateRounding(options), children);
           case "filters" -> parseFilters(options);
           case "global" -> new AggregationType.Global();
           case "missing" -> new AggregationType.Missing(parseValueSource(options));
@@ -136,7 +184,19 @@ public final class AggregationParser {
         field,
         options.findScalar("missing"),
         options.findString("format"),
-        options.findString("time_zone"));
+        options.findString("time_zone"),
+        switch (options.findString("value_type")) {
+          case null -> null;
+          case "string" -> ValueFormat.Kind.STRING;
+          case "long", "integer", "short", "byte" -> ValueFormat.Kind.LONG;
+          case "double", "float", "number", "numeric" -> ValueFormat.Kind.DOUBLE;
+          default ->
+              ValueFormat.Kind.valueOf(
+                  options
+                      .getChoice("value_type", "date", "ip", "boolean", "string", "long", "double")
+                      .toUpperCase(Locale.ROOT));
+        },
+        null);
   }
 
   /** Parses {@code order}, and appends the key order that breaks ties. */
@@ -153,7 +213,9 @@ public final class AggregationParser {
         throw options.createFailure("[order] must name a key");
       }
       boolean ascending = directions.getChoice(path, "asc", "desc").equals("asc");
-      order.add(new BucketOrder(path.equals("_term") ? BucketOrder.KEY : path, ascending));
+      order.add(
+          new BucketOrder(
+              path.equals("_term") || path.equals("_time") ? BucketOrder.KEY : path, ascending));
     }
     if (order.isEmpty()) {
       order.add(defaultOrder);
@@ -165,14 +227,50 @@ public final class AggregationParser {
     return order;
   }
 
-  private static AggregationType parseRange(JsonOptions options, boolean isDateRange) {
+  private static AggregationType parseRange(
+      JsonOptions options, ValueSource source, boolean isDateRange) {
     List<AggregationType.Interval> intervals =
         JsonOptions.toList(options.findNode("ranges"), AggregationParser::parseInterval);
     if (intervals.isEmpty()) {
       throw WulanException.createIllegalArgument("No [ranges] specified for the range aggregation");
     }
     return new AggregationType.Range(
-        parseValueSource(options), intervals, options.getBoolean("keyed", false), isDateRange);
+        source, intervals, options.getBoolean("keyed", false), isDateRange);
+  }
+
+  private static GeoFunction parseDistance(JsonOptions options) {
+    options.getChoice("distance_type", "arc");
+    GeoPoint origin = GeoPoint.parsePoint(options.getNode("origin"));
+    if (!origin.isInRange()) {
+      throw options.createFailure("[origin] is out of range: " + options.getNode("origin"));
+    }
+    return new GeoFunction.Distance(
+        new SortKey.Point(origin.lat(), origin.lon()),
+        Distances.getMetersPerUnit(options.getString("unit", "m")));
+  }
+
+  private static AggregationType parsePercentiles(JsonOptions options, boolean ranks) {
+    String keysName = ranks ? "values" : "percents";
+    List<Double> keys =
+        !ranks && options.findNode(keysName) == null
+            ? List.of(1.0, 5.0, 25.0, 50.0, 75.0, 95.0, 99.0)
+            : options.getDoubles(keysName).stream().sorted().distinct().toList();
+    if (keys.isEmpty() || keys.size() > MAX_PERCENTILE_COUNT) {
+      throw options.createFailure(
+          "["
+              + keysName
+              + "] must have from 1 to "
+              + MAX_PERCENTILE_COUNT
+              + " numbers, but had "
+              + keys.size());
+    } else if (!ranks && (keys.getFirst() < 0 || keys.getLast() > 100)) {
+      throw options.createFailure("[percents] must be from 0 to 100, but were " + keys);
+    }
+    JsonOptions digest = options.getObject("tdigest");
+    int compression = Math.max(10, digest.getInt("compression", 100, 0, 10_000));
+    digest.checkFullyRead();
+    return new AggregationType.Percentiles(
+        parseValueSource(options), ranks, keys, compression, options.getBoolean("keyed", true));
   }
 
   private static AggregationType.Interval parseInterval(JsonNode json) {

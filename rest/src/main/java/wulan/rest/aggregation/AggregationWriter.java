@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
@@ -16,24 +15,25 @@ import wulan.api.aggregation.AggregationResult.RangeBuckets;
 import wulan.api.aggregation.AggregationResult.Stats;
 import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationType;
-import wulan.api.aggregation.AggregationType.MetricKind;
 import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.DistinctCounter;
+import wulan.api.aggregation.GeoFunction;
 import wulan.api.aggregation.Rounding;
 import wulan.api.aggregation.TermsRefinement;
-import wulan.api.aggregation.ValueFormat;
 import wulan.rest.search.HitsWriter;
 import wulan.runtime.Json;
 
 /** Writes finished aggregation results in OpenSearch's JSON format. */
 public final class AggregationWriter {
   private final JsonGenerator generator;
+  private final MetricWriter metrics;
   private final boolean typedKeys;
   private final boolean totalAsInteger;
 
   private AggregationWriter(JsonGenerator generator, boolean typedKeys, boolean totalAsInteger) {
     this.totalAsInteger = totalAsInteger;
     this.generator = generator;
+    this.metrics = new MetricWriter(generator);
     this.typedKeys = typedKeys;
   }
 
@@ -57,9 +57,12 @@ public final class AggregationWriter {
     for (int i = 0; i < aggregations.size(); i++) {
       Aggregation aggregation = aggregations.get(i);
       AggregationResult result = results.get(i);
+      if (result instanceof AggregationResult.Omitted) {
+        continue;
+      }
       generator.writeObjectFieldStart(
           typedKeys
-              ? getTypeName(aggregation.type(), result) + "#" + aggregation.name()
+              ? BucketLabels.getTypeName(aggregation.type(), result) + "#" + aggregation.name()
               : aggregation.name());
       if (aggregation.meta() != null) {
         generator.writeFieldName("meta");
@@ -70,7 +73,15 @@ public final class AggregationWriter {
         case HistogramBuckets histogram -> writeHistogram(aggregation, histogram);
         case RangeBuckets ranges -> writeRanges(aggregation, ranges);
         case FixedBuckets(var buckets) -> writeFixedBuckets(aggregation, buckets);
-        case Stats stats -> writeStats(((AggregationType.Metric) aggregation.type()).kind(), stats);
+        case AggregationResult.CompositeBuckets composite -> writeComposite(aggregation, composite);
+        case Stats stats -> metrics.writeStats(aggregation.type(), stats);
+        case AggregationResult.Centroids centroids ->
+            metrics.writePercentiles((AggregationType.Percentiles) aggregation.type(), centroids);
+        case AggregationResult.GeoStats stats -> metrics.writeGeoStats(aggregation.type(), stats);
+        case AggregationResult.PipelineValue value ->
+            metrics.writePipeline(
+                (AggregationType.Pipeline) aggregation.type(), value, aggregations, results);
+        case AggregationResult.Omitted _ -> {}
         case AggregationResult.TopHits(var hits) ->
             HitsWriter.writeHits(
                 generator,
@@ -84,40 +95,21 @@ public final class AggregationWriter {
     }
   }
 
-  private static String getTypeName(AggregationType type, AggregationResult result) {
-    return switch (type) {
-      case AggregationType.Terms _ ->
-          switch (((TermBuckets) result).format().kind()) {
-            case LONG, DATE, BOOLEAN -> "lterms";
-            case DOUBLE -> "dterms";
-            case STRING, IP, UNMAPPED -> "sterms";
-          };
-      case AggregationType.Range range -> range.isDateRange() ? "date_range" : "range";
-      case AggregationType.Histogram histogram ->
-          histogram.rounding() instanceof Rounding.Date ? "date_histogram" : "histogram";
-      case AggregationType.Filter _ -> "filter";
-      case AggregationType.Filters _ -> "filters";
-      case AggregationType.Global _ -> "global";
-      case AggregationType.Missing _ -> "missing";
-      case AggregationType.Nested _ -> "nested";
-      case AggregationType.ReverseNested _ -> "reverse_nested";
-      case AggregationType.Metric metric -> metric.kind().name().toLowerCase(Locale.ROOT);
-      case AggregationType.Cardinality _ -> "cardinality";
-      case AggregationType.TopHits _ -> "top_hits";
-    };
-  }
-
   private void writeTerms(Aggregation aggregation, TermBuckets terms) throws IOException {
     AggregationType.Terms type = (AggregationType.Terms) aggregation.type();
     boolean isUnbounded = terms.countError() > 0 && !TermsRefinement.isOrderedByCount(type);
     ValuePrinter printer = new ValuePrinter(terms.format());
-    generator.writeNumberField(
-        "doc_count_error_upper_bound", isUnbounded ? -1 : terms.countError());
-    generator.writeNumberField("sum_other_doc_count", terms.otherDocCount());
+    if (type.source().geoFunction() == null) {
+      generator.writeNumberField(
+          "doc_count_error_upper_bound", isUnbounded ? -1 : terms.countError());
+      generator.writeNumberField("sum_other_doc_count", terms.otherDocCount());
+    }
     startBuckets(false);
     for (Bucket bucket : terms.buckets()) {
       startBucket(null);
       switch (bucket.key()) {
+        case Long cell when type.source().geoFunction() instanceof GeoFunction.Grid grid ->
+            generator.writeStringField("key", grid.formatCell(cell));
         case Long key -> generator.writeNumberField("key", key);
         case Double key -> generator.writeNumberField("key", key);
         default -> generator.writeStringField("key", printer.printString((String) bucket.key()));
@@ -169,22 +161,16 @@ public final class AggregationWriter {
     for (int index : indices) {
       double from = ranges.from()[index];
       double to = ranges.to()[index];
-      String key = type.intervals().get(index).key();
-      if (key == null) {
-        key =
-            (Double.isInfinite(from) ? "*" : printer.printNumber(from))
-                + "-"
-                + (Double.isInfinite(to) ? "*" : printer.printNumber(to));
-      }
+      String key = BucketLabels.formatKey(type, ranges, index);
       startBucket(type.keyed() ? key : null);
       if (!type.keyed()) {
         generator.writeStringField("key", key);
       }
-      if (Double.isFinite(from)) {
-        writeValue("from", from, true, printer);
+      if (Double.isFinite(from) || type.source().geoFunction() != null) {
+        metrics.writeValue("from", Double.isFinite(from) ? from : 0, true, printer);
       }
       if (Double.isFinite(to)) {
-        writeValue("to", to, true, printer);
+        metrics.writeValue("to", to, true, printer);
       }
       endBucket(aggregation, ranges.buckets().get(index));
     }
@@ -205,36 +191,21 @@ public final class AggregationWriter {
     endBuckets(keys != null);
   }
 
-  private void writeStats(MetricKind kind, Stats stats) throws IOException {
-    ValuePrinter printer = new ValuePrinter(stats.format());
-    boolean hasValues = stats.count() > 0;
-    switch (kind) {
-      case VALUE_COUNT -> generator.writeNumberField("value", stats.count());
-      case SUM -> writeValue("value", stats.sum(), true, printer);
-      case MIN, MAX, AVG ->
-          writeValue(
-              "value", stats.getMetric(kind.name().toLowerCase(Locale.ROOT)), hasValues, printer);
-      case STATS -> {
-        generator.writeNumberField("count", stats.count());
-        for (String metric : List.of("min", "max", "avg")) {
-          writeValue(metric, stats.getMetric(metric), hasValues, printer);
-        }
-        writeValue(
-            "sum", stats.sum(), true, hasValues ? printer : new ValuePrinter(ValueFormat.UNMAPPED));
-      }
-    }
-  }
-
-  private void writeValue(String name, double value, boolean exists, ValuePrinter printer)
+  private void writeComposite(Aggregation aggregation, AggregationResult.CompositeBuckets composite)
       throws IOException {
-    if (!exists) {
-      generator.writeNullField(name);
-      return;
+    AggregationType.Composite type = (AggregationType.Composite) aggregation.type();
+    if (!composite.keys().isEmpty()) {
+      generator.writeObjectField(
+          "after_key",
+          BucketLabels.formatCompositeKey(type, composite, composite.keys().size() - 1));
     }
-    generator.writeNumberField(name, value);
-    if (printer.hasStringForm()) {
-      generator.writeStringField(name + "_as_string", printer.printNumber(value));
+    startBuckets(false);
+    for (int i = 0; i < composite.keys().size(); i++) {
+      startBucket(null);
+      generator.writeObjectField("key", BucketLabels.formatCompositeKey(type, composite, i));
+      endBucket(aggregation, composite.buckets().get(i));
     }
+    endBuckets(false);
   }
 
   private void startBuckets(boolean keyed) throws IOException {

@@ -22,16 +22,15 @@ import wulan.runtime.WulanException;
 final class HistogramParser {
   private HistogramParser() {}
 
-  static Histogram parseHistogram(JsonOptions options, List<Aggregation> children) {
+  static Rounding parseNumericRounding(JsonOptions options) {
     double interval = options.getDouble("interval", 0);
     if (interval <= 0) {
       throw options.createFailure("[interval] must be greater than 0, but was [" + interval + "]");
     }
-    return parseCommonOptions(
-        options, new Rounding.Numeric(interval, options.getDouble("offset", 0)), children);
+    return new Rounding.Numeric(interval, options.getDouble("offset", 0));
   }
 
-  static Histogram parseDateHistogram(JsonOptions options, List<Aggregation> children) {
+  static Rounding parseDateRounding(JsonOptions options) {
     String calendar = options.findString("calendar_interval");
     String fixed = options.findString("fixed_interval");
     String either = options.findString("interval");
@@ -62,11 +61,10 @@ final class HistogramParser {
     } catch (DateTimeException _) {
       throw options.createFailure("[time_zone] is not a time zone: [" + timeZone + "]");
     }
-    return parseCommonOptions(
-        options, new Rounding.Date(unit, intervalMillis, parseOffset(options), timeZone), children);
+    return new Rounding.Date(unit, intervalMillis, parseOffset(options), timeZone);
   }
 
-  private static Histogram parseCommonOptions(
+  static Histogram parseHistogram(
       JsonOptions options, Rounding rounding, List<Aggregation> children) {
     return new Histogram(
         AggregationParser.parseValueSource(options),

@@ -8,6 +8,7 @@ import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationType.TermFilter;
 import wulan.api.aggregation.AggregationType.Terms;
 import wulan.api.aggregation.BucketOrder;
+import wulan.api.aggregation.GeoFunction;
 import wulan.api.aggregation.TermsRefinement;
 import wulan.rest.query.JsonOptions;
 
@@ -37,6 +38,30 @@ final class TermsParser {
             options.getBoolean("show_term_doc_count_error", false),
             size,
             Set.of());
+    return withNodeSize(terms, options, children);
+  }
+
+  /** A geo grid is a terms aggregation of cell numbers. */
+  static Terms parseGrid(JsonOptions options, GeoFunction.Grid grid, List<Aggregation> children) {
+    int size = options.getInt("size", 10_000, 1);
+    List<BucketOrder> order =
+        List.of(BucketOrder.COUNT_DESCENDING, new BucketOrder(BucketOrder.KEY, false));
+    return withNodeSize(
+        new Terms(
+            AggregationParser.parseValueSource(options).withGeoFunction(grid),
+            size,
+            1,
+            order,
+            null,
+            false,
+            size,
+            Set.of()),
+        options,
+        children);
+  }
+
+  private static Terms withNodeSize(Terms terms, JsonOptions options, List<Aggregation> children) {
+    int size = terms.size();
     long nodeSize = Math.max(options.getInt("shard_size", 1, 1), size * 3L / 2 + 10);
     if (TermsRefinement.isOrderedByKey(terms)) {
       nodeSize = size;

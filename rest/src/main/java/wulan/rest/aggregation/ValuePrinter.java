@@ -45,6 +45,10 @@ final class ValuePrinter {
     return decimalFormat.format(value);
   }
 
+  String printKey(Object key) {
+    return key instanceof Number number ? printNumber(number) : printString((String) key);
+  }
+
   String printString(String key) {
     return format.kind() == ValueFormat.Kind.IP
         ? NetUtil.toAddressString(toAddress(HexFormat.of().parseHex(key)))

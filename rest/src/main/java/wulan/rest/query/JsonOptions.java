@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 
 /**
@@ -124,9 +125,10 @@ public final class JsonOptions {
   /** Returns a finite number, or null if the key is absent. */
   public @Nullable Double findDouble(String key) {
     Object value = findScalar(key);
-    if (value == null) {
-      return null;
-    }
+    return value == null ? null : parseDouble(key, value);
+  }
+
+  private double parseDouble(String key, Object value) {
     try {
       double number =
           value instanceof Number parsed
@@ -156,11 +158,28 @@ public final class JsonOptions {
 
   /** Returns an int of at least {@code min}; a fraction is truncated. */
   public int getInt(String key, int defaultValue, int min) {
+    return getInt(key, defaultValue, min, Integer.MAX_VALUE);
+  }
+
+  public int getInt(String key, int defaultValue, int min, int max) {
     double value = getDouble(key, defaultValue);
-    if (value < min || value > Integer.MAX_VALUE) {
-      throw createValueFailure(key, "an integer of at least " + min, (long) value);
+    if (value < min || value > max) {
+      throw createValueFailure(
+          key,
+          "an integer of " + (value < min ? "at least " + min : "at most " + max),
+          (long) value);
     }
     return (int) value;
+  }
+
+  public List<Double> getDoubles(String key) {
+    return toList(findNode(key), value -> parseDouble(key, toScalar(key, value)));
+  }
+
+  /** Returns the options of an inner object, which is empty if the key is absent. */
+  public JsonOptions getObject(String key) {
+    return new JsonOptions(
+        key, Objects.requireNonNullElseGet(findNode(key), Json::createObject), errorType);
   }
 
   /** Returns the constant whose name equals the value, ignoring case. */

@@ -10,14 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
 import wulan.server.TestCluster;
 
-/** Replays {@code recorded-requests.json} in order; its expected values are OpenSearch 3.5's. */
+/** Replays each file of recorded requests in order; the expected values are OpenSearch 3.5's. */
 class RecordedRequestsTest {
-  @Test
-  void answersAsOpenSearchDoes(@TempDir Path directory) throws IOException {
-    try (InputStream input = getClass().getResourceAsStream("recorded-requests.json");
+  @ParameterizedTest
+  @ValueSource(strings = {"requests", "aggregations"})
+  void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
+    try (InputStream input = getClass().getResourceAsStream("recorded-" + name + ".json");
         TestCluster cluster = new TestCluster(directory, 2)) {
       for (JsonNode step : Json.parseJson(input.readAllBytes())) {
         JsonNode body = step.path("body");

@@ -1,0 +1,64 @@
+package wulan.api.aggregation;
+
+import wulan.api.search.SortKey;
+
+/** Turns each geo point of a field into the value that an aggregation uses. */
+public sealed interface GeoFunction {
+  /** The distance from {@code origin}. */
+  record Distance(SortKey.Point origin, double metersPerUnit) implements GeoFunction {}
+
+  /** The number of the grid cell that contains the point. */
+  sealed interface Grid extends GeoFunction {
+    long computeCell(double latitude, double longitude);
+
+    String formatCell(long cell);
+  }
+
+  /** Cells of geohashes with {@code length} characters. */
+  record GeohashGrid(int length) implements Grid {
+    private static final String ALPHABET = "0123456789bcdefghjkmnpqrstuvwxyz";
+    private static final int BITS_PER_CHARACTER = 5;
+
+    @Override
+    public long computeCell(double latitude, double longitude) {
+      long[] axes = {
+        computeIndex((longitude + 180) / 360, 32), computeIndex((latitude + 90) / 180, 32)
+      };
+      long cell = 0;
+      for (int bit = 0; bit < length * BITS_PER_CHARACTER; bit++) {
+        cell = (cell << 1) | ((axes[bit % 2] >> (31 - bit / 2)) & 1);
+      }
+      return cell;
+    }
+
+    @Override
+    public String formatCell(long cell) {
+      StringBuilder text = new StringBuilder();
+      for (int i = length - 1; i >= 0; i--) {
+        text.append(ALPHABET.charAt((int) (cell >> (i * BITS_PER_CHARACTER)) & 31));
+      }
+      return text.toString();
+    }
+  }
+
+  /** The tiles of a Web Mercator map. */
+  record TileGrid(int zoom) implements Grid {
+    @Override
+    public long computeCell(double latitude, double longitude) {
+      double sine = Math.sin(Math.toRadians(latitude));
+      double fromTop = 0.5 - Math.log((1 + sine) / (1 - sine)) / (4 * Math.PI);
+      return (computeIndex((longitude + 180) / 360, zoom) << Integer.SIZE)
+          | computeIndex(fromTop, zoom);
+    }
+
+    @Override
+    public String formatCell(long cell) {
+      return zoom + "/" + (cell >> Integer.SIZE) + "/" + (int) cell;
+    }
+  }
+
+  /** Returns which of 2^{@code bitCount} equal parts contains {@code fraction}. */
+  private static long computeIndex(double fraction, int bitCount) {
+    return Math.clamp((long) Math.scalb(fraction, bitCount), 0, (1L << bitCount) - 1);
+  }
+}
