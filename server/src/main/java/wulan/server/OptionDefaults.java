@@ -38,7 +38,7 @@ final class OptionDefaults implements IDefaultValueProvider {
     if (value.isArray()) {
       return value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","));
     }
-    return value.isMissingNode() || value.isNull() ? null : value.asText();
+    return value.isMissingNode() ? null : value.asText();
   }
 
   private static @Nullable String readEnvironment(String key) {
@@ -61,12 +61,13 @@ final class OptionDefaults implements IDefaultValueProvider {
       throw new ParameterException(
           command.commandLine(), "cannot read " + path + ": " + exception.getMessage(), exception);
     }
-    if (!config.isObject() && !config.isMissingNode()) {
+    if (!config.isObject()) {
       throw new ParameterException(
           command.commandLine(), path + " must consist of 'key: value' lines");
     }
     config.forEachEntry(
         (key, value) -> {
+if (value.isNull()) { throw new ParameterException(command.commandLine(), path + ": '" + key + "' has no value"); }
           if (command.findOption("--" + key) == null || value.isObject()) {
             throw new ParameterException(
                 command.commandLine(),

@@ -71,11 +71,11 @@ class CommandErrorTest {
     assertThat(node.findOption("--masters").<Iterable<?>>getValue()).hasSize(3);
   }
 
-  @Test
-  void refusesUnknownConfigurationKey() throws IOException {
-    Files.writeString(directory.resolve("wulan.yml"), "data_dir: /data\n");
-    assertThat(runCommand(2, "node --config DIR/wulan.yml"))
-        .contains("'data_dir' is not an option");
+  @ParameterizedTest
+  @CsvSource({"data_dir: /data, is not an option", "masters:, has no value", "'', must consist of"})
+  void refusesInvalidConfigurationFile(String content, String expectedText) throws IOException {
+    Files.writeString(directory.resolve("wulan.yml"), content);
+    assertThat(runCommand(2, "node --config DIR/wulan.yml")).contains("wulan.yml", expectedText);
   }
 
   @Test
