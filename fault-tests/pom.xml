@@ -10,6 +10,11 @@
   <artifactId>wulan-fault-tests</artifactId>
   <description>Fault injection on real processes under load</description>
 
+  <properties>
+    <!-- The clients share the processors with up to 8 nodes, and would spend them on C2. -->
+    <test.jvm.options>-XX:TieredStopAtLevel=1</test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>wulan</groupId>
@@ -41,4 +46,26 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- A scenario takes over a minute on 2 cores, so only three run without -Dfull. -->
+    <profile>
+      <id>short</id>
+      <activation>
+        <property>
+          <name>!full</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <includesFile>${project.basedir}/src/test/short-suite.txt</includesFile>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -67,7 +67,10 @@ final class OptionDefaults implements IDefaultValueProvider {
     }
     config.forEachEntry(
         (key, value) -> {
-if (value.isNull()) { throw new ParameterException(command.commandLine(), path + ": '" + key + "' has no value"); }
+          if (value.isNull()) {
+            throw new ParameterException(
+                command.commandLine(), path + ": '" + key + "' has no value");
+          }
           if (command.findOption("--" + key) == null || value.isObject()) {
             throw new ParameterException(
                 command.commandLine(),

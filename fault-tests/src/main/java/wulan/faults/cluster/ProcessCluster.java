@@ -43,7 +43,7 @@ public final class ProcessCluster implements AutoCloseable {
    */
   public ProcessCluster(
       Path directory, int dataNodeCount, boolean dedicatedMasters, JvmProfile jvmProfile)
-      throws IOException {
+      throws IOException, InterruptedException {
     ports = PortBlock.reservePorts();
     ClusterOptions options = new ClusterOptions();
     options.directory = directory;
@@ -52,8 +52,7 @@ public final class ProcessCluster implements AutoCloseable {
     options.firstHttpPort = ports.firstPort();
     options.processorCount = 2;
     if (jvmProfile == JvmProfile.TEST) {
-      options.heapSize = "256m";
-      options.javaOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
+      TestJvm.configureNodes(options);
     }
     options.masterAddresses =
         Manifest.planCluster(options).nodes().stream()

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import wulan.faults.cluster.TestJvm;
 import wulan.runtime.Json;
 import wulan.server.launcher.ClusterLauncher;
 import wulan.server.launcher.ClusterOptions;
@@ -61,13 +62,12 @@ class MasterKilledMidPublicationTest {
   @BeforeEach
   void startCluster() throws Exception {
     ClusterOptions options = new ClusterOptions();
+    TestJvm.configureNodes(options);
     options.directory = directory;
     options.masterCount = MASTER_COUNT;
     options.dataNodeCount = DATA_NODE_COUNT;
     options.firstHttpPort = findFreePorts();
-    options.heapSize = "256m";
-    options.processorCount = 2;
-    options.javaOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
+
     manifest = ClusterLauncher.startCluster(options);
     dataNodes = manifest.nodes().subList(MASTER_COUNT, MASTER_COUNT + DATA_NODE_COUNT);
     client = dataNodes.getFirst().createClient();

@@ -104,4 +104,7 @@ public final class ClusterOptions {
       names = "--no-wait",
       description = "Returns once the processes are started, without waiting for them to join.")
   public boolean noWait;
+
+  /** The class path of each node. */
+  public String classPath = System.getProperty("java.class.path");
 }

@@ -162,7 +162,7 @@ public record Manifest(List<NodeProcess> nodes) {
                 "-Xmx" + options.heapSize,
                 "-XX:ActiveProcessorCount=" + processorCount));
     command.addAll(splitWords(options.javaOptions));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "wulan.server.Wulan"));
+    command.addAll(List.of("-cp", options.classPath, "wulan.server.Wulan"));
     return command;
   }
 
