@@ -172,9 +172,13 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
       boolean overdue = wal.getSegmentCount() > 2 * context.options.retainedSegmentCount();
       if (store != null && log.getCommitPoint() > log.getFlushedSeqNo() && flushQuota-- > 0) {
         store.requestFlush();
-      }
-      if (overdue || (store != null && log.getCommitPoint() == log.getFlushedSeqNo())) {
-        log.rewriteUnflushed(context.backgroundExecutor);
+        if (overdue) {
+          // A rewrite holds the entries in memory and lengthens the WAL, so a large log waits for
+          // its flush.
+          log.rewriteUnflushed(context.options.segmentBytes() / 16, context.backgroundExecutor);
+        }
+      } else if (store != null || overdue) {
+        log.rewriteUnflushed(Long.MAX_VALUE, context.backgroundExecutor);
       }
     }
     if (!pinned) {

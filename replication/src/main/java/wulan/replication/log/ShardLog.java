@@ -32,6 +32,9 @@ public final class ShardLog {
 
   private boolean rewriting;
 
+  /** The flushed sequence number at which a rewrite last exceeded its limit. */
+  private long oversizedAfterSeqNo = Long.MIN_VALUE;
+
   ShardLog(ShardId shardId, NodeLog nodeLog, LogIndex index) {
     this.shardId = shardId;
     this.nodeLog = nodeLog;
@@ -216,10 +219,11 @@ public final class ShardLog {
 
   /**
    * Writes the unflushed entries again at the head of the WAL, so that a shard which cannot commit
-   * does not pin a segment.
+   * does not pin a segment. Does nothing if they exceed {@code maxBytes}.
    */
-  public void rewriteUnflushed(BlockingExecutor executor) {
-    if (rewriting || index.damaged || index.flushedSeqNo >= getLastSeqNo()) {
+  public void rewriteUnflushed(long maxBytes, BlockingExecutor executor) {
+    boolean oversized = maxBytes < Long.MAX_VALUE && oversizedAfterSeqNo == index.flushedSeqNo;
+    if (rewriting || oversized || index.damaged || index.flushedSeqNo >= getLastSeqNo()) {
       return;
     }
     rewriting = true;
@@ -228,15 +232,21 @@ public final class ShardLog {
     executor.submitTask(
         prepareRead(firstSeqNo, getLastSeqNo()),
         Callback.createCallback(
-            entries -> rewriteFrom(new ArrayList<>(entries), expectedGeneration, executor),
+            entries ->
+                rewriteFrom(new ArrayList<>(entries), expectedGeneration, maxBytes, executor),
             _ -> rewriting = false));
   }
 
   /** Collects the rest of the log, then writes one record, so that positions stay ascending. */
   private void rewriteFrom(
-      List<LogEntry> entries, long expectedGeneration, BlockingExecutor executor) {
+      List<LogEntry> entries, long expectedGeneration, long maxBytes, BlockingExecutor executor) {
     long firstSeqNo = entries.getFirst().operation().seqNo();
     if (generation != expectedGeneration || firstSeqNo < getFirstSeqNo()) {
+      rewriting = false;
+      return;
+    }
+    if (sumBytes(entries) > maxBytes) {
+      oversizedAfterSeqNo = firstSeqNo - 1;
       rewriting = false;
       return;
     }
@@ -247,7 +257,7 @@ public final class ShardLog {
           Callback.createCallback(
               batch -> {
                 entries.addAll(batch);
-                rewriteFrom(entries, expectedGeneration, executor);
+                rewriteFrom(entries, expectedGeneration, maxBytes, executor);
               },
               _ -> rewriting = false));
       return;
