@@ -1,6 +1,7 @@
 package wulan.engine.aggregation;
 
 import java.io.IOException;
+import java.util.function.ToDoubleBiFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
@@ -24,9 +25,11 @@ final class RangeCollector extends FixedBucketsCollector {
             type.isDateRange() ? ValueReader.Usage.DATES : ValueReader.Usage.NUMBERS);
     from = new double[bucketsPerParent];
     to = new double[bucketsPerParent];
+    ToDoubleBiFunction<@Nullable Object, Double> parser =
+        type.isDateRange() ? reader::parseDate : reader::parseNumber;
     for (int i = 0; i < bucketsPerParent; i++) {
-      from[i] = reader.parseNumber(type.intervals().get(i).from(), Double.NEGATIVE_INFINITY);
-      to[i] = reader.parseNumber(type.intervals().get(i).to(), Double.POSITIVE_INFINITY);
+      from[i] = parser.applyAsDouble(type.intervals().get(i).from(), Double.NEGATIVE_INFINITY);
+      to[i] = parser.applyAsDouble(type.intervals().get(i).to(), Double.POSITIVE_INFINITY);
     }
   }
 

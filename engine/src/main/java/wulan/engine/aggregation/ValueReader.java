@@ -113,10 +113,7 @@ final class ValueReader {
             ? context.compiler.getIndexName()
             : source.missing();
     Kind kind = ValueSources.resolveKind(field, source, missing, usage);
-    convertsToDouble =
-        kind == Kind.LONG
-            && missing != null
-            && missing.toString().matches("-?\\d*\\.\\d*[1-9]\\d*");
+    convertsToDouble = kind == Kind.LONG && missing != null && hasFraction(missing);
     String pattern = source.format();
     if (kind == Kind.DATE) {
       pattern =
@@ -336,7 +333,7 @@ final class ValueReader {
     return switch (format.kind()) {
       case STRING, UNMAPPED -> convertTerm(new BytesRef(text));
       case IP -> convertTerm(SchemaField.encodeAddress(text));
-      case DATE -> (long) parseNumber(value, 0);
+      case DATE -> (long) parseDate(value, 0);
       case BOOLEAN -> text.equals("1") ? 1 : text.equals("0") ? 0 : SchemaField.parseBoolean(text);
       case LONG ->
           value instanceof Long number
@@ -347,6 +344,17 @@ final class ValueReader {
               ? NumericUtils.doubleToSortableLong(parseNumber(value, 0))
               : field.toSortableLong(text);
     };
+  }
+
+  /**
+   * Parses a date. For a date field, a number is read in the format, such as {@code epoch_second}.
+   */
+  double parseDate(@Nullable Object value, double defaultValue) {
+    return parseNumber(
+        value instanceof Number number && field != null && field.getType() == FieldType.DATE
+            ? Long.toString(number.longValue())
+            : value,
+        defaultValue);
   }
 
   /** Parses a bound, which for a date field is a date, date math or epoch milliseconds. */
@@ -366,6 +374,12 @@ final class ValueReader {
       // Reported below.
     }
     throw WulanException.createIllegalArgument("failed to parse [" + value + "] as a number");
+  }
+
+  private static boolean hasFraction(Object value) {
+    return value instanceof Number number
+        ? number.doubleValue() % 1 != 0
+        : value.toString().matches("-?\\d*\\.\\d*[1-9]\\d*");
   }
 
   private long convertNumber(long value) {

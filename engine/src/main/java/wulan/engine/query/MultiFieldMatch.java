@@ -49,10 +49,6 @@ final class MultiFieldMatch {
         : Compilation.MATCH_NONE;
   }
 
-  boolean isLenient() {
-    return lenient;
-  }
-
   boolean searchesAllFields() {
     return defaultPatterns.containsKey("*");
   }

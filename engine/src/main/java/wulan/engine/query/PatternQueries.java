@@ -47,7 +47,7 @@ final class PatternQueries {
 
   static void checkLength(int length) {
     if (length > Limit.PATTERN_LENGTH.getCount()) {
-      throw WulanException.createIllegalArgument(
+      throw new PatternLimitException(
           "The length of the pattern ["
               + length
               + "] has exceeded the allowed maximum of ["
@@ -64,14 +64,14 @@ final class PatternQueries {
   Query createFuzzyQuery(SchemaField field, String value, Fuzziness fuzziness) {
     checkType(field, "fuzzy");
     if (value.length() > MAX_FUZZY_LENGTH) {
-      throw WulanException.createIllegalArgument(
+      throw new PatternLimitException(
           "a fuzzy term must have at most "
               + MAX_FUZZY_LENGTH
               + " characters, but had "
               + value.length());
     }
     if (fuzzyCost.addAndGet((long) value.length() * value.length()) > MAX_FUZZY_COST) {
-      throw WulanException.createIllegalArgument(
+      throw new PatternLimitException(
           "the fuzzy terms are too complex: the squares of their lengths exceed "
               + MAX_FUZZY_COST
               + " in total");
@@ -174,7 +174,7 @@ final class PatternQueries {
 
   private Query countBytes(AutomatonQuery query) {
     if (automatonBytes.addAndGet(query.ramBytesUsed()) > MAX_AUTOMATON_BYTES) {
-      throw WulanException.createIllegalArgument(
+      throw new PatternLimitException(
           "the query's patterns are too complex: they need more than "
               + MAX_AUTOMATON_BYTES
               + " bytes");

@@ -93,7 +93,9 @@ public final class QueryCompiler {
                   + IndexSearcher.getMaxClauseCount()
                   + " by "
                   + Limit.CLAUSE_COUNT);
-      case TooComplexToDeterminizeException _, FuzzyTermsEnum.FuzzyTermsException _ ->
+      case PatternLimitException _,
+          TooComplexToDeterminizeException _,
+          FuzzyTermsEnum.FuzzyTermsException _ ->
           createFailure("failed to create query: " + exception.getMessage());
       default -> exception;
     };

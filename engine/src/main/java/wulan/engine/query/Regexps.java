@@ -71,7 +71,7 @@ public final class Regexps {
 
   private static void checkStateCount(long stateCount, int limit) {
     if (stateCount > limit) {
-      throw WulanException.createIllegalArgument(
+      throw new PatternLimitException(
           "the pattern is too complex: it needs "
               + stateCount
               + " states, and the limit is "

@@ -154,6 +154,64 @@ class ExactTermsAndLimitsTest {
     checkRefusal("{'query': {'query_string': {'query': '" + "(".repeat(5000) + "a'}}}", "depth");
   }
 
+  @Test
+  void lenientQueryReportsAnExceededPatternLimit() {
+    for (String text :
+        List.of(
+            "/t[0-9]{1,3000}/",
+            "t".repeat(1001) + "*",
+            "t".repeat(256) + "~1",
+            ("t".repeat(200) + "~1 ").repeat(6),
+            "*abcdefghijklmnopqrstuvwxyz0123456789* ".repeat(800))) {
+      checkRefusal(
+          "{'query': {'query_string': {'lenient': true, 'fields': ['tags'], 'query': '"
+              + text
+              + "'}}}",
+          "failed to create query");
+    }
+  }
+
+  @Test
+  void numericDatesOfAnAggregationUseTheFormatOfTheField() {
+    String index = "wulan-test-seconds";
+    server.loadIndex(
+        index,
+        "{'mappings': {'properties': {'sold': {'type': 'date', 'format': 'epoch_second'}}}}"
+            .replace('\'', '"'),
+        List.of(
+            Json.createObject().put("id", "a").put("sold", 1_700_000_000),
+            Json.createObject().put("id", "b")));
+    String body =
+        "{'aggs': {'range': {'date_range': {'field': 'sold', 'ranges': [{'to': 1800000000}]}},"
+            + " 'latest': {'max': {'field': 'sold', 'missing': 1800000000}}}}";
+    JsonNode results =
+        server
+            .sendRequest("POST", "/" + index + "/_search", body.replace('\'', '"'))
+            .get("aggregations");
+    assertThat(results.at("/range/buckets/0/doc_count").asLong()).isOne();
+    assertThat(results.at("/latest/value").asLong()).isEqualTo(1_800_000_000_000L);
+  }
+
+  @Test
+  void fractionalMissingValueOfAnIntegerFieldIsNotTruncated() {
+    String index = "wulan-test-missing";
+    server.loadIndex(
+        index,
+        "{}",
+        List.of(
+            Json.createObject().put("id", "a").put("price", 0),
+            Json.createObject().put("id", "b")));
+    for (double missing : new double[] {0.0001, 12_345_678.5}) {
+      String body = "{'aggs': {'total': {'sum': {'field': 'price', 'missing': " + missing + "}}}}";
+      assertThat(
+              server
+                  .sendRequest("POST", "/" + index + "/_search", body.replace('\'', '"'))
+                  .at("/aggregations/total/value")
+                  .asDouble())
+          .isEqualTo(missing);
+    }
+  }
+
   private static void checkTopTags(JsonNode terms, List<ObjectNode> documents) {
     Map<String, Long> counts =
         documents.stream()
