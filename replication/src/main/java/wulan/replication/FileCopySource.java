@@ -73,7 +73,7 @@ final class FileCopySource {
     context.throttle.awaitSendPermit(
         request.length(),
         () ->
-            context.backgroundExecutor.submitTask(
+            context.copyExecutor.submitTask(
                 () ->
                     new Chunk(
                         pin.commit.readFile(request.name(), request.offset(), request.length())),
@@ -84,7 +84,7 @@ final class FileCopySource {
   void verifyFile(String name) {
     if (verifyingFiles.add(name)) {
       store.runTask(
-          context.backgroundExecutor,
+          context.copyExecutor,
           shardStore -> {
             shardStore.verifyFile(name);
             return Unit.INSTANCE;

@@ -27,7 +27,7 @@ import wulan.runtime.WulanException;
  * part, are not sent again. One instance makes one attempt. Data loop only.
  */
 final class FileCopyTarget {
-  static final int CHUNK_BYTES = 128 << 10;
+  static final int CHUNK_BYTES = 256 << 10;
 
   /** Chunks are requested ahead, so that the source's reads overlap the local writes. */
   private static final int WINDOW_CHUNKS = 8;
@@ -251,7 +251,7 @@ final class FileCopyTarget {
 
   private <T> void runOnDisk(BlockingExecutor.Task<T> task, Consumer<T> onSuccess) {
     diskBusy = true;
-    context.backgroundExecutor.submitTask(
+    context.copyExecutor.submitTask(
         task,
         Callback.createCallback(
             result -> {
@@ -272,7 +272,7 @@ final class FileCopyTarget {
     transfers.clear();
     ShardStoreProvider.FileReceiver opened = receiver;
     WulanException cause = installed ? null : failure;
-    context.backgroundExecutor.submitTask(
+    context.copyExecutor.submitTask(
         () -> {
           if (opened != null) {
             opened.close();

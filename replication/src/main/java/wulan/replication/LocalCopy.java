@@ -11,6 +11,7 @@ import wulan.replication.log.ShardLog;
 import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.ShardFailures;
+import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Failure;
@@ -449,7 +450,10 @@ final class LocalCopy implements StoreDriver.Listener {
 
   private void openStore(IndexMetadata index) {
     busy = true;
-    context.backgroundExecutor.submitTask(
+    // No request waits for a copy that is still recovering.
+    BlockingExecutor executor =
+        requireNonNull(assignment).isInSync() ? context.backgroundExecutor : context.copyExecutor;
+    executor.submitTask(
         () -> {
           try {
             return readCommit(context.stores.openStore(shardId, index));

@@ -1,89 +1,85 @@
 package wulan.replication;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.stream.Stream;
 
 /**
- * Chooses the recovery rate from the latency of searches. The rate rises while the latency stays
- * near what it was without recovery, and falls when it does not. See journal/recovery-throttle.md.
+ * Chooses the recovery rate at which the tail latency of searches is {@link #TOLERANCE} times what
+ * it was without recovery. It integrates the share of slow searches instead of reacting to each
+ * window's percentile, so that noise cancels out. See journal/recovery-throttle.md.
  */
 final class RateController {
-  static final long MIN_BYTES_PER_SECOND = 8 << 20;
-  private static final long INITIAL_BYTES_PER_SECOND = 20 << 20;
+  static final long MIN_BYTES_PER_SECOND = 16 << 20;
+  static final long INITIAL_BYTES_PER_SECOND = 80 << 20;
+
   private static final int MIN_SAMPLE_COUNT = 20;
   private static final double TOLERANCE = 1.1;
+  private static final double TAIL_SHARE = 0.05;
+
+  /** Bounds the weight of one stall, such as a garbage collection. */
+  private static final double MAX_SLOW_SHARE = 0.25;
+
+  /** The logarithm of the rate changes by this much for each {@link #TAIL_SHARE} of error. */
+  private static final double GAIN = 0.1;
 
   /** Differences below this are not worth slowing a recovery for. */
   private static final long NOISE_NANOS = 200_000;
 
-  private static final int BASELINE_WINDOW_COUNT = 16;
+  private static final int BASELINE_WINDOW_COUNT = 32;
 
-  /** The tail latencies of the latest windows without recovery, or with it at the floor. */
-  private final Deque<Double> baselineNanos = new ArrayDeque<>();
+  /** The sorted latencies of the latest windows without recovery, or with it at the floor. */
+  private final Deque<long[]> baselineWindows = new ArrayDeque<>();
 
   private long bytesPerSecond = INITIAL_BYTES_PER_SECOND;
-
-  /** The rate rises quickly until the first slowdown, as in TCP's slow start. */
-  private boolean starting = true;
 
   long getBytesPerSecond() {
     return bytesPerSecond;
   }
 
   /** Takes one window of searches, during which recovery moved {@code usedBytesPerSecond}. */
-  void updateRate(int sampleCount, double tailNanos, long usedBytesPerSecond) {
-    boolean measured = sampleCount >= MIN_SAMPLE_COUNT;
+  void updateRate(long[] sortedNanos, long usedBytesPerSecond) {
+    boolean measured = sortedNanos.length >= MIN_SAMPLE_COUNT;
+    // Latency at the floor is due to the load, as when this node inherits a lost one's searches.
     if (measured
         && (usedBytesPerSecond == 0
-            || baselineNanos.isEmpty()
+            || baselineWindows.isEmpty()
             || bytesPerSecond == MIN_BYTES_PER_SECOND)) {
-      // Latency at the floor is due to the load, as when this node inherits a lost one's searches.
-      addToBaseline(tailNanos);
+      baselineWindows.add(sortedNanos);
+      if (baselineWindows.size() > BASELINE_WINDOW_COUNT) {
+        baselineWindows.removeFirst();
+      }
     }
     if (usedBytesPerSecond == 0) {
-      bytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, bytesPerSecond * 3 / 4);
-      starting = true;
-    } else if (!measured) {
-      raiseRate(usedBytesPerSecond, 2);
-    } else {
-      adjustRate(tailNanos / computeThresholdNanos(), usedBytesPerSecond);
-    }
-  }
-
-  private void adjustRate(double slowdown, long usedBytesPerSecond) {
-    if (slowdown <= 1) {
-      raiseRate(usedBytesPerSecond, starting ? 1.25 : 1.1);
+      bytesPerSecond += (INITIAL_BYTES_PER_SECOND - bytesPerSecond) / 8;
       return;
     }
-    double factor = Math.clamp(1 / slowdown, 0.5, 0.85);
+    double factor = measured ? Math.exp(GAIN * computeHeadroom(sortedNanos) / TAIL_SHARE) : 2;
+    // A limit far above the achieved rate would let a burst through.
+    long maxBytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, 2 * usedBytesPerSecond);
     bytesPerSecond =
-        Math.max(
-            MIN_BYTES_PER_SECOND, (long) (Math.min(bytesPerSecond, usedBytesPerSecond) * factor));
-    starting = false;
+        Math.clamp((long) (bytesPerSecond * factor), MIN_BYTES_PER_SECOND, maxBytesPerSecond);
   }
 
-  /** A limit far above the achieved rate would let a burst through. */
-  private void raiseRate(long usedBytesPerSecond, double factor) {
-    bytesPerSecond =
-        Math.max(bytesPerSecond, (long) (Math.min(bytesPerSecond, usedBytesPerSecond) * factor));
+  /** Returns the baseline's share of slow searches minus that of {@code sortedNanos}. */
+  private double computeHeadroom(long[] sortedNanos) {
+    long tailNanos =
+        baselineWindows.stream()
+            .mapToLong(window -> window[(int) (window.length * (1 - TAIL_SHARE))])
+            .sorted()
+            .toArray()[baselineWindows.size() / 2];
+    double allowedShare =
+        baselineWindows.stream()
+            .mapToDouble(window -> computeSlowShare(window, tailNanos - 1))
+            .average()
+            .orElseThrow();
+    return Math.max(TAIL_SHARE, allowedShare)
+        - computeSlowShare(
+            sortedNanos, Math.max((long) (tailNanos * TOLERANCE), tailNanos + NOISE_NANOS));
   }
 
-  private void addToBaseline(double tailNanos) {
-    baselineNanos.add(tailNanos);
-    if (baselineNanos.size() > BASELINE_WINDOW_COUNT) {
-      baselineNanos.removeFirst();
-    }
-  }
-
-  /** Medians, because one overload before the recovery would inflate a mean and its deviation. */
-  private double computeThresholdNanos() {
-    double median = computeMedian(baselineNanos.stream());
-    double deviation = computeMedian(baselineNanos.stream().map(nanos -> Math.abs(nanos - median)));
-    return median * TOLERANCE + deviation + NOISE_NANOS;
-  }
-
-  private double computeMedian(Stream<Double> values) {
-    return values.sorted().toList().get(baselineNanos.size() / 2);
+  private static double computeSlowShare(long[] window, long thresholdNanos) {
+    long slowCount = Arrays.stream(window).filter(nanos -> nanos > thresholdNanos).count();
+    return Math.min(MAX_SLOW_SHARE, (double) slowCount / window.length);
   }
 }

@@ -15,8 +15,7 @@ final class RecoveryThrottle {
   private static final long WINDOW_NANOS = Nanos.ofMillis(500);
   private static final long MAX_WINDOW_NANOS = Nanos.ofSeconds(2);
   private static final int TARGET_SAMPLE_COUNT = 100;
-  private static final int MAX_SAMPLE_COUNT = 4096;
-  private static final double TAIL_QUANTILE = 0.95;
+  private static final int MAX_SAMPLE_COUNT = 1024;
 
   /** Unused time up to this long is made up for, so that late timers do not lower the rate. */
   private static final long MAX_BURST_NANOS = Nanos.ofMillis(10);
@@ -90,9 +89,7 @@ final class RecoveryThrottle {
     Arrays.setAll(latencies, samples::get);
     Arrays.sort(latencies);
     controller.updateRate(
-        latencies.length,
-        latencies.length == 0 ? 0 : (double) latencies[(int) (latencies.length * TAIL_QUANTILE)],
-        windowBytes * 1000 / Nanos.toMillis(nowNanos - windowStartNanos));
+        latencies, windowBytes * 1000 / Nanos.toMillis(nowNanos - windowStartNanos));
     windowStartNanos = nowNanos;
     windowBytes = 0;
   }

@@ -32,6 +32,7 @@ final class ReplicationContext {
   final NodeLog nodeLog;
   final BlockingExecutor writeExecutor;
   final BlockingExecutor backgroundExecutor;
+  final BlockingExecutor copyExecutor;
 
   /** Runs the short tasks of all shards together in the write pool. */
   final BlockingExecutor batchingExecutor;
@@ -69,6 +70,7 @@ final class ReplicationContext {
     this.nodeLog = new NodeLog(runtime, options.segmentBytes());
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
+    this.copyExecutor = runtime.getExecutor(NodeRuntime.Pool.COPY, scheduler);
     this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor, 0);
     this.lookupExecutor = new BatchingExecutor(scheduler, writeExecutor, MAX_INLINE_LOOKUPS);
     this.pacer = new WritePacer(scheduler);

@@ -4,55 +4,63 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The feedback loop against a node whose searches slow down above a known recovery rate. */
+/** The feedback loop against a node whose noisy search latency depends on the recovery rate. */
 final class RateControllerTest {
   private static final long MEGABYTE = 1 << 20;
-  private static final double BASELINE_NANOS = 5e6;
 
   private final RateController controller = new RateController();
+  private final SplittableRandom random = new SplittableRandom(1);
 
   @BeforeEach
   void learnBaseline() {
     for (int window = 0; window < 50; window++) {
-      controller.updateRate(500, BASELINE_NANOS, 0);
+      controller.updateRate(createWindow(1), 0);
     }
   }
 
   @Test
-  void settlesNearTheRateAtWhichSearchesSlowDown() {
+  void settlesNearTheRateThatSlowsSearchesByATenth() {
     List<Long> rates = new ArrayList<>();
     for (int window = 0; window < 300; window++) {
       long rate = controller.getBytesPerSecond();
-      controller.updateRate(500, rate > 200 * MEGABYTE ? 3 * BASELINE_NANOS : BASELINE_NANOS, rate);
+      controller.updateRate(createWindow(1 + 0.1 * rate / (200 * MEGABYTE)), rate);
       rates.add(rate / MEGABYTE);
     }
+    assertThat(rates.subList(150, 300)).allMatch(rate -> rate >= 150 && rate <= 280);
+  }
 
-    assertThat(rates.subList(100, 300)).allMatch(rate -> rate >= 95 && rate <= 225);
+  @Test
+  void stallsThatAlsoHappenWithoutRecoveryDoNotLowerTheRate() {
+    for (int window = 0; window < 200; window++) {
+      controller.updateRate(
+          createWindow(window % 4 == 0 ? 5 : 1), window < 50 ? 0 : controller.getBytesPerSecond());
+    }
+    assertThat(controller.getBytesPerSecond())
+        .isGreaterThan(RateController.INITIAL_BYTES_PER_SECOND);
   }
 
   @Test
   void earlierOverloadDoesNotRaiseTheBaseline() {
     for (int window = 0; window < 5; window++) {
-      controller.updateRate(500, 500 * BASELINE_NANOS, 0);
+      controller.updateRate(createWindow(500), 0);
     }
     long rate = controller.getBytesPerSecond();
-
-    controller.updateRate(500, 2 * BASELINE_NANOS, rate);
-
+    controller.updateRate(createWindow(2), rate);
     assertThat(controller.getBytesPerSecond()).isLessThan(rate);
   }
 
   @Test
   void neverFallsBelowTheFloorAndAdaptsToAHigherLoad() {
     long lowestRate = Long.MAX_VALUE;
-    for (int window = 0; window < 100; window++) {
-      controller.updateRate(500, 2 * BASELINE_NANOS, controller.getBytesPerSecond());
+    for (int window = 0; window < 200; window++) {
+      controller.updateRate(createWindow(2), controller.getBytesPerSecond());
       lowestRate = Math.min(lowestRate, controller.getBytesPerSecond());
     }
-
     assertThat(lowestRate).isEqualTo(RateController.MIN_BYTES_PER_SECOND);
     assertThat(controller.getBytesPerSecond()).isGreaterThan(100 * MEGABYTE);
   }
@@ -60,9 +68,16 @@ final class RateControllerTest {
   @Test
   void withoutSearchesFollowsWhatTheDisksAchieve() {
     for (int window = 0; window < 20; window++) {
-      controller.updateRate(0, 0, Math.min(500 * MEGABYTE, controller.getBytesPerSecond()));
+      controller.updateRate(new long[0], Math.min(500 * MEGABYTE, controller.getBytesPerSecond()));
     }
-
     assertThat(controller.getBytesPerSecond()).isEqualTo(1000 * MEGABYTE);
+  }
+
+  /** Returns log-normal latencies whose median is {@code slowdown} times 5 ms. */
+  private long[] createWindow(double slowdown) {
+    return LongStream.generate(() -> (long) (5e6 * slowdown * Math.exp(random.nextGaussian() / 2)))
+        .limit(500)
+        .sorted()
+        .toArray();
   }
 }

@@ -164,7 +164,7 @@ final class RecoveryTest {
               return true;
             });
     fixture.addCopy(third, null);
-    fixture.waitUntil(() -> chunkCount.get() > 18);
+    fixture.waitUntil(() -> chunkCount.get() * FileCopyTarget.CHUNK_BYTES > 2304 << 10);
     assertThat(fixture.isActive(third)).isFalse();
 
     first.crashNode();

@@ -10,7 +10,7 @@ public record Lane(Scheduler scheduler, Network network, Rpc rpc) {
     STATE,
     /** Client requests and replication. */
     DATA,
-    /** File copies. Has its own connections, and always shares the scheduler of {@link #DATA}. */
+    /** File copies. Its handlers run on the loop of {@link #DATA}, but its sockets need not. */
     RECOVERY
   }
 

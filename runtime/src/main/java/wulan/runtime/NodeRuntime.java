@@ -14,8 +14,10 @@ public interface NodeRuntime {
     WRITE,
     /** Shard searches. */
     SEARCH,
-    /** Long tasks: opening, flushing, copying and deleting shards, and encoding snapshots. */
-    BACKGROUND
+    /** Long tasks: opening, flushing and deleting shards, and encoding snapshots. */
+    BACKGROUND,
+    /** The disk work of file copies, at a low CPU priority. */
+    COPY
   }
 
   NodeIdentity getIdentity();

@@ -72,7 +72,7 @@ final class NodeAssembly implements Closeable {
             : new NodeServices.Storage(
                 stores,
                 new SourceProcessor(schemas),
-                new LuceneNodeSearcher(stores, schemas),
+                createSearcher(stores, schemas),
                 ReplicationOptions.createForHeap(heapBytes));
     services =
         new NodeServices(
@@ -141,6 +141,13 @@ final class NodeAssembly implements Closeable {
       requireNonNull(services.getReplicationService()).close();
       stores.close();
     }
+  }
+
+  private static LuceneNodeSearcher createSearcher(
+      LuceneStoreProvider stores, IndexSchemas schemas) {
+    LuceneNodeSearcher searcher = new LuceneNodeSearcher(stores, schemas);
+    stores.setOpenListener(searcher::warmCopy);
+    return searcher;
   }
 
   private void registerRoutes(ProcessRuntime runtime, NodeOptions options, IndexSchemas schemas) {

@@ -122,6 +122,10 @@ class ArraySearchEquivalenceTest {
       for (ShardStore store : stores) {
         store.close();
       }
+      TestCluster.waitUntil(() -> caches.getUsedBytes() == 0);
+      provider.setOpenListener(arrays::warmCopy);
+      provider.openStore(new ShardId(index.uuid(), 0), index);
+      assertThat(caches.getUsedBytes()).as("the caches of a warmed copy").isPositive();
     }
     TestCluster.waitUntil(() -> caches.getUsedBytes() == 0);
   }

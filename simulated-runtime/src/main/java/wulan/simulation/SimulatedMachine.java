@@ -62,6 +62,7 @@ public final class SimulatedMachine {
   public void setDiskStalled(boolean stalled) {
     setPoolStalled(NodeRuntime.Pool.SYNC, stalled);
     setPoolStalled(NodeRuntime.Pool.BACKGROUND, stalled);
+    setPoolStalled(NodeRuntime.Pool.COPY, stalled);
   }
 
   /** Holds or releases the tasks of one thread pool. */

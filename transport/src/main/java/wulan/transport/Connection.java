@@ -16,6 +16,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Rpc;
+import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.MessageTypes;
@@ -47,7 +48,7 @@ final class Connection extends ByteToMessageDecoder {
   Connection(LaneNetwork network, @Nullable NodeAddress destination) {
     this.network = network;
     this.address = destination;
-    appendValue(IDENTITY_CODEC, network.identity);
+    appendValue(pending, IDENTITY_CODEC, network.identity);
   }
 
   void activateChannel(Channel connectedChannel) {
@@ -76,7 +77,14 @@ final class Connection extends ByteToMessageDecoder {
       close();
       return;
     }
-    appendValue(MessageTypes.CODEC, message);
+    BinaryWriter sharedWriter = network.sharedWriter;
+    if (sharedWriter != null && channel != null) {
+      sharedWriter.truncateBuffer(0);
+      appendValue(sharedWriter, MessageTypes.CODEC, message);
+      writeToChannel(channel, sharedWriter);
+      return;
+    }
+    appendValue(pending, MessageTypes.CODEC, message);
     if (!flushScheduled) {
       flushScheduled = true;
       network.scheduler.executeTask(this::flushMessages);
@@ -115,12 +123,12 @@ final class Connection extends ByteToMessageDecoder {
       if (input.readableBytes() - Integer.BYTES < length) {
         return;
       }
-      byte[] bytes = new byte[length];
-      input.skipBytes(Integer.BYTES).readBytes(bytes);
+      byte[] bytes = peer == null ? new byte[length] : network.getReceiveBuffer(length);
+      input.skipBytes(Integer.BYTES).readBytes(bytes, 0, length);
       if (peer == null) {
         handleIdentity(IDENTITY_CODEC.decodeValue(bytes));
       } else {
-        handleMessage(peer, bytes);
+        handleMessage(peer, bytes, length);
       }
     }
   }
@@ -148,10 +156,10 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  private void handleMessage(NodeIdentity sender, byte[] bytes) {
+  private void handleMessage(NodeIdentity sender, byte[] bytes, int length) {
     Message message;
     try {
-      message = MessageTypes.CODEC.decodeValue(bytes);
+      message = MessageTypes.CODEC.readValue(new BinaryReader(bytes, 0, length));
     } catch (RuntimeException exception) {
       // A call registers its response types, so such a reply answers a call of the previous
       // process at this address.
@@ -167,16 +175,16 @@ final class Connection extends ByteToMessageDecoder {
     network.scheduler.runTask(() -> network.dispatchMessage(sender, message));
   }
 
-  private <T> void appendValue(Codec<T> codec, T value) {
-    int start = pending.getSize();
-    pending.writeFixedInt(0);
+  private static <T> void appendValue(BinaryWriter writer, Codec<T> codec, T value) {
+    int start = writer.getSize();
+    writer.writeFixedInt(0);
     try {
-      codec.writeValue(pending, value);
+      codec.writeValue(writer, value);
     } catch (RuntimeException exception) {
-      pending.truncateBuffer(start);
+      writer.truncateBuffer(start);
       throw exception;
     }
-    pending.asByteBuffer().putInt(start, pending.getSize() - start - Integer.BYTES);
+    writer.asByteBuffer().putInt(start, writer.getSize() - start - Integer.BYTES);
   }
 
   private long getQueuedBytes() {
@@ -188,15 +196,20 @@ final class Connection extends ByteToMessageDecoder {
     return pending.getSize() + socketQueueBytes;
   }
 
+  private void writeToChannel(Channel target, BinaryWriter writer) {
+    network.countSentBytes(writer.getSize());
+    target.writeAndFlush(
+        target.alloc().ioBuffer(writer.getSize()).writeBytes(writer.asByteBuffer()),
+        target.voidPromise());
+  }
+
   private void flushMessages() {
     flushScheduled = false;
     int size = pending.getSize();
     if (channel == null || closed || size == 0) {
       return;
     }
-    network.countSentBytes(size);
-    channel.writeAndFlush(
-        channel.alloc().ioBuffer(size).writeBytes(pending.asByteBuffer()), channel.voidPromise());
+    writeToChannel(channel, pending);
     if (size > MAX_RETAINED_BUFFER_BYTES) {
       pending = new BinaryWriter();
     } else {

@@ -16,12 +16,14 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Network;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.MessageTypes;
 
 /** The connections of one lane. Everything here runs on the lane's event loop. */
@@ -31,14 +33,21 @@ public final class LaneNetwork implements Network {
   /** Bounds how long TCP's retransmission backoff keeps a link down after a partition heals. */
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 10_000;
 
+  private static final int MAX_RECEIVE_BUFFER_BYTES = 512 << 10;
+
   final NodeIdentity identity;
   final LoopScheduler scheduler;
+
+  /** If set, every message is encoded here and written at once, as suits a lane of large ones. */
+  final @Nullable BinaryWriter sharedWriter;
+
   private final Lane.Kind lane;
   private final ChannelSecurity security;
   private final Map<NodeAddress, Connection> connections = new HashMap<>();
   private final Map<Class<?>, BiConsumer<NodeIdentity, Message>> handlers = new HashMap<>();
   private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
   private final AtomicLong sentBytes = new AtomicLong();
+  private byte[] receiveBuffer = new byte[0];
 
   LaneNetwork(
       NodeIdentity identity, Lane.Kind lane, LoopScheduler scheduler, ChannelSecurity security) {
@@ -46,6 +55,7 @@ public final class LaneNetwork implements Network {
     this.lane = lane;
     this.scheduler = scheduler;
     this.security = security;
+    this.sharedWriter = lane == Lane.Kind.RECOVERY ? new BinaryWriter() : null;
   }
 
   @Override
@@ -84,6 +94,17 @@ public final class LaneNetwork implements Network {
   /** Returns the bytes handed to sockets so far, before TLS. Thread-safe. */
   public long getSentBytes() {
     return sentBytes.get();
+  }
+
+  /** Returns an array of at least {@code length} bytes, valid until the next call. */
+  byte[] getReceiveBuffer(int length) {
+    if (length > MAX_RECEIVE_BUFFER_BYTES) {
+      return new byte[length];
+    }
+    if (length > receiveBuffer.length) {
+      receiveBuffer = new byte[length];
+    }
+    return receiveBuffer;
   }
 
   void countSentBytes(int byteCount) {

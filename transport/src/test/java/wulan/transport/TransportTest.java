@@ -21,6 +21,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
@@ -54,6 +56,10 @@ class TransportTest {
   }
 
   private Node startNode(NodeAddress address) {
+    return startNode(address, Lane.Kind.DATA);
+  }
+
+  private Node startNode(NodeAddress address, Lane.Kind laneKind) {
     LoopScheduler control = new LoopScheduler("control", 1, defects::add);
     LoopScheduler data = new LoopScheduler("data", 2, defects::add);
     schedulers.addAll(List.of(control, data));
@@ -62,8 +68,19 @@ class TransportTest {
     Transport transport =
         new Transport(
             identity, kind -> kind == Lane.Kind.DATA ? data : control, ChannelSecurity.PLAINTEXT);
-    Lane lane = new Lane(data, transport.getNetwork(Lane.Kind.DATA), identity);
-    lane.rpc().registerHandler(Echo.class, (_, request, reply) -> reply.onSuccess(request));
+    LaneNetwork network = transport.getNetwork(laneKind);
+    Lane lane =
+        new Lane(
+            data,
+            laneKind == Lane.Kind.DATA ? network : new CrossLoopNetwork(network, data),
+            identity);
+    lane.rpc()
+        .registerHandler(
+            Echo.class,
+            (_, request, reply) -> {
+              assertThat(data.getLoop().inEventLoop()).isTrue();
+              reply.onSuccess(request);
+            });
     transport.bindAddress(address).syncUninterruptibly();
     return new Node(address, lane, control, data);
   }
@@ -125,10 +142,11 @@ class TransportTest {
     assertThat(firstBatchSize.join()).isGreaterThan(40);
   }
 
-  @Test
-  void carriesSmallAndLargeMessagesInBothDirections() throws IOException {
-    Node first = startNode(findFreeAddress());
-    Node second = startNode(findFreeAddress());
+  @ParameterizedTest
+  @EnumSource(names = {"DATA", "RECOVERY"})
+  void carriesSmallAndLargeMessagesInBothDirections(Lane.Kind lane) throws IOException {
+    Node first = startNode(findFreeAddress(), lane);
+    Node second = startNode(findFreeAddress(), lane);
     byte[] payload = new byte[5 << 20];
     new SplittableRandom(1).nextBytes(payload);
     CompletableFuture<Echo> large = sendEcho(first, second.address, new Echo("besar", payload));
@@ -139,14 +157,15 @@ class TransportTest {
     assertThat(large.join().payload()).isEqualTo(payload);
   }
 
-  @Test
-  void reportsRefusedConnectionAndReconnectsLater() throws IOException {
-    Node first = startNode(findFreeAddress());
+  @ParameterizedTest
+  @EnumSource(names = {"DATA", "RECOVERY"})
+  void reportsRefusedConnectionAndReconnectsLater(Lane.Kind lane) throws IOException {
+    Node first = startNode(findFreeAddress(), lane);
     NodeAddress address = findFreeAddress();
     Echo echo = new Echo("a", new byte[0]);
     assertThatThrownBy(() -> sendEcho(first, address, echo).join())
         .hasMessageContaining(Rpc.DISCONNECTED);
-    startNode(address);
+    startNode(address, lane);
     assertThat(sendEcho(first, address, echo).join().text()).isEqualTo("a");
   }
 

@@ -23,6 +23,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
 
 /** Searches a node's shard copies on Lucene. Thread-safe. */
 public final class LuceneNodeSearcher implements NodeSearcher {
@@ -48,6 +49,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
 
   private final @Nullable SegmentCaches caches;
   private final LongAdder arraySearchCount = new LongAdder();
+  private final SearchWarmer warmer = new SearchWarmer();
 
   /** Gives the segment caches a quarter of the heap. */
   public LuceneNodeSearcher(ShardSnapshots snapshots, IndexSchemas schemas) {
@@ -65,6 +67,11 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   /** Returns how many searches of an index have run on arrays. */
   public long getArraySearchCount() {
     return arraySearchCount.sum();
+  }
+
+  /** Repeats recent searches of {@code index} on a copy that has just been opened. Blocks. */
+  public void warmCopy(ShardId shardId, IndexMetadata index) {
+    warmer.warmCopy(this, shardId, index);
   }
 
   static ShardSnapshot getSnapshot(Shard shard) {
@@ -114,6 +121,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           List<PartialResult> results = new ArrayList<>(1);
           for (List<Shard> indexShards : groupByIndex(shards)) {
             IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
+            warmer.recordSearch(indexShards.getFirst().id().index(), job);
             PartialResult result =
                 caches == null ? null : search.searchArrays(caches, indexShards, checkDeadline);
             if (result != null) {

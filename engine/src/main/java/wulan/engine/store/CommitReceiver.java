@@ -20,6 +20,9 @@ import wulan.runtime.CorruptDataException;
 final class CommitReceiver implements ShardStoreProvider.FileReceiver {
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
+  /** Bounds the writeback that a read of a search or an fsync of the WAL can queue behind. */
+  private static final long SYNC_INTERVAL_BYTES = 1 << 20;
+
   private final ShardDirectory directory;
   private final CopyIo io;
   private final Map<StoreFile, FileVerifier> verifiers = new ConcurrentHashMap<>();
@@ -49,13 +52,14 @@ final class CommitReceiver implements ShardStoreProvider.FileReceiver {
     verifiers.remove(file);
     verifier.appendBytes(chunk);
     Path incoming = resolveIncoming(file);
-    io.writeRange(incoming, offset, chunk, offset < verifier.getSearchedLength());
+    boolean buffered =
+        io.writeRange(incoming, offset, chunk, offset < verifier.getSearchedLength());
     if (end == file.length() && !verifier.isCompleteAndValid()) {
       Files.delete(incoming);
       throw new CorruptDataException("received file does not match its checksum: " + file);
     }
     if (end == file.length()
-        || offset / SegmentFiles.SYNC_INTERVAL_BYTES != end / SegmentFiles.SYNC_INTERVAL_BYTES) {
+        || (buffered && offset / SYNC_INTERVAL_BYTES != end / SYNC_INTERVAL_BYTES)) {
       syncOrDelete(incoming);
     }
     verifiers.put(file, verifier);

@@ -1,10 +1,8 @@
 package wulan.engine.store;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
@@ -20,15 +18,8 @@ import org.jspecify.annotations.Nullable;
  * supports it. Thread-safe.
  */
 final class CopyIo {
-  /**
-   * Bypasses the page cache when less than a tenth of the machine's or container's memory is free.
-   */
-  static final CopyIo DEFAULT =
-      new CopyIo(
-          () ->
-              !(ManagementFactory.getOperatingSystemMXBean()
-                      instanceof OperatingSystemMXBean system)
-                  || system.getFreeMemorySize() < system.getTotalMemorySize() / 10);
+
+  static final CopyIo DEFAULT = new CopyIo(new MemoryGauge()::isMemoryScarce);
 
   private static final int BLOCK_BYTES = 4096;
   private static final @Nullable OpenOption DIRECT = findDirectOption();
@@ -55,19 +46,23 @@ final class CopyIo {
     }
   }
 
-  /** Writes without fsync. {@code cached} keeps the bytes in the page cache, for searches. */
-  void writeRange(Path path, long offset, byte[] bytes, boolean cached) throws IOException {
+  /**
+   * Writes without fsync. {@code cached} keeps the bytes in the page cache, for searches. Returns
+   * whether the bytes went to the page cache.
+   */
+  boolean writeRange(Path path, long offset, byte[] bytes, boolean cached) throws IOException {
     boolean aligned = offset % BLOCK_BYTES == 0 && bytes.length % BLOCK_BYTES == 0;
     if (DIRECT != null && !cached && aligned && isMemoryLow.getAsBoolean()) {
       try {
         writeFully(
             path, offset, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT);
-        return;
+        return false;
       } catch (IOException | UnsupportedOperationException _) {
         // The file system has no direct I/O. Any other failure repeats below.
       }
     }
     writeFully(path, offset, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    return true;
   }
 
   private static byte @Nullable [] tryReadDirect(Path path, long offset, int length) {

@@ -10,6 +10,8 @@ import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.FilterCodecReader;
+import org.apache.lucene.store.DataAccessHint;
+import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
@@ -22,6 +24,9 @@ import wulan.runtime.Invariants;
 
 /** A segment in one immutable, memory-mapped file; see {@link SegmentLayout}. */
 final class DiskSegment extends Segment {
+  /** A smaller file is read ahead as a whole, and stays one memory mapping. */
+  private static final long MIN_RANDOM_ACCESS_BYTES = 2 << 20;
+
   private final String name;
   private final SegmentFiles files;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -56,6 +61,7 @@ final class DiskSegment extends Segment {
     this.name = name;
     input = files.openInput(name);
     try {
+      disableReadAhead();
       SegmentLayout.Located located = SegmentLayout.readLayout(input);
       layout = located.layout();
       slotsOffset = located.tablesOffset();
@@ -116,6 +122,36 @@ final class DiskSegment extends Segment {
     return corruptRecord;
   }
 
+  /** Otherwise, a page fault on one record reads up to megabytes and evicts as much. */
+  private void disableReadAhead() throws IOException {
+    if (input.length() >= MIN_RANDOM_ACCESS_BYTES) {
+      long offset = Math.clamp(SegmentLayout.readHeader(seekTo(0)), 0, input.length());
+      input.slice(
+          "records",
+          offset,
+          input.length() - offset,
+          IOContext.DEFAULT.withHints(DataAccessHint.RANDOM));
+    }
+  }
+
+  /** Returns an input with read-ahead, for the calling thread only. */
+  private IndexInput openSequentialInput() throws IOException {
+    return input.length() >= MIN_RANDOM_ACCESS_BYTES
+        ? files.getDirectory().openInput(name, IOContext.READONCE)
+        : input.slice(name, 0, input.length());
+  }
+
+  @Override
+  void readRecords(FixedBitSet records, RecordConsumer consumer) throws IOException {
+    try (IndexInput sequential = openSequentialInput()) {
+      records.forEach(
+          0,
+          records.length(),
+          0,
+          record -> consumer.acceptRecord(record, readRecord(sequential, record, true)));
+    }
+  }
+
   private boolean hasNestedDocs() {
     return layout.docCount() != layout.recordCount() - layout.tombstoneCount();
   }
@@ -149,7 +185,12 @@ final class DiskSegment extends Segment {
 
   @Override
   Operation readRecord(int record, boolean includeSource) throws IOException {
-    IndexInput cursor = seekTo(recordOffsetsOffset + (long) Long.BYTES * record);
+    return readRecord(input.clone(), record, includeSource);
+  }
+
+  private Operation readRecord(IndexInput cursor, int record, boolean includeSource)
+      throws IOException {
+    cursor.seek(recordOffsetsOffset + (long) Long.BYTES * record);
     cursor.seek(cursor.readLong());
     try {
       return RecordFormat.readRecord(cursor, includeSource);

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,6 +40,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   private final StoreMaintenance maintenance;
   private final StoreScrubber scrubber;
   private final Map<ShardId, LuceneShardStore> openStores = new ConcurrentHashMap<>();
+  private volatile BiConsumer<ShardId, IndexMetadata> openListener = (_, _) -> {};
 
   /** Creates {@code directory} if it is missing. */
   public LuceneStoreProvider(Path directory, IndexSchemas schemas) throws IOException {
@@ -66,6 +68,11 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     }
     this.maintenance = maintenance;
     scrubber = new StoreScrubber(openStores.values(), SCRUB_PAUSE_MILLIS);
+  }
+
+  /** Sets what runs on the opening thread once a store can be searched, before its copy serves. */
+  public void setOpenListener(BiConsumer<ShardId, IndexMetadata> listener) {
+    openListener = listener;
   }
 
   @Override
@@ -120,6 +127,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
           new LuceneShardStore(
               files, index, schemas, maintenance, closed -> openStores.remove(shardId, closed));
       openStores.put(shardId, store);
+      openListener.accept(shardId, index);
       return store;
     } catch (IOException exception) {
       throw StoreState.isCorruption(exception)

@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.util.zip.CRC32C;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
-import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.IndexInput;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
@@ -19,6 +19,9 @@ import wulan.replication.Operation;
 final class RecordFormat {
   private static final int MAX_FIXED_HEADER_LENGTH = 80;
   private static final int MAX_HEADER_LENGTH = 1 << 24;
+
+  /** A longer source is requested in one read, because records are mapped without read-ahead. */
+  private static final int PAGE_BYTES = 4096;
 
   private RecordFormat() {}
 
@@ -48,7 +51,7 @@ final class RecordFormat {
     }
   }
 
-  static Operation readRecord(DataInput input, boolean includeSource) throws IOException {
+  static Operation readRecord(IndexInput input, boolean includeSource) throws IOException {
     int headerLength = input.readInt();
     if (headerLength <= 0 || headerLength > MAX_HEADER_LENGTH) {
       throw new CorruptRecordException("record header length is " + headerLength + " in " + input);
@@ -82,7 +85,10 @@ final class RecordFormat {
 
   /** Reads the source of the document {@code id}, or a header if that is null. */
   private static byte[] readVerifiedBytes(
-      DataInput input, int length, int expectedChecksum, @Nullable String id) throws IOException {
+      IndexInput input, int length, int expectedChecksum, @Nullable String id) throws IOException {
+    if (length > PAGE_BYTES) {
+      input.prefetch(input.getFilePointer(), length);
+    }
     byte[] bytes = new byte[length];
     input.readBytes(bytes, 0, length);
     int checksum = computeChecksum(bytes, length);

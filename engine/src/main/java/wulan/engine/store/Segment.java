@@ -13,6 +13,11 @@ import wulan.replication.Operation;
  * <p>The accessors are thread-safe. Deletions and {@link #createView} are guarded by the store.
  */
 abstract sealed class Segment permits TailSegment, DiskSegment {
+  /** Receives the records of a scan. */
+  interface RecordConsumer {
+    void acceptRecord(int record, Operation operation) throws IOException;
+  }
+
   /** The result of a lookup that finds no record, or no document. */
   static final int NONE = -1;
 
@@ -28,6 +33,12 @@ abstract sealed class Segment permits TailSegment, DiskSegment {
   abstract int findRecord(String id) throws IOException;
 
   abstract Operation readRecord(int record, boolean includeSource) throws IOException;
+
+  /** Passes {@code records} with their sources to {@code consumer}, in order. */
+  void readRecords(FixedBitSet records, RecordConsumer consumer) throws IOException {
+    records.forEach(
+        0, records.length(), 0, record -> consumer.acceptRecord(record, readRecord(record, true)));
+  }
 
   /** Returns the record's top-level document, or {@link #NONE} for a tombstone. */
   abstract int getDoc(int record) throws IOException;

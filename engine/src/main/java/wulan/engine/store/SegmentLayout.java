@@ -48,6 +48,10 @@ record SegmentLayout(
 
   private static final String FORMAT_NAME = "WulanSegment";
   private static final int FORMAT_VERSION = 2;
+
+  /** The tables are mapped without read-ahead, and verified in steps of this size. */
+  private static final int PREFETCH_BYTES = 256 << 10;
+
   private static final int TRAILER_LENGTH = 3 * Long.BYTES;
   private static final Codec<SegmentLayout> CODEC = RecordCodec.getCodec(SegmentLayout.class);
 
@@ -56,12 +60,16 @@ record SegmentLayout(
     output.writeLong(luceneBytes);
   }
 
-  /** Returns about where the Lucene files end, or 0 if {@code prefix} is not a segment's header. */
+  /** Returns about where the Lucene files end. */
+  static long readHeader(DataInput input) throws IOException {
+    CodecUtil.checkHeader(input, FORMAT_NAME, FORMAT_VERSION, FORMAT_VERSION);
+    return input.readLong();
+  }
+
+  /** Like {@link #readHeader}, but returns 0 if {@code prefix} is not a segment's header. */
   static long readSearchedLength(byte[] prefix) {
     try {
-      DataInput input = new InputStreamDataInput(new ByteArrayInputStream(prefix));
-      CodecUtil.checkHeader(input, FORMAT_NAME, FORMAT_VERSION, FORMAT_VERSION);
-      return input.readLong();
+      return readHeader(new InputStreamDataInput(new ByteArrayInputStream(prefix)));
     } catch (IOException _) {
       return 0;
     }
@@ -99,7 +107,7 @@ record SegmentLayout(
   }
 
   static Located readLayout(IndexInput input) throws IOException {
-    CodecUtil.checkHeader(input, FORMAT_NAME, FORMAT_VERSION, FORMAT_VERSION);
+    readHeader(input);
     CodecUtil.retrieveChecksum(input);
     long trailerOffset = input.length() - CodecUtil.footerLength() - TRAILER_LENGTH;
     input.seek(Math.max(0, trailerOffset));
@@ -113,7 +121,11 @@ record SegmentLayout(
     ChecksumIndexInput section =
         new BufferedChecksumIndexInput(
             input.slice("tables", tablesOffset, trailerOffset - tablesOffset));
-    section.seek(section.length());
+    for (long offset = 0; offset < section.length(); offset += PREFETCH_BYTES) {
+      long length = Math.min(PREFETCH_BYTES, section.length() - offset);
+      input.prefetch(tablesOffset + offset, length);
+      section.seek(offset + length);
+    }
     if (section.getChecksum() != expectedChecksum) {
       throw new CorruptDataException(
           "table checksum must be %x, but was %x in %s"

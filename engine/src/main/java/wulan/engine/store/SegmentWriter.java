@@ -38,6 +38,8 @@ final class SegmentWriter {
   private int recordCount;
   private int tombstoneCount;
   private int docCount;
+  private int writtenRecordCount;
+  private int writtenDocCount;
 
   /** {@code abortCheck} is called regularly, and throws to stop the merge. */
   SegmentWriter(Task task, IORunnable abortCheck) {
@@ -141,29 +143,28 @@ final class SegmentWriter {
         task.sort() != null && docCount > 0 ? merge.readSeqNos() : new long[docCount];
     Tables tables = new Tables(layout, seqNosByDoc);
     long[] seqNos = new long[task.sort() == null ? 0 : recordCount];
-    int newRecord = 0;
-    int endDoc = 0;
     for (int index = 0; index < keptRecords.size(); index++) {
       SegmentView input = task.inputs().get(index);
-      Segment segment = input.segment();
-      FixedBitSet kept = keptRecords.get(index);
-      for (int record = 0; record < kept.length(); record++) {
-        if (!kept.get(record)) {
-          continue;
-        }
-        abortCheck.run();
-        Operation operation = segment.readRecord(record, true);
-        tables.addRecord(newRecord, operation.id(), output.getFilePointer());
-        RecordFormat.writeRecord(output, operation);
-        if (task.sort() != null) {
-          seqNos[newRecord] = operation.seqNo();
-        } else if (!operation.isDelete()) {
-          endDoc += input.content().rootDocs() == null ? 1 : getBlockLength(segment, record);
-          tables.linkDocument(newRecord, endDoc - 1);
-          seqNosByDoc[endDoc - 1] = operation.seqNo();
-        }
-        newRecord++;
-      }
+      input
+          .segment()
+          .readRecords(
+              keptRecords.get(index),
+              (record, operation) -> {
+                abortCheck.run();
+                int newRecord = writtenRecordCount++;
+                tables.addRecord(newRecord, operation.id(), output.getFilePointer());
+                RecordFormat.writeRecord(output, operation);
+                if (task.sort() != null) {
+                  seqNos[newRecord] = operation.seqNo();
+                } else if (!operation.isDelete()) {
+                  writtenDocCount +=
+                      input.content().rootDocs() == null
+                          ? 1
+                          : getBlockLength(input.segment(), record);
+                  tables.linkDocument(newRecord, writtenDocCount - 1);
+                  seqNosByDoc[writtenDocCount - 1] = operation.seqNo();
+                }
+              });
     }
     if (task.sort() != null) {
       // A sorted index has no nested documents.

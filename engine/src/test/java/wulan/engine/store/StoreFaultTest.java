@@ -24,6 +24,8 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -162,6 +164,30 @@ class StoreFaultTest {
       assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
     }
     assertThat(verifyStore(root)).isEqualTo(ID_COUNT + 29);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void mapsTheRecordsOfALargeSegmentWithoutReadAheadAndMergesThem() throws IOException {
+    String source = "{\"title\":\"" + "motor ".repeat(5000) + "\"}";
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(directory, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      for (int seqNo = 0; seqNo < 120; seqNo++) {
+        store.applyOperations(
+            index, List.of(TestIndices.createOperation(index, seqNo, "id" + seqNo, source)));
+        if (seqNo == 100) {
+          store.commitStore(new byte[0]);
+        }
+      }
+      store.forceMerge(1);
+      assertThat(store.getDocument("id7", true).source())
+          .asString(StandardCharsets.UTF_8)
+          .isEqualTo(source);
+      assertThat(Files.readString(Path.of("/proc/self/smaps")).split("(?=\\n[0-9a-f]+-)", -1))
+          .anyMatch(
+              mapping ->
+                  mapping.contains(directory.getFileName().toString()) && mapping.contains(" rr "));
+    }
   }
 
   @Test

@@ -28,6 +28,7 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.transport.ChannelSecurity;
+import wulan.transport.CrossLoopNetwork;
 import wulan.transport.LoopScheduler;
 import wulan.transport.Transport;
 
@@ -37,6 +38,7 @@ import wulan.transport.Transport;
 public final class ProcessRuntime implements NodeRuntime {
   private static final Logger LOG = LoggerFactory.getLogger(ProcessRuntime.class);
   private static final int SYNC_THREAD_COUNT = 4;
+  private static final int COPY_THREAD_COUNT = 4;
 
   private final DataDirectory dataDirectory;
   private final NodeIdentity identity;
@@ -64,16 +66,23 @@ public final class ProcessRuntime implements NodeRuntime {
     schedulers.put(Lane.Kind.CONTROL, control);
     schedulers.put(Lane.Kind.STATE, masterEligible ? createScheduler("state", random) : control);
     schedulers.put(Lane.Kind.DATA, data);
-    schedulers.put(Lane.Kind.RECOVERY, data);
+    schedulers.put(Lane.Kind.RECOVERY, createScheduler("recovery", random));
+    getScheduler(Lane.Kind.RECOVERY).executeTask(ThreadPriorities::lowerPriority);
     transport = new Transport(identity, this::getScheduler, security);
     schedulers.forEach(
         (kind, scheduler) ->
-            lanes.put(kind, new Lane(scheduler, transport.getNetwork(kind), identity)));
+            lanes.put(
+                kind,
+                kind == Lane.Kind.RECOVERY
+                    ? new Lane(
+                        data, new CrossLoopNetwork(transport.getNetwork(kind), data), identity)
+                    : new Lane(scheduler, transport.getNetwork(kind), identity)));
     int processorCount = Runtime.getRuntime().availableProcessors();
     createPool(Pool.SYNC, SYNC_THREAD_COUNT);
     createPool(Pool.WRITE, Math.max(2, processorCount));
     createPool(Pool.SEARCH, Math.max(2, processorCount));
     createPool(Pool.BACKGROUND, Math.max(3, processorCount / 2));
+    createPool(Pool.COPY, COPY_THREAD_COUNT);
   }
 
   public void startLoops() {
@@ -168,7 +177,14 @@ public final class ProcessRuntime implements NodeRuntime {
         new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true);
     ThreadFactory factory =
         task -> {
-          Thread thread = namingFactory.newThread(task);
+          Thread thread =
+              namingFactory.newThread(
+                  () -> {
+                    if (pool == Pool.COPY) {
+                      ThreadPriorities.lowerPriority();
+                    }
+                    task.run();
+                  });
           thread.setUncaughtExceptionHandler((_, defect) -> handleDefect(defect));
           return thread;
         };
