@@ -127,6 +127,7 @@ public final class NodeServices {
         new SearchCoordinator(
             runtime,
             view,
+            () -> cluster.getStats().masterAddress() != null,
             dependencies.filterParser,
             replication == null ? _ -> {} : replication::recordSearchLatency);
   }

@@ -35,6 +35,12 @@ final class ScatterRound {
   /** The wait in the second pass, which covers the promotion of a new primary. */
   private static final long LONG_LEASE_WAIT_NANOS = Nanos.ofSeconds(3);
 
+  /**
+   * How long the second pass is repeated for a copy without a read lease, while a master is known.
+   * The lease returns once that master has removed the silent copy, which is slower under overload.
+   */
+  private static final long MAX_LEASE_RETRY_NANOS = Nanos.ofSeconds(30);
+
   /** The delay of the second pass, which lets a routing change reach this node. */
   private static final long SECOND_PASS_DELAY_NANOS = Nanos.ofMillis(50);
 
@@ -70,6 +76,10 @@ final class ScatterRound {
     int stalledCount;
 
     boolean secondPass;
+
+    /** Whether a copy has answered in this pass that it has no read lease. */
+    boolean leaseMissing;
+
     boolean finished;
     @Nullable ShardFailure lastFailure;
 
@@ -82,6 +92,7 @@ final class ScatterRound {
   private final SearchServices services;
   private final SearchTargets targets;
   private final long deadlineNanos;
+  private final long leaseRetryEndNanos;
   private final OperationFactory operationFactory;
   private final Consumer<Outcome> listener;
   private final List<Attempt> attempts = new ArrayList<>();
@@ -125,6 +136,10 @@ final class ScatterRound {
     this.targets = targets;
     this.budget = budget;
     this.deadlineNanos = deadlineNanos;
+    long nowNanos = lane.scheduler().getNanos();
+    // Ends before the deadline, so that the failure names the lease instead of the timeout.
+    this.leaseRetryEndNanos =
+        nowNanos + Math.min(MAX_LEASE_RETRY_NANOS, (deadlineNanos - nowNanos) / 4 * 3);
     this.operationFactory = operationFactory;
     this.listener = listener;
   }
@@ -238,13 +253,19 @@ final class ScatterRound {
                   targets.preference().isExclusive()
                       ? "no active copy of the shard matches [preference]"
                       : "the shard has no active copy")));
-    } else if (!state.secondPass && failure.reason().status() == 503) {
+    } else if ((!state.secondPass && failure.reason().status() == 503)
+        || (state.leaseMissing && mayAwaitLease(nowNanos))) {
+      state.leaseMissing = false;
       state.secondPass = true;
       state.triedPeers.clear();
       secondPassStates.add(state);
     } else {
       failShard(state, failure);
     }
+  }
+
+  private boolean mayAwaitLease(long nowNanos) {
+    return nowNanos < leaseRetryEndNanos && services.masterKnown().getAsBoolean();
   }
 
   private void failShard(ShardState state, ShardFailure failure) {
@@ -288,9 +309,20 @@ final class ScatterRound {
               long delayNanos = arrivalNanos - nowNanos - response.serviceNanos();
               peer.getHostDelay().recordDelay(delayNanos, arrivalNanos);
               maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
+              markMissingLeases(states, response.failures());
               completeAttempt(attempt, response.result(), response.failures());
             },
             failure -> failAttempt(attempt, failure)));
+  }
+
+  private static void markMissingLeases(List<ShardState> states, Map<Integer, Failure> failures) {
+    if (failures.isEmpty()) {
+      return;
+    }
+    for (ShardState state : states) {
+      Failure failure = failures.get(state.shard.getOrdinal());
+      state.leaseMissing |= failure != null && SearchFailures.isNoCopy(failure);
+    }
   }
 
   private void failAttempt(Attempt attempt, WulanException failure) {
@@ -405,7 +437,7 @@ final class ScatterRound {
           int status = state.lastFailure == null ? 0 : state.lastFailure.reason().status();
           // A copy that refused for now, as one does while it is promoted, may answer before the
           // stalled one.
-          if (status == 503 || status == 429) {
+          if ((status == 503 && (!state.secondPass || mayAwaitLease(nowNanos))) || status == 429) {
             state.triedPeers.retainAll(stalledPeers);
           }
         });

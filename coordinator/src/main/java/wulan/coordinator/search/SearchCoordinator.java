@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -49,6 +50,7 @@ public final class SearchCoordinator {
   public SearchCoordinator(
       NodeRuntime runtime,
       ClusterView clusterView,
+      BooleanSupplier masterKnown,
       Function<JsonNode, Query> filterParser,
       LongConsumer latencyListener) {
     this.lane = runtime.getLane(Lane.Kind.DATA);
@@ -60,7 +62,8 @@ public final class SearchCoordinator {
             new CopyDirectory(runtime.getIdentity().id(), clusterView),
             new SearchAdmission(lane.scheduler()),
             new HedgeDelay(),
-            latencyListener);
+            latencyListener,
+            masterKnown);
     this.contexts = new SearchContexts(runtime.getIdentity().id(), services, clusterView);
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());
   }

@@ -10,6 +10,7 @@ import wulan.runtime.WulanException;
 /** The failures of the search path. */
 final class SearchFailures {
   private static final String TIMEOUT = "timeout_exception";
+  private static final String NO_COPY = "no_shard_available_action_exception";
 
   private SearchFailures() {}
 
@@ -22,7 +23,11 @@ final class SearchFailures {
   }
 
   static Failure createNoCopy(String reason) {
-    return new Failure(503, "no_shard_available_action_exception", reason);
+    return new Failure(503, NO_COPY, reason);
+  }
+
+  static boolean isNoCopy(Failure failure) {
+    return failure.type().equals(NO_COPY);
   }
 
   static Failure createContextMissing(String id) {

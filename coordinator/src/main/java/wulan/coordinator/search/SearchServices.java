@@ -1,5 +1,6 @@
 package wulan.coordinator.search;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import wulan.runtime.Lane;
 
@@ -9,4 +10,5 @@ record SearchServices(
     CopyDirectory directory,
     SearchAdmission admission,
     HedgeDelay hedgeDelay,
-    LongConsumer latencyListener) {}
+    LongConsumer latencyListener,
+    BooleanSupplier masterKnown) {}

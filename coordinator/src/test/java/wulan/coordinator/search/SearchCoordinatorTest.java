@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
@@ -190,9 +192,27 @@ class SearchCoordinatorTest {
       cluster.listHolders(5).get(1 - copy).unleasedShards.add(5);
       assertThat(searchAndCheck().failures())
           .extracting(ShardFailure::shard, failure -> failure.reason().type())
-          .containsExactly(tuple(3, "io_exception"), tuple(5, "unavailable_shards_exception"));
+          .containsExactly(
+              tuple(3, "io_exception"), tuple(5, "no_shard_available_action_exception"));
       assertAllReadersReleased();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void waitsForALateReadLeaseOnlyWhileAMasterIsKnown(boolean masterKnown, int failedCount) {
+    cluster.masterKnown = masterKnown;
+    for (Node node : cluster.listHolders(0)) {
+      node.unleasedShards.add(0);
+      cluster.simulation.scheduleEvent(Nanos.ofSeconds(20), node.unleasedShards::clear);
+    }
+    SearchRequest page = createRequest(0, 20, null);
+    SearchResponse response =
+        cluster
+            .getClientNode()
+            .searchShards(
+                new SearchRequest(page.scope(), page.body(), Nanos.ofSeconds(60), true, false));
+    assertThat(response.failures()).as("after %d ms", response.tookMillis()).hasSize(failedCount);
   }
 
   @Test

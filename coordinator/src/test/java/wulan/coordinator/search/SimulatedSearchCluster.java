@@ -67,6 +67,8 @@ final class SimulatedSearchCluster {
   /** Whether all scores are equal, so that the first shard holds the whole first page. */
   boolean tiedScores;
 
+  boolean masterKnown = true;
+
   /** The shards that fail on every copy in a round without hits. */
   final Set<Integer> shardsFailingInRefinement = new HashSet<>();
 
@@ -86,7 +88,9 @@ final class SimulatedSearchCluster {
     Node(String name) {
       machine = simulation.addMachine(name);
       runtime = machine.startProcess();
-      coordinator = new SearchCoordinator(runtime, this, _ -> new Query.MatchAll(), _ -> {});
+      coordinator =
+          new SearchCoordinator(
+              runtime, this, () -> masterKnown, _ -> new Query.MatchAll(), _ -> {});
       new ShardSearchService(runtime, this, this, this, new ShardSearchCounter(), _ -> {});
     }
 
@@ -185,7 +189,8 @@ final class SimulatedSearchCluster {
                   callback.onSuccess(Unit.INSTANCE);
                 } else {
                   callback.onFailure(
-                      new WulanException(503, "unavailable_shards_exception", "no read lease"));
+                      new WulanException(
+                          503, "no_shard_available_action_exception", "no read lease"));
                 }
               });
     }
