@@ -27,6 +27,7 @@ public final class Limit {
   public static final Limit UPDATE_MEMORY = defineMemory("document.max_update_memory", "10%");
   public static final Limit TRANSFER_TIMEOUT = defineTimeout("http.transfer_timeout", "120s");
   public static final Limit IDLE_TIMEOUT = defineTimeout("http.idle_timeout", "10m");
+  public static final Limit KEEP_ALIVE = defineTimeout("search.max_keep_alive", "24h");
   public static final Limit CONNECTION_COUNT =
       defineCount("http.max_connections", 65_536, 16, 1 << 24);
   public static final Limit JSON_DEPTH = defineCount("http.max_json_depth", 100, 10, 200);

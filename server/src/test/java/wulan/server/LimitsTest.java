@@ -63,6 +63,7 @@ class LimitsTest {
             "PUT",
             "/_cluster/settings",
             "{\"persistent\":{\"http.max_connections\":" + MAX_CONNECTION_COUNT + "}}"));
+    sendRequest("PUT", "/repeats/_doc/1?refresh", "{\"text\":\"" + "a ".repeat(50_000) + "\"}");
     assertSuccess(
         sendRequest(
             "PUT",
@@ -152,6 +153,13 @@ class LimitsTest {
             "/wide/_doc",
             "{" + joinItems(1_001, ",", i -> "\"f" + i + "\":1") + "}",
             "1000"),
+        Arguments.of(
+            "highlight tags",
+            "/repeats/_search",
+            "{\"query\":{\"match\":{\"text\":\"a\"}},\"highlight\":{\"pre_tags\":[\""
+                + "x".repeat(50_000)
+                + "\"],\"post_tags\":[\"\"],\"fields\":{\"text\":{\"number_of_fragments\":0}}}}",
+            "http.max_response_size"),
         Arguments.of("ID length", "/notes/_doc/" + "i".repeat(513), "{}", "512"),
         Arguments.of(
             "aggregation memory",

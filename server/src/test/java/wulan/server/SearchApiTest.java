@@ -263,7 +263,7 @@ class SearchApiTest {
           """
       ?sise=5                  | {}                                                 | sise
       ?preference=_nearest     | {}                                                 | _nearest
-      ?scroll=2d               | {}                                                 | 24h
+      ?scroll=2d               | {}                                                 | search.max_keep_alive
       ?size=2147483647&from=5  | {}                                                 | max_result_window
       ?size=1                  | {"suggest": {}}                                    | suggest
       ?size=1                  | {"sort": "title"}                                  | title

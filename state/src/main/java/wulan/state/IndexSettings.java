@@ -84,6 +84,15 @@ public final class IndexSettings {
   public static final Setting<Integer> MAX_TERMS_COUNT =
       REGISTRY.registerSetting(ofInt("index.max_terms_count", 65_536, 1));
 
+  public static final Setting<Integer> MAX_INNER_RESULT_WINDOW =
+      REGISTRY.registerSetting(ofInt("index.max_inner_result_window", 100, 1));
+  public static final Setting<Integer> MAX_RESCORE_WINDOW =
+      REGISTRY.registerSetting(ofInt("index.max_rescore_window", 10_000, 1));
+  public static final Setting<Integer> MAX_DOC_VALUE_FIELD_COUNT =
+      REGISTRY.registerSetting(ofInt("index.max_docvalue_fields_search", 100, 0));
+  public static final Setting<Integer> MAX_HIGHLIGHTED_LENGTH =
+      REGISTRY.registerSetting(ofInt("index.highlight.max_analyzed_offset", 1_000_000, 1));
+
   // The slow-query log: the duration from which a search is logged at each level, or -1 for never.
   public static final Setting<Long> SLOW_QUERY_WARN =
       REGISTRY.registerSetting(ofNanos("index.search.slowlog.threshold.query.warn", "1s"));
@@ -104,6 +113,7 @@ public final class IndexSettings {
   static {
     REGISTRY.registerSetting(ofChoice("index.translog.durability", "request", "request"));
     REGISTRY.registerSetting(ofChoice("index.replication.type", "DOCUMENT", "DOCUMENT"));
+    REGISTRY.registerSetting(ofChoice("index.routing_partition_size", "1", "1"));
     REGISTRY.registerSetting(ofChoice("index.codec", "default", "default"));
     REGISTRY.registerSetting(ofChoice("index.auto_expand_replicas", "false", "false"));
     REGISTRY.registerSetting(ofChoice("index.write.wait_for_active_shards", "1", "1"));
@@ -112,6 +122,8 @@ public final class IndexSettings {
   // Tuning of mechanisms that this server does not have. No value can change a result.
   static {
     REGISTRY.registerSetting(ofBoolean("index.requests.cache.enable", true));
+    REGISTRY.registerSetting(ofBoolean("index.queries.cache.enabled", true));
+    REGISTRY.registerSetting(ofNanos("index.translog.sync_interval", "5s"));
     REGISTRY.registerSetting(Setting.ofBytes("index.translog.flush_threshold_size", "512mb"));
     REGISTRY.registerSetting(
         ofChoice("index.search.concurrent_segment_search.mode", "none", "none", "auto", "all"));

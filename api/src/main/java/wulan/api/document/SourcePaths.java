@@ -24,6 +24,19 @@ public final class SourcePaths {
     return values;
   }
 
+  /** Returns the scalars at {@code paths} as text. */
+  public static List<String> findTexts(JsonNode source, List<String> paths) {
+    List<String> texts = new ArrayList<>();
+    for (String path : paths) {
+      for (JsonNode value : findValues(source, path)) {
+        if (value.isValueNode() && !value.isNull()) {
+          texts.add(value.asText());
+        }
+      }
+    }
+    return texts;
+  }
+
   private static void collectValues(
       JsonNode node, String path, Predicate<JsonNode> isValue, List<JsonNode> values) {
     if (node.isArray() && !(path.isEmpty() && isValue.test(node))) {

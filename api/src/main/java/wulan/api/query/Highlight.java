@@ -16,8 +16,8 @@ public record Highlight(List<Field> fields) {
       String pattern,
       Type type,
       Fragmenter fragmenter,
-      String preTag,
-      String postTag,
+      List<String> preTags,
+      List<String> postTags,
       boolean encodesHtml,
       int fragmentSize,
       int fragmentCount,
@@ -28,11 +28,25 @@ public record Highlight(List<Field> fields) {
       String boundaryLocale,
       @Nullable Integer maxAnalyzerOffset,
       @Nullable Query query,
-      List<String> matchedFields) {}
+      List<String> matchedFields,
+      VectorOptions vectorOptions) {
+    public String getPreTag() {
+      return preTags.getFirst();
+    }
+
+    public String getPostTag() {
+      return postTags.getFirst();
+    }
+  }
+
+  /** The options that only the {@code fvh} type reads. */
+  public record VectorOptions(
+      String boundaryCharacters, int boundaryMaxScan, int fragmentOffset, int phraseLimit) {}
 
   public enum Type {
     UNIFIED,
-    PLAIN
+    PLAIN,
+    FVH
   }
 
   /** How the plain highlighter splits text: {@code SPAN} keeps a phrase in one fragment. */
@@ -42,6 +56,8 @@ public record Highlight(List<Field> fields) {
   }
 
   public enum BoundaryScanner {
+    /** The default, which the unified type treats as {@code SENTENCE}. */
+    CHARS,
     SENTENCE,
     WORD
   }

@@ -1,9 +1,11 @@
 package wulan.api.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.HitsRequest;
+import wulan.api.search.SortKey;
 
 /**
  * A parsed query, independent of any mapping. Instances are immutable and have value equality.
@@ -175,6 +177,41 @@ public sealed interface Query {
   record GeoDistance(
       String field, double latitude, double longitude, double meters, boolean ignoreUnmapped)
       implements Query {}
+
+  /** {@code vertices} is a closed ring. */
+  record GeoPolygon(String field, List<SortKey.Point> vertices, boolean ignoreUnmapped)
+      implements Query {}
+
+  /** Scores {@code pivot / (pivot + distance)} on a date or geo point field. */
+  record DistanceFeature(String field, JsonNode origin, String pivot) implements Query {}
+
+  /**
+   * Searches for the most significant terms of some texts and documents.
+   *
+   * @param fields empty for the index's default fields
+   */
+  record MoreLikeThis(
+      List<String> fields,
+      List<String> texts,
+      List<JsonNode> documents,
+      TermSelection selection,
+      @Nullable String analyzer,
+      String minimumShouldMatch)
+      implements Query {}
+
+  /**
+   * Which terms {@link MoreLikeThis} uses. A {@code maxWordLength} or {@code boostFactor} of 0 is
+   * none.
+   */
+  record TermSelection(
+      int maxTermCount,
+      int minTermFrequency,
+      int minDocFrequency,
+      int maxDocFrequency,
+      int minWordLength,
+      int maxWordLength,
+      List<String> stopWords,
+      float boostFactor) {}
 
   /** The box crosses the date line if {@code right} is less than {@code left}. */
   record GeoBoundingBox(

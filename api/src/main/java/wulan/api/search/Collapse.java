@@ -2,6 +2,12 @@ package wulan.api.search;
 
 import java.util.Map;
 
-/** Keeps the best hit for each value of {@code field}; {@code innerHits} are keyed by name. */
+/**
+ * Keeps the best hit for each value of {@code field}; {@code innerHits} are keyed by name, as are
+ * the {@code innerCollapses} of those that have one.
+ */
 public record Collapse(
-    String field, Map<String, HitsRequest> innerHits, int maxConcurrentSearches) {}
+    String field,
+    Map<String, HitsRequest> innerHits,
+    Map<String, Collapse> innerCollapses,
+    int maxConcurrentSearches) {}

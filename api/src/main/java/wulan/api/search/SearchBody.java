@@ -21,13 +21,14 @@ public record SearchBody(
     @Nullable Collapse collapse,
     int totalHitsLimit,
     int terminateAfter,
-    List<Aggregation> aggregations) {
+    List<Aggregation> aggregations,
+    @Nullable Rescore rescore) {
   public static final int COUNT_NONE = -1;
   public static final int COUNT_ALL = Integer.MAX_VALUE;
 
   /** Returns a search for {@code hits} of {@code query}, with an exact count. */
   public static SearchBody createBody(Query query, HitsRequest hits) {
-    return new SearchBody(query, null, null, hits, null, null, COUNT_ALL, 0, List.of());
+    return new SearchBody(query, null, null, hits, null, null, COUNT_ALL, 0, List.of(), null);
   }
 
   /** Returns a search for only {@code newAggregations} over the same matches. */
@@ -41,7 +42,8 @@ public record SearchBody(
         null,
         COUNT_NONE,
         terminateAfter,
-        newAggregations);
+        newAggregations,
+        null);
   }
 
   /** Returns a search for the page after {@code position}, without count and aggregations. */
@@ -55,14 +57,25 @@ public record SearchBody(
         collapse,
         COUNT_NONE,
         terminateAfter,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns a search for {@code innerHits} among the matches of {@code groupFilter}. */
-  public SearchBody toGroupSearch(Query groupFilter, HitsRequest innerHits) {
+  public SearchBody toGroupSearch(
+      Query groupFilter, HitsRequest innerHits, @Nullable Collapse innerCollapse) {
     Query groupQuery = Query.Bool.createFiltered(query, groupFilter);
     return new SearchBody(
-        groupQuery, postFilter, minScore, innerHits, null, null, COUNT_ALL, 0, List.of());
+        groupQuery,
+        postFilter,
+        minScore,
+        innerHits,
+        null,
+        innerCollapse,
+        COUNT_ALL,
+        0,
+        List.of(),
+        null);
   }
 
   /** Merges the hits of disjoint sets of shards. */
@@ -83,6 +96,7 @@ public record SearchBody(
         collapse,
         totalHitsLimit,
         terminateAfter,
-        aggregations);
+        aggregations,
+        rescore);
   }
 }

@@ -87,7 +87,7 @@ final class GroupExpansion {
             : new Query.Bool(
                 List.of(), List.of(), List.of(), List.of(new Query.Exists(collapse.field())), null);
     searcher.accept(
-        body.toGroupSearch(filter, group.innerHits()),
+        body.toGroupSearch(filter, group.innerHits(), collapse.innerCollapses().get(group.name())),
         Callback.createCallback(
             response -> {
               try {

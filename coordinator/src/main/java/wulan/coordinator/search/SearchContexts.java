@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchAfter;
@@ -36,7 +35,6 @@ import wulan.state.ClusterView;
  * it does not open. A scroll is a point in time with a position. Data loop only.
  */
 final class SearchContexts {
-  private static final long MAX_KEEP_ALIVE_NANOS = TimeUnit.HOURS.toNanos(24);
 
   /** How much longer than this node the data nodes keep a context that nobody closes. */
   private static final long READER_GRACE_NANOS = Nanos.ofSeconds(30);
@@ -240,7 +238,7 @@ final class SearchContexts {
 
   private void searchPointInTime(SearchPointInTime request, Callback<SearchResponse> reply) {
     Context context = getContext(request.id(), false);
-    context.targets.checkResultWindow(request.request().body().hits());
+    context.targets.checkResultWindow(request.request().body().hits(), false);
     renewContext(context, request.keepAliveNanos());
     searchContext(
         context,
@@ -345,11 +343,13 @@ final class SearchContexts {
   }
 
   private static void checkKeepAlive(long keepAliveNanos) {
-    if (keepAliveNanos < 0 || keepAliveNanos > MAX_KEEP_ALIVE_NANOS) {
+    if (keepAliveNanos < 0 || keepAliveNanos > Limit.KEEP_ALIVE.getValue()) {
       throw WulanException.createIllegalArgument(
-          "Keep alive for request must be between 0 and 24h, but was "
-              + Nanos.toMillis(keepAliveNanos)
-              + "ms");
+          "Keep alive for request (%dms) is too large or negative. It must be at most (%dms). This limit can be set by changing the %s cluster level setting."
+              .formatted(
+                  Nanos.toMillis(keepAliveNanos),
+                  Nanos.toMillis(Limit.KEEP_ALIVE.getValue()),
+                  Limit.KEEP_ALIVE));
     }
   }
 }

@@ -73,7 +73,7 @@ public final class SearchCoordinator {
         request.timeoutNanos(),
         callback,
         (state, done) -> {
-          SearchTargets targets = resolveTargets(state, request);
+          SearchTargets targets = resolveTargets(state, request, false);
           new SearchExecution(
                   services,
                   targets,
@@ -91,7 +91,7 @@ public final class SearchCoordinator {
         request.timeoutNanos(),
         callback,
         (state, done) -> {
-          SearchTargets targets = resolveTargets(state, request);
+          SearchTargets targets = resolveTargets(state, request, true);
           contexts.openScroll(
               request, targets, keepAliveNanos, slowQueryLog.timeSearch(targets, request, done));
         });
@@ -164,9 +164,9 @@ public final class SearchCoordinator {
         });
   }
 
-  private SearchTargets resolveTargets(ClusterState state, SearchRequest request) {
+  private SearchTargets resolveTargets(ClusterState state, SearchRequest request, boolean scroll) {
     SearchTargets targets = SearchTargets.resolveTargets(state, request.scope(), filterParser);
-    targets.checkResultWindow(request.body().hits());
+    targets.checkResultWindow(request.body().hits(), scroll);
     return targets;
   }
 

@@ -94,18 +94,24 @@ record SearchTargets(
   }
 
   /** Throws a 400 if {@code hits} reaches past an index's {@code index.max_result_window}. */
-  void checkResultWindow(HitsRequest hits) {
+  void checkResultWindow(HitsRequest hits, boolean scroll) {
     long window = (long) hits.from() + hits.size();
     for (Index index : indices) {
       int maxWindow = IndexSettings.MAX_RESULT_WINDOW.getValue(index.metadata().settings());
       if (window > maxWindow) {
         Failure reason =
             WulanException.createIllegalArgument(
-                    "Result window is too large, from + size must be less than or equal to: ["
+                    (scroll
+                            ? "Batch size is too large, size"
+                            : "Result window is too large, from + size")
+                        + " must be less than or equal to: ["
                         + maxWindow
                         + "] but was ["
                         + window
-                        + "]. Page with [search_after] or a scroll, or raise the index setting [index.max_result_window].")
+                        + (scroll
+                            ? "]. Scroll batch sizes cost as much memory as result windows so they are controlled by"
+                            : "]. See the scroll api for a more efficient way to request large data sets. This limit can be set by changing")
+                        + " the [index.max_result_window] index level setting.")
                 .getFailure();
         throw SearchFailures.createSearchFailure(
             List.of(new Shard(index, 0).toFailure(null, reason)), 1);

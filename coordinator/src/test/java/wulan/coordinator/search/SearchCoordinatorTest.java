@@ -145,7 +145,8 @@ class SearchCoordinatorTest {
             null,
             SearchBody.COUNT_ALL,
             0,
-            List.of(new Aggregation("categories", terms, List.of(), null)));
+            List.of(new Aggregation("categories", terms, List.of(), null)),
+            null);
 
     SearchResponse response =
         cluster

@@ -17,6 +17,7 @@ import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.engine.search.HitFetcher;
 import wulan.engine.search.HitRanker;
+import wulan.engine.search.SearchLimits;
 import wulan.engine.search.ShardHitsCollector;
 import wulan.engine.store.ShardSnapshot;
 
@@ -57,6 +58,7 @@ final class TopHitsCollector implements BucketCollector {
 
     this.context = context;
     this.request = request;
+    SearchLimits.checkInnerWindow(context.compiler.getSchema(), request);
     ranker = new HitRanker(request, context.compiler);
     fetcher = new HitFetcher(ranker, context.query, context.compiler, nestedPath);
     context.needsScores |= request.needsScores();

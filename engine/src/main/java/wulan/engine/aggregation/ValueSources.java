@@ -42,7 +42,7 @@ final class ValueSources {
     SchemaField field = context.compiler.getSchema().findField(path);
     boolean needsNumbers = usage == Usage.NUMBERS || usage == Usage.DATES;
     if (field == null
-        && (path.matches("_(routing|seq_no|version|source)")
+        && (path.matches("_(routing|seq_no|version|source|ignored|field_names)")
             || (needsNumbers && path.matches("_(id|index)")))) {
       throw WulanException.createIllegalArgument(
           "aggregations are not supported on field [" + path + "]");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -26,6 +27,9 @@ public final class IndexSchema {
   /** The field in which each nested document has the path of its nested object as a term. */
   public static final String NESTED_PATH_FIELD = "_nested_path";
 
+  /** The field that lists a document's fields in which {@code ignore_malformed} skipped a value. */
+  public static final String IGNORED_FIELD = "_ignored";
+
   /** The field that lists a document's fields that have neither doc values nor norms. */
   static final String FIELD_NAMES_FIELD = "_field_names";
 
@@ -35,6 +39,7 @@ public final class IndexSchema {
   private final SchemaField root;
   private final Map<String, SchemaField> fields = new HashMap<>();
   private final boolean nestedFields;
+  private final boolean ignoresMalformed;
   private final int maxNestedObjectCount;
   private final @Nullable Sort indexSort;
   private final Analyzer indexAnalyzer = new PerFieldAnalyzer(SchemaField::getIndexAnalyzer);
@@ -57,6 +62,7 @@ public final class IndexSchema {
       fields.put(definition.path(), field);
     }
     nestedFields = mapping.hasNestedFields();
+    ignoresMalformed = fields.values().stream().anyMatch(field -> field.ignoreMalformed);
     maxNestedObjectCount = IndexSettings.MAX_NESTED_OBJECT_COUNT.getValue(settings);
     indexSort = IndexSorts.createSort(mapping, settings);
   }
@@ -85,12 +91,7 @@ public final class IndexSchema {
    * Returns the distinct fields, without objects, whose paths match {@code pattern}, in path order.
    */
   public List<SchemaField> findFields(String pattern) {
-    return mapping.fields().keySet().stream()
-        .filter(path -> Wildcards.matchesPattern(pattern, path))
-        .map(path -> requireNonNull(findField(path)))
-        .filter(field -> !field.getType().isContainer())
-        .distinct()
-        .toList();
+    return findFieldsByName(pattern).values().stream().distinct().toList();
   }
 
   /**
@@ -106,6 +107,24 @@ public final class IndexSchema {
       }
     }
     return paths;
+  }
+
+  /**
+   * As {@link #findFields}, but by the matching path, so that an alias is listed beside its target.
+   */
+  public Map<String, SchemaField> findFieldsByName(String pattern) {
+    Map<String, SchemaField> matches = new LinkedHashMap<>();
+    for (FieldMapping definition : mapping.fields().values()) {
+      if (!definition.type().isContainer()
+          && Wildcards.matchesPattern(pattern, definition.path())) {
+        matches.put(definition.path(), requireNonNull(findField(definition.path())));
+      }
+    }
+    return matches;
+  }
+
+  public boolean ignoresMalformedValues() {
+    return ignoresMalformed;
   }
 
   public boolean hasNestedFields() {

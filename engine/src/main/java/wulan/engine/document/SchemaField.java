@@ -59,6 +59,10 @@ public final class SchemaField {
   final boolean normalized;
   final boolean listedInFieldNames;
   final int ignoreAbove;
+
+  /** That of a {@code scaled_float}, or 0. */
+  private final double scalingFactor;
+
   final @Nullable JsonNode nullValue;
   final org.apache.lucene.document.FieldType postingsType =
       new org.apache.lucene.document.FieldType();
@@ -92,6 +96,8 @@ public final class SchemaField {
                     || getType() == FieldType.IP
                     || getType() == FieldType.GEO_POINT));
     ignoreAbove = mapping.getInt("ignore_above", Integer.MAX_VALUE);
+    JsonNode factor = mapping.findParameter("scaling_factor");
+    scalingFactor = factor == null ? 0 : factor.asDouble();
     nullValue = mapping.findParameter("null_value");
     listedInFieldNames =
         text
@@ -228,8 +234,15 @@ public final class SchemaField {
     return switch (getType()) {
       case DATE -> dateFormat.parseMillis(text);
       case BOOLEAN -> parseBoolean(text);
-      default -> Numbers.parseSortableLong(getType(), text, true);
+      default -> applyScaling(Numbers.parseSortableLong(getType(), text, true));
     };
+  }
+
+  long applyScaling(long sortableLong) {
+    return scalingFactor == 0
+        ? sortableLong
+        : NumericUtils.doubleToSortableLong(
+            (double) Math.round(toDouble(sortableLong) * scalingFactor) / scalingFactor);
   }
 
   /** Returns the number that a sortable long stands for. */

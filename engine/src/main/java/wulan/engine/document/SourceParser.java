@@ -248,9 +248,18 @@ final class SourceParser {
                 + "'",
             cause);
       }
+      markIgnored(field, scope);
     }
     for (int i = 0; scalar && i < field.multiFields.size(); i++) {
       parseLeaf(field.multiFields.get(i), scope);
+    }
+  }
+
+  private static void markIgnored(SchemaField field, Scope scope) {
+    if (scope.parent() != null) {
+      markIgnored(field, scope.parent());
+    } else if (scope.document() != null) {
+      LuceneFields.addMarker(scope.document(), IndexSchema.IGNORED_FIELD, field.getPath());
     }
   }
 

@@ -138,7 +138,7 @@ final class ValueParser {
       throw WulanException.createIllegalArgument(type.getTypeName() + " value passed as String");
     }
     // The text is converted because Jackson's cached number depends on which getter ran first.
-    return Numbers.parseSortableLong(type, parser.getText(), field.coerce);
+    return field.applyScaling(Numbers.parseSortableLong(type, parser.getText(), field.coerce));
   }
 
   private void parsePoints(JsonParser parser, SchemaField field, @Nullable Document document)

@@ -127,9 +127,9 @@ final class FieldHighlighting extends UnifiedHighlighter {
   }
 
   private static Builder createBuilder(Analyzer analyzer, Highlight.Field options) {
-    Integer maxOffset = options.maxAnalyzerOffset();
+
     return builderWithoutSearcher(
-            maxOffset == null ? analyzer : new OffsetLimitAnalyzer(analyzer, maxOffset))
+            OffsetLimitAnalyzer.limitAnalyzer(analyzer, options.maxAnalyzerOffset()))
         .withWeightMatches(false);
   }
 }

@@ -16,6 +16,7 @@ final class FragmentFormatter {
   }
 
   List<String> formatPassages(List<Passage> passages, String content) {
+    TagBudget.checkMatchCount(options, passages.stream().mapToLong(Passage::getNumMatches).sum());
     return passages.stream().map(passage -> formatPassage(passage, content)).toList();
   }
 
@@ -51,8 +52,8 @@ final class FragmentFormatter {
         end = Math.max(end, ends[++i]);
       }
       end = Math.max(start, Math.min(end, passage.getEndOffset()));
-      fragment.append(encodeText(content.substring(offset, start))).append(options.preTag());
-      fragment.append(encodeText(content.substring(start, end))).append(options.postTag());
+      fragment.append(encodeText(content.substring(offset, start))).append(options.getPreTag());
+      fragment.append(encodeText(content.substring(start, end))).append(options.getPostTag());
       offset = end;
     }
     fragment.append(

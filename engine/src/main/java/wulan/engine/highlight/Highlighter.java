@@ -1,7 +1,6 @@
 package wulan.engine.highlight;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +15,11 @@ import wulan.engine.document.SchemaField;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.state.IndexSettings;
 import wulan.state.mapping.FieldType;
 
 /** Highlights the matches of one query in the sources of one index. Used by one thread. */
 public final class Highlighter {
-  private static final int MAX_ANALYZED_LENGTH = 1_000_000;
 
   private final Map<String, Function<JsonNode, List<String>>> highlightersByField =
       new LinkedHashMap<>();
@@ -37,7 +36,15 @@ public final class Highlighter {
       Query fieldQuery =
           options.query() == null ? compiled : compiler.compileQuery(options.query(), nestedPath);
       for (SchemaField field : schema.findFields(options.pattern())) {
-        if (field.getType() == FieldType.TEXT || field.getType() == FieldType.KEYWORD) {
+        if (options.type() == Highlight.Type.FVH
+            && !"with_positions_offsets".equals(field.getMapping().findString("term_vector"))) {
+          if (!Wildcards.isPattern(options.pattern())) {
+            throw WulanException.createIllegalArgument(
+                "the field ["
+                    + field.getPath()
+                    + "] should be indexed with term vector with position offsets to be used with fast vector highlighter");
+          }
+        } else if (field.getType() == FieldType.TEXT || field.getType() == FieldType.KEYWORD) {
           String name =
               Wildcards.isPattern(options.pattern()) ? field.getPath() : options.pattern();
           highlightersByField.put(name, createHighlighter(schema, field, options, fieldQuery));
@@ -63,27 +70,22 @@ public final class Highlighter {
       IndexSchema schema, SchemaField field, Highlight.Field options, Query query) {
     List<String> sourcePaths = schema.listSourcePaths(field);
     UnaryOperator<List<String>> fragmentFinder =
-        options.type() == Highlight.Type.PLAIN
-            ? new PlainHighlighting(schema, field, options, query)::findFragments
-            : new FieldHighlighting(schema, field, options, query)::findFragments;
+        switch (options.type()) {
+          case UNIFIED -> new FieldHighlighting(schema, field, options, query)::findFragments;
+          case PLAIN -> new PlainHighlighting(schema, field, options, query)::findFragments;
+          case FVH -> new VectorHighlighting(schema, field, options, query)::findFragments;
+        };
+    int maxLength = IndexSettings.MAX_HIGHLIGHTED_LENGTH.getValue(schema.getSettings());
     return source -> {
-      List<String> values = new ArrayList<>();
-      long length = 0;
-      for (String path : sourcePaths) {
-        for (JsonNode value : SourcePaths.findValues(source, path)) {
-          if (value.isValueNode() && !value.isNull()) {
-            values.add(value.asText());
-            length += values.getLast().length();
-          }
-        }
-      }
-      if (options.maxAnalyzerOffset() == null && length > MAX_ANALYZED_LENGTH) {
+      List<String> values = SourcePaths.findTexts(source, sourcePaths);
+      long length = values.stream().mapToLong(String::length).sum();
+      if (options.maxAnalyzerOffset() == null && length > maxLength) {
         throw WulanException.createIllegalArgument(
             "The length of field ["
                 + field.getPath()
                 + "] exceeds ["
-                + MAX_ANALYZED_LENGTH
-                + "], the maximum for highlighting; set [max_analyzer_offset]");
+                + maxLength
+                + "], the maximum for highlighting; set [max_analyzer_offset] or raise [index.highlight.max_analyzed_offset]");
       }
       return fragmentFinder.apply(values);
     };

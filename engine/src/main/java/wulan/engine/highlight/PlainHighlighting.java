@@ -33,15 +33,13 @@ final class PlainHighlighting {
   private final Highlight.Field options;
   private final Analyzer analyzer;
   private final org.apache.lucene.search.highlight.Highlighter highlighter;
+  private int matchCount;
 
   PlainHighlighting(IndexSchema schema, SchemaField field, Highlight.Field options, Query query) {
     this.path = field.getPath();
     this.options = options;
-    Integer maxOffset = options.maxAnalyzerOffset();
     analyzer =
-        maxOffset == null
-            ? schema.getIndexAnalyzer()
-            : new OffsetLimitAnalyzer(schema.getIndexAnalyzer(), maxOffset);
+        OffsetLimitAnalyzer.limitAnalyzer(schema.getIndexAnalyzer(), options.maxAnalyzerOffset());
     QueryScorer scorer =
         new QueryScorer(query, options.requiresFieldMatch() ? path : null) {
           @Override
@@ -49,9 +47,16 @@ final class PlainHighlighting {
             return new TermExtractor();
           }
         };
+    SimpleHTMLFormatter formatter =
+        new SimpleHTMLFormatter(options.getPreTag(), options.getPostTag());
     highlighter =
         new org.apache.lucene.search.highlight.Highlighter(
-            new SimpleHTMLFormatter(options.preTag(), options.postTag()),
+            (text, group) -> {
+              if (group.getTotalScore() > 0) {
+                TagBudget.checkMatchCount(options, ++matchCount);
+              }
+              return formatter.highlightTerm(text, group);
+            },
             options.encodesHtml() ? new SimpleHTMLEncoder() : new DefaultEncoder(),
             scorer);
     highlighter.setMaxDocCharsToAnalyze(Integer.MAX_VALUE);
@@ -64,6 +69,7 @@ final class PlainHighlighting {
   }
 
   List<String> findFragments(List<String> values) {
+    matchCount = 0;
     try {
       List<TextFragment> fragments = new ArrayList<>();
       for (String value : values) {

@@ -6,15 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import org.apache.lucene.document.LatLonDocValuesField;
-import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.queries.function.FunctionScoreQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
-import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
@@ -27,15 +24,18 @@ import wulan.api.query.Query.Boosted;
 import wulan.api.query.Query.Boosting;
 import wulan.api.query.Query.ConstantScore;
 import wulan.api.query.Query.DisMax;
+import wulan.api.query.Query.DistanceFeature;
 import wulan.api.query.Query.Exists;
 import wulan.api.query.Query.FunctionScore;
 import wulan.api.query.Query.Fuzzy;
 import wulan.api.query.Query.GeoBoundingBox;
 import wulan.api.query.Query.GeoDistance;
+import wulan.api.query.Query.GeoPolygon;
 import wulan.api.query.Query.Ids;
 import wulan.api.query.Query.Match;
 import wulan.api.query.Query.MatchAll;
 import wulan.api.query.Query.MatchNone;
+import wulan.api.query.Query.MoreLikeThis;
 import wulan.api.query.Query.MultiMatch;
 import wulan.api.query.Query.Named;
 import wulan.api.query.Query.Nested;
@@ -48,7 +48,6 @@ import wulan.api.query.Query.Slice;
 import wulan.api.query.Query.Term;
 import wulan.api.query.Query.Terms;
 import wulan.api.query.Query.Wildcard;
-import wulan.engine.column.ColumnQuery;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.store.MetaFields;
@@ -151,8 +150,14 @@ final class Compilation {
       case MultiMatch match -> new MultiFieldMatch(this, match).compileQuery();
       case QueryString queryString -> new QueryStringCompiler(this, queryString).compileQuery();
       case SimpleQueryString simple -> new SimpleQueryStringCompiler(this, simple).compileQuery();
-      case GeoDistance geo -> compileDistance(geo);
-      case GeoBoundingBox box -> compileBox(box);
+      case GeoDistance geo -> new GeoQueries(this).compileDistance(geo);
+      case GeoBoundingBox box -> new GeoQueries(this).compileBox(box);
+      case GeoPolygon polygon -> new GeoQueries(this).compilePolygon(polygon);
+      case DistanceFeature feature ->
+          compileLeaf(
+              feature.field(),
+              field -> ScoreFunctions.compileDistanceFeature(this, field, feature));
+      case MoreLikeThis like -> new SimilarTextQuery(this, like);
     };
   }
 
@@ -275,63 +280,5 @@ final class Compilation {
           case NONE -> ScoreMode.None;
         };
     return new NestedQuery(childQuery, NestedDocuments.getLevelBits(parentPath), scoreMode);
-  }
-
-  private Query compileDistance(GeoDistance geo) {
-    Query query =
-        compileGeo(
-            geo.field(),
-            geo.ignoreUnmapped(),
-            name ->
-                LatLonPoint.newDistanceQuery(name, geo.latitude(), geo.longitude(), geo.meters()),
-            name ->
-                LatLonDocValuesField.newSlowDistanceQuery(
-                    name, geo.latitude(), geo.longitude(), geo.meters()));
-    SchemaField field = findLeafField(geo.field());
-    return field == null || !field.hasDocValues()
-        ? query
-        : new ColumnQuery(
-            field.getPath(),
-            new ColumnQuery.Circle(geo.latitude(), geo.longitude(), geo.meters()),
-            () -> query);
-  }
-
-  private Query compileBox(GeoBoundingBox box) {
-    Query query =
-        compileGeo(
-            box.field(),
-            box.ignoreUnmapped(),
-            name -> LatLonPoint.newBoxQuery(name, box.bottom(), box.top(), box.left(), box.right()),
-            name ->
-                LatLonDocValuesField.newSlowBoxQuery(
-                    name, box.bottom(), box.top(), box.left(), box.right()));
-    SchemaField field = findLeafField(box.field());
-    boolean isOrdinary = box.left() <= box.right() && box.left() < 180 && box.bottom() < 90;
-    return field == null || !field.hasDocValues() || !isOrdinary
-        ? query
-        : new ColumnQuery(
-            field.getPath(),
-            new ColumnQuery.Box(box.top(), box.left(), box.bottom(), box.right()),
-            () -> query);
-  }
-
-  private Query compileGeo(
-      String path,
-      boolean ignoreUnmapped,
-      Function<String, Query> pointsFactory,
-      Function<String, Query> docValuesFactory) {
-    countLeaf();
-    SchemaField field = findLeafField(path);
-    if (field == null && ignoreUnmapped) {
-      return MATCH_NONE;
-    } else if (field == null || field.getType() != FieldType.GEO_POINT) {
-      throw WulanException.createIllegalArgument("failed to find geo_point field [" + path + "]");
-    }
-    ValueQueries.checkSearchable(field);
-    String name = field.getPath();
-    if (field.isIndexed() && field.hasDocValues()) {
-      return new IndexOrDocValuesQuery(pointsFactory.apply(name), docValuesFactory.apply(name));
-    }
-    return (field.isIndexed() ? pointsFactory : docValuesFactory).apply(name);
   }
 }

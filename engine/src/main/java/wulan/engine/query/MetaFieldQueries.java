@@ -6,6 +6,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.WulanException;
 
@@ -17,6 +18,7 @@ final class MetaFieldQueries {
           MetaFields.ROUTING,
           MetaFields.SEQ_NO,
           MetaFields.VERSION,
+          IndexSchema.IGNORED_FIELD,
           "_index",
           "_source");
 
@@ -30,7 +32,9 @@ final class MetaFieldQueries {
     if (path.equals("_index")) {
       boolean matches = values.stream().map(Object::toString).anyMatch(compiler::matchesIndex);
       return matches ? Compilation.MATCH_ALL : Compilation.MATCH_NONE;
-    } else if (!path.equals(MetaFields.ID) && !path.equals(MetaFields.ROUTING)) {
+    } else if (!path.equals(MetaFields.ID)
+        && !path.equals(MetaFields.ROUTING)
+        && !path.equals(IndexSchema.IGNORED_FIELD)) {
       throw WulanException.createIllegalArgument(
           "term queries are not supported on field [" + path + "]");
     }
@@ -40,7 +44,8 @@ final class MetaFieldQueries {
 
   static Query createExistsQuery(String path) {
     return switch (path) {
-      case MetaFields.ROUTING -> new TermRangeQuery(path, null, null, true, true);
+      case MetaFields.ROUTING, IndexSchema.IGNORED_FIELD ->
+          new TermRangeQuery(path, null, null, true, true);
       case "_source" ->
           throw WulanException.createIllegalArgument("The _source field is not searchable");
       default -> Compilation.MATCH_ALL;

@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongToDoubleFunction;
+import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.document.LongField;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
@@ -20,6 +22,7 @@ import org.apache.lucene.util.SloppyMath;
 import org.apache.lucene.util.StringHelper;
 import wulan.api.aggregation.DistinctCounter;
 import wulan.api.query.Distances;
+import wulan.api.query.Query.DistanceFeature;
 import wulan.api.query.Query.FunctionScore;
 import wulan.api.query.ScoreFunction;
 import wulan.api.query.ScoreFunction.Decay;
@@ -35,7 +38,7 @@ import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.GeoPoint;
 
-/** Compiles function_score and its functions. */
+/** Compiles function_score with its functions, and distance_feature. */
 final class ScoreFunctions {
   private ScoreFunctions() {}
 
@@ -60,6 +63,31 @@ final class ScoreFunctions {
               filter == Compilation.MATCH_ALL ? null : filter, function.weight(), values));
     }
     return new CombinedScoreQuery(query, functions, request);
+  }
+
+  static Query compileDistanceFeature(
+      Compilation compilation, SchemaField field, DistanceFeature feature) {
+    boolean isDate = field.getType() == FieldType.DATE;
+    if (!(isDate || field.getType() == FieldType.GEO_POINT)
+        || !field.isIndexed()
+        || !field.hasDocValues()) {
+      throw WulanException.createIllegalArgument(
+          "[distance_feature] needs an indexed date or geo_point field with doc values, which ["
+              + feature.field()
+              + "] is not");
+    }
+    double pivot = parseLength(field, "pivot", feature.pivot());
+    if (isDate) {
+      return LongField.newDistanceFeatureQuery(
+          field.getPath(),
+          1,
+          compilation.compiler.parseDate(
+              feature.origin().asText(), field.getDateFormat(), null, true),
+          (long) pivot);
+    }
+    GeoPoint origin = GeoPoint.parsePoint(feature.origin());
+    return LatLonPoint.newDistanceFeatureQuery(
+        field.getPath(), 1, origin.lat(), origin.lon(), pivot);
   }
 
   private static SegmentFunction compileFactor(Compilation compilation, FieldValueFactor factor) {

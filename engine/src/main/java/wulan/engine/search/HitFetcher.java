@@ -10,8 +10,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.FetchOptions;
@@ -32,13 +37,13 @@ import wulan.state.mapping.StoredFields;
 
 /** Reads the content of hits in one index. Not thread-safe. */
 public final class HitFetcher {
-  private static final int MAX_DOC_VALUE_FIELD_COUNT = 100;
 
   private static final Set<String> META_FIELDS =
       Set.of(MetaFields.ID, MetaFields.SEQ_NO, MetaFields.VERSION, "_index");
 
   private final String indexName;
   private final Mapping mapping;
+  private final boolean listsIgnoredFields;
   private final FetchOptions options;
   private final List<SortColumn> columns;
   private final Map<String, DocValueReader> docValueReaders = new LinkedHashMap<>();
@@ -63,6 +68,8 @@ public final class HitFetcher {
     this.mapping = schema.getMapping();
     this.options = ranker.getRequest().fetch();
     this.columns = ranker.getColumns();
+    this.listsIgnoredFields =
+        schema.ignoresMalformedValues() && nestedPath == null && options.includeId();
     this.highlighter =
         options.highlight() == null
             ? null
@@ -75,22 +82,18 @@ public final class HitFetcher {
           "nested documents cannot be sorted by [_id] or with the sort option [nested]");
     }
     for (FetchOptions.FormattedField requested : options.sourceFields()) {
-      for (SchemaField field : schema.findFields(requested.pattern())) {
-        sourceFieldReaders.put(
-            Wildcards.isPattern(requested.pattern()) ? field.getPath() : requested.pattern(),
-            new SourceFieldReader(schema, field, requested.format()));
-      }
+      schema
+          .findFieldsByName(requested.pattern())
+          .forEach(
+              (name, field) ->
+                  sourceFieldReaders.put(
+                      name, new SourceFieldReader(schema, field, requested.format())));
     }
     for (FetchOptions.FormattedField requested : options.docValueFields()) {
       addDocValueFields(schema, requested);
     }
-    if (docValueReaders.size() > MAX_DOC_VALUE_FIELD_COUNT) {
-      throw WulanException.createIllegalArgument(
-          "Trying to retrieve too many docvalue_fields. Must be less than or equal to: ["
-              + MAX_DOC_VALUE_FIELD_COUNT
-              + "] but was ["
-              + docValueReaders.size()
-              + "].");
+    if (!docValueReaders.isEmpty()) {
+      SearchLimits.checkDocValueFieldCount(schema, docValueReaders.size());
     }
   }
 
@@ -148,6 +151,9 @@ public final class HitFetcher {
     if (!metaFields.isEmpty()) {
       addMetaFields(snapshot, leaf, rootDoc, extras.withObjectProperty("fields"));
     }
+    if (listsIgnoredFields) {
+      addIgnoredFields(leaf.reader(), doc, extras);
+    }
     addFormattedSortValues(hit, extras);
     byte[] source = null;
     if (nestedPath != null) {
@@ -177,6 +183,16 @@ public final class HitFetcher {
             options.includeSeqNo() ? snapshot.getPrimaryTerm(leaf, rootDoc) : 0,
             source,
             extras.isEmpty() ? null : extras));
+  }
+
+  private static void addIgnoredFields(LeafReader reader, int doc, ObjectNode extras)
+      throws IOException {
+    TermsEnum paths = Terms.getTerms(reader, IndexSchema.IGNORED_FIELD).iterator();
+    for (BytesRef path = paths.next(); path != null; path = paths.next()) {
+      if (paths.postings(null, PostingsEnum.NONE).advance(doc) == doc) {
+        extras.withArrayProperty(IndexSchema.IGNORED_FIELD).add(path.utf8ToString());
+      }
+    }
   }
 
   private boolean parsesSource() {

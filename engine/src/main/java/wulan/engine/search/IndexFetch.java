@@ -40,6 +40,9 @@ final class IndexFetch {
     this.clauses = new ClauseFetcher(compiler, null, body.hits().fetch().includeNamedQueryScores());
     clauses.addClauses(body.query());
     clauses.addClauses(body.postFilter());
+    if (body.rescore() != null) {
+      body.rescore().stages().forEach(stage -> clauses.addClauses(stage.query()));
+    }
     if (body.collapse() != null) {
       fetcher.addDocValueFields(
           schema, new FetchOptions.FormattedField(body.collapse().field(), null));

@@ -45,6 +45,7 @@ final class IndexSearch {
 
   private final @Nullable Query postFilter;
   private final @Nullable Query aliasFilter;
+  private final @Nullable HitRescorer rescorer;
   private boolean terminatedEarly;
 
   /** {@code shard} is any of the index's shards. An invalid query or sort is a 400. */
@@ -58,17 +59,29 @@ final class IndexSearch {
     this.aliasFilter = shard.filter() == null ? null : compiler.compileQuery(shard.filter());
     this.query = restrictToSearchable(compiler.compileQuery(body.query()));
     this.postFilter = body.postFilter() == null ? null : compiler.compileQuery(body.postFilter());
+    this.rescorer = body.rescore() == null ? null : new HitRescorer(body.rescore(), compiler);
+    if (body.collapse() != null) {
+      body.collapse()
+          .innerHits()
+          .values()
+          .forEach(innerHits -> SearchLimits.checkInnerWindow(schema, innerHits));
+    }
   }
 
   Query getQuery() {
     return query;
   }
 
+  /** Returns a query with every term that the search scores with. */
+  Query getScoringQuery() {
+    return rescorer == null ? query : rescorer.addScoringClauses(query);
+  }
+
   /** Returns null if the search needs {@link #searchWithLucene}. */
   @Nullable PartialResult searchArrays(
       SegmentCaches caches, List<Shard> shards, Runnable checkDeadline) throws IOException {
     try (Aggregator aggregator = createAggregator()) {
-      if (!ArraySearch.supportsRequest(body, ranker, aggregator)) {
+      if (rescorer != null || !ArraySearch.supportsRequest(body, ranker, aggregator)) {
         return null;
       }
       Collapser collapser = createCollapser();
@@ -175,11 +188,15 @@ final class IndexSearch {
               ranker,
               LuceneNodeSearcher.getSnapshot(shard),
               shard.ordinal(),
-              limit,
+              rescorer == null || limit == 0 ? limit : rescorer.getCandidateCount(),
               body.searchAfter(),
               body.totalHitsLimit());
-      collectMatches(createSearcher(shard), matchQuery, collector);
-      shardHits.add(collector.toHits());
+      IndexSearcher searcher = createSearcher(shard);
+      collectMatches(searcher, matchQuery, collector);
+      shardHits.add(
+          rescorer == null
+              ? collector.toHits()
+              : rescorer.rescoreHits(searcher, collector.toHits()));
     }
     return Hits.mergeHits(shardHits, body.hits().sort(), limit);
   }

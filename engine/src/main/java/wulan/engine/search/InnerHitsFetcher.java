@@ -45,6 +45,7 @@ final class InnerHitsFetcher {
       boolean includeNamedQueryScores) {
     this.parentPath = parentPath;
     request = requireNonNull(nested.innerHits()).request();
+    SearchLimits.checkInnerWindow(compiler.getSchema(), request);
     query = compiler.compileOnLevel(nested.query(), nested.path());
     ranker = new HitRanker(request, compiler);
     fetcher = new HitFetcher(ranker, nested.query(), compiler, nested.path());

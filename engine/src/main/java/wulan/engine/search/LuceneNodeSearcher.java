@@ -164,7 +164,8 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           for (List<Shard> indexShards : groupByIndex(shards)) {
             IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
             for (Shard shard : indexShards) {
-              statistics.add(search.createSearcher(shard).collectStatistics(search.getQuery()));
+              statistics.add(
+                  search.createSearcher(shard).collectStatistics(search.getScoringQuery()));
             }
           }
           return ScoreStatistics.sumStatistics(statistics);

@@ -172,7 +172,7 @@ class SourceProcessorTest {
         .containsExactly(
             List.of("n.v", "_nested_path"),
             List.of("_nested_path"),
-            List.of("t", "t.k", "all", "_field_names", "k"));
+            List.of("t", "t.k", "all", "_field_names", "k", "_ignored"));
   }
 
   @ParameterizedTest

@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.MemoryPool;
+import wulan.runtime.WulanException;
 
 /** Renders responses according to the parameters that every request accepts. */
 record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
@@ -52,9 +53,13 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
   }
 
   static ResponseFormat parseFormat(RestRequest request) {
-    // Expected failures have no stack trace, and most responses have no human-readable variant.
-    request.getBoolean("error_trace", false);
-    request.getBoolean("human", false);
+    if (request.getBoolean("error_trace", false)) {
+      throw WulanException.createIllegalArgument(
+          "[error_trace] is not supported; the node's log has the stack trace of each unexpected failure");
+    }
+    request.getBoolean(
+        "human", false); // Read again by each handler that returns a size or a duration.
+    request.markReadIfEqual("format", "json");
     String filterPath = request.getString("filter_path");
     return new ResponseFormat(
         request.getBoolean("pretty", false),

@@ -81,6 +81,16 @@ public final class RestRequest {
     return Objects.requireNonNullElse(getString(name), defaultValue);
   }
 
+  /**
+   * Accepts the parameter {@code name} if it has {@code value}, which is what the server always
+   * does.
+   */
+  public void markReadIfEqual(String name, String value) {
+    if (value.equals(parameters.get(name))) {
+      unreadParameters.remove(name);
+    }
+  }
+
   public String getRequiredString(String name) {
     String value = getString(name);
     if (value == null) {

@@ -20,6 +20,10 @@ public record PutMappingHandler(AdminContext context) implements RestHandler {
       throw new WulanException(400, "parse_exception", "request body is required");
     }
     ObjectNode patch = request.getJsonBody();
+    if (patch.has("_doc")) {
+      throw WulanException.createIllegalArgument(
+          "Types cannot be provided in put mapping requests");
+    }
     List<String> expression = request.getList("index");
     IndexOptions options =
         IndexParameters.parseOptions(request, new IndexOptions(false, false, true, false));

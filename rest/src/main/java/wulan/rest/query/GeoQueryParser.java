@@ -1,16 +1,18 @@
 package wulan.rest.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import wulan.api.query.Distances;
 import wulan.api.query.Query;
+import wulan.api.search.SortKey;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.GeoPoint;
 
-/** Parses {@code geo_distance} and {@code geo_bounding_box}. */
+/** Parses the queries on geo point fields. */
 final class GeoQueryParser {
   private static final Pattern WKT_BOX =
       Pattern.compile(
@@ -60,6 +62,30 @@ final class GeoQueryParser {
               bottomRight.lat(),
               spansAllLongitudes ? 180 : bottomRight.lon(),
               ignoreUnmapped);
+        });
+  }
+
+  static Query parseGeoPolygon(JsonOptions options) {
+    boolean isStrict = parseStrictValidation(options);
+    boolean ignoreUnmapped = options.getBoolean("ignore_unmapped", false);
+    return options.parseField(
+        (field, json) -> {
+          JsonOptions polygon = new JsonOptions("geo_polygon", json);
+          List<SortKey.Point> vertices = new ArrayList<>();
+          for (GeoPoint point :
+              JsonOptions.toList(
+                  polygon.getNode("points"),
+                  element -> validatePoint(GeoPoint.parsePoint(element), isStrict))) {
+            vertices.add(new SortKey.Point(point.lat(), point.lon()));
+          }
+          polygon.checkFullyRead();
+          if (vertices.stream().distinct().count() < 3) {
+            throw WulanException.createIllegalArgument(
+                "too few points defined for geo_polygon query; [points] needs at least 3");
+          } else if (!vertices.getFirst().equals(vertices.getLast())) {
+            vertices.add(vertices.getFirst());
+          }
+          return new Query.GeoPolygon(field, vertices, ignoreUnmapped);
         });
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import wulan.api.query.Highlight;
 import wulan.runtime.WulanException;
 
@@ -15,19 +16,22 @@ public final class HighlightParser {
           "",
           Highlight.Type.UNIFIED,
           Highlight.Fragmenter.SPAN,
-          "<em>",
-          "</em>",
+          List.of("<em>"),
+          List.of("</em>"),
           false,
           100,
           5,
           0,
           false,
           true,
-          Highlight.BoundaryScanner.SENTENCE,
+          Highlight.BoundaryScanner.CHARS,
           "",
           null,
           null,
-          List.of());
+          List.of(),
+          new Highlight.VectorOptions(".,!? \t\n", 20, 6, 256));
+  private static final List<String> STYLED_TAGS =
+      IntStream.rangeClosed(1, 10).mapToObj(number -> "<em class=\"hlt" + number + "\">").toList();
 
   private HighlightParser() {}
 
@@ -60,14 +64,14 @@ public final class HighlightParser {
       throw WulanException.createParsingError("pre_tags are set but post_tags are not set");
     }
     boolean isStyled = options.getChoice("tags_schema", "default", "styled").equals("styled");
-    String defaultPreTag = isStyled ? "<em class=\"hlt1\">" : defaults.preTag();
+    List<String> defaultPreTags = isStyled ? STYLED_TAGS : defaults.preTags();
     JsonNode query = options.findNode("highlight_query");
     return new Highlight.Field(
         pattern,
         options.getEnum("type", defaults.type()),
         options.getEnum("fragmenter", defaults.fragmenter()),
-        preTags.isEmpty() ? defaultPreTag : preTags.getFirst(),
-        postTags.isEmpty() ? defaults.postTag() : postTags.getFirst(),
+        preTags.isEmpty() ? defaultPreTags : preTags,
+        postTags.isEmpty() ? defaults.postTags() : postTags,
         options.findNode("encoder") == null
             ? defaults.encodesHtml()
             : options.getChoice("encoder", "default", "html").equals("html"),
@@ -84,6 +88,16 @@ public final class HighlightParser {
             ? defaults.maxAnalyzerOffset()
             : Integer.valueOf(options.getInt("max_analyzer_offset", 1, 1)),
         query == null ? defaults.query() : QueryParser.parseQuery(query),
-        options.getStrings("matched_fields"));
+        options.getStrings("matched_fields"),
+        parseVectorOptions(options, defaults.vectorOptions()));
+  }
+
+  private static Highlight.VectorOptions parseVectorOptions(
+      JsonOptions options, Highlight.VectorOptions defaults) {
+    return new Highlight.VectorOptions(
+        options.getString("boundary_chars", defaults.boundaryCharacters()),
+        options.getInt("boundary_max_scan", defaults.boundaryMaxScan(), 0),
+        options.getInt("fragment_offset", defaults.fragmentOffset(), 0, 1 << 20),
+        options.getInt("phrase_limit", defaults.phraseLimit(), 0));
   }
 }

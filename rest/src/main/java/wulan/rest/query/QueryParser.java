@@ -73,6 +73,17 @@ public final class QueryParser {
           parseOptions(type, body, TextQueryParser::parseSimpleQueryString);
       case "geo_distance" -> parseOptions(type, body, GeoQueryParser::parseGeoDistance);
       case "geo_bounding_box" -> parseOptions(type, body, GeoQueryParser::parseGeoBoundingBox);
+      case "geo_polygon" -> parseOptions(type, body, GeoQueryParser::parseGeoPolygon);
+      case "distance_feature" ->
+          parseOptions(
+              type,
+              body,
+              options ->
+                  new Query.DistanceFeature(
+                      options.getString("field"),
+                      options.getNode("origin"),
+                      options.getString("pivot")));
+      case "more_like_this" -> parseOptions(type, body, MoreLikeThisParser::parseMoreLikeThis);
       default -> throw WulanException.createParsingError("unknown query [" + type + "]");
     };
   }
@@ -141,15 +152,21 @@ public final class QueryParser {
   }
 
   private static Query parseBool(JsonOptions options) {
-    if (!options.getBoolean("adjust_pure_negative", true)) {
-      throw options.createFailure("[adjust_pure_negative] supports only [true]");
-    }
-    return new Query.Bool(
-        parseClauses(options, "must"),
-        parseClauses(options, "filter"),
-        parseClauses(options, "should"),
-        parseClauses(options, options.findNode("mustNot") != null ? "mustNot" : "must_not"),
-        options.findString("minimum_should_match"));
+    Query.Bool bool =
+        new Query.Bool(
+            parseClauses(options, "must"),
+            parseClauses(options, "filter"),
+            parseClauses(options, "should"),
+            parseClauses(options, options.findNode("mustNot") != null ? "mustNot" : "must_not"),
+            options.findString("minimum_should_match"));
+    boolean isPureNegative =
+        bool.must().isEmpty()
+            && bool.filter().isEmpty()
+            && bool.should().isEmpty()
+            && !bool.mustNot().isEmpty();
+    return !options.getBoolean("adjust_pure_negative", true) && isPureNegative
+        ? new Query.MatchNone()
+        : bool;
   }
 
   private static List<Query> parseClauses(JsonOptions options, String key) {

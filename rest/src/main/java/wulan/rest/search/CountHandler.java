@@ -14,9 +14,9 @@ import wulan.runtime.WulanException;
 /** Serves {@code _count}. */
 final class CountHandler implements RestHandler {
   private final SearchCoordinator coordinator;
-  private final TermsLookups lookups;
+  private final DocumentLookups lookups;
 
-  CountHandler(SearchCoordinator coordinator, TermsLookups lookups) {
+  CountHandler(SearchCoordinator coordinator, DocumentLookups lookups) {
     this.lookups = lookups;
     this.coordinator = coordinator;
   }

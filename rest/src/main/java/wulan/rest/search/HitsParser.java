@@ -12,24 +12,12 @@ import wulan.runtime.WulanException;
 
 /** Parses the options of a page of hits. Malformed input is a 400. */
 public final class HitsParser {
-  /** The largest {@code from + size} of {@code top_hits} and {@code inner_hits}. */
-  private static final int MAX_INNER_RESULT_WINDOW = 100;
 
   private HitsParser() {}
 
   /** Parses {@code top_hits} or {@code inner_hits}; the caller checks for unread keys. */
   public static HitsRequest parseInnerHits(JsonOptions options) {
-    HitsRequest request = parseHitsRequest(options, 3);
-    long window = (long) request.from() + request.size();
-    if (window > MAX_INNER_RESULT_WINDOW) {
-      throw WulanException.createIllegalArgument(
-          "Inner result window is too large, from + size must be less than or equal to: ["
-              + MAX_INNER_RESULT_WINDOW
-              + "] but was ["
-              + window
-              + "]");
-    }
-    return request;
+    return parseHitsRequest(options, 3);
   }
 
   static HitsRequest parseHitsRequest(JsonOptions options, int defaultSize) {

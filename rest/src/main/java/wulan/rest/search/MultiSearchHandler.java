@@ -43,9 +43,9 @@ final class MultiSearchHandler implements RestHandler {
   private record Item(ParsedBody parsed, SearchRequest search) {}
 
   private final SearchCoordinator coordinator;
-  private final TermsLookups lookups;
+  private final DocumentLookups lookups;
 
-  MultiSearchHandler(SearchCoordinator coordinator, TermsLookups lookups) {
+  MultiSearchHandler(SearchCoordinator coordinator, DocumentLookups lookups) {
     this.lookups = lookups;
     this.coordinator = coordinator;
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
@@ -51,6 +52,10 @@ public final class SearchBodyParser {
     Query query =
         Objects.requireNonNullElseGet(parseOptionalQuery(options, "query"), Query.MatchAll::new);
     HitsRequest hits = HitsParser.parseHitsRequest(options, 10);
+    if (json.hasNonNull("collapse") && json.hasNonNull("rescore")) {
+      throw WulanException.createIllegalArgument(
+          "cannot use `collapse` in conjunction with `rescore`");
+    }
     Double minScore = options.findDouble("min_score");
     JsonNode aggregations = options.findNode(json.has("aggs") ? "aggs" : "aggregations");
     SearchBody body =
@@ -66,7 +71,8 @@ public final class SearchBodyParser {
             parseCollapse(options.findNode("collapse")),
             parseTotalHitsLimit(options, exactTotal),
             options.getInt("terminate_after", 0, 0),
-            aggregations == null ? List.of() : AggregationParser.parseAggregations(aggregations));
+            aggregations == null ? List.of() : AggregationParser.parseAggregations(aggregations),
+            RescoreParser.parseRescore(options.findNode("rescore"), hits));
     options.getStrings("stats"); // The groups label only statistics that have no endpoint here.
     if (options.getBoolean("profile", false)) {
       throw options.createFailure("[profile] supports only [false]");
@@ -83,10 +89,7 @@ public final class SearchBodyParser {
           Units.parseNanos("keep_alive", pointInTimeOptions.getString("keep_alive", "-1"));
       pointInTimeOptions.checkFullyRead();
     }
-    if (body.collapse() != null && json.has("rescore")) {
-      throw WulanException.createIllegalArgument(
-          "cannot use `collapse` in conjunction with `rescore`");
-    }
+
     options.checkFullyRead();
     checkCollapsedPaging(body);
     return new ParsedBody(
@@ -157,7 +160,7 @@ public final class SearchBodyParser {
           default -> options.getInt("track_total_hits", 0, Integer.MIN_VALUE);
         };
     if (limit < SearchBody.COUNT_NONE) {
-      throw WulanException.createIllegalArgument(
+      throw createShardsFailure(
           "[track_total_hits] parameter must be positive or equals to -1, got " + limit);
     } else if (exactTotal && limit != SearchBody.COUNT_ALL && limit != SearchBody.COUNT_NONE) {
       throw WulanException.createIllegalArgument(
@@ -202,6 +205,7 @@ public final class SearchBodyParser {
         new Collapse(
             options.getString("field"),
             new LinkedHashMap<>(),
+            new LinkedHashMap<>(),
             options.getInt("max_concurrent_group_searches", 16, 1));
     for (JsonOptions innerOptions :
         JsonOptions.toList(
@@ -211,6 +215,13 @@ public final class SearchBodyParser {
       if (collapse.innerHits().put(name, HitsParser.parseInnerHits(innerOptions)) != null) {
         throw WulanException.createIllegalArgument(
             "[inner_hits] already contains an entry for key [" + name + "]");
+      }
+      if (innerOptions.findNode("collapse") != null) {
+        JsonOptions innerCollapse = innerOptions.getObject("collapse");
+        collapse
+            .innerCollapses()
+            .put(name, new Collapse(innerCollapse.getString("field"), Map.of(), Map.of(), 1));
+        innerCollapse.checkFullyRead();
       }
       innerOptions.checkFullyRead();
     }

@@ -16,9 +16,9 @@ import wulan.runtime.WulanException;
 /** Serves {@code _search}, which also opens a scroll and searches a point in time. */
 final class SearchHandler implements RestHandler {
   private final SearchCoordinator coordinator;
-  private final TermsLookups lookups;
+  private final DocumentLookups lookups;
 
-  SearchHandler(SearchCoordinator coordinator, TermsLookups lookups) {
+  SearchHandler(SearchCoordinator coordinator, DocumentLookups lookups) {
     this.lookups = lookups;
     this.coordinator = coordinator;
   }
@@ -80,6 +80,9 @@ final class SearchHandler implements RestHandler {
     } else if (parsed.pointInTimeId() != null) {
       throw WulanException.createValidationError(
           "using [point in time] is not allowed in a scroll context");
+    } else if (body.rescore() != null) {
+      throw WulanException.createValidationError(
+          "using [rescore] is not allowed in a scroll context");
     } else if (body.collapse() != null) {
       throw SearchBodyParser.createShardsFailure("cannot use `collapse` in a scroll context");
     } else if (body.searchAfter() != null) {

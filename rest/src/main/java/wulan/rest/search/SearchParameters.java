@@ -130,16 +130,18 @@ public final class SearchParameters {
   static void checkExecutionHints(RestRequest request) {
     request.getBoolean("request_cache", true);
     request.getBoolean("ccs_minimize_roundtrips", true);
-    checkMinimum(request, "batched_reduce_size", 2);
-    checkMinimum(request, "max_concurrent_shard_requests", 1);
-    checkMinimum(request, "pre_filter_shard_size", 1);
+    request.markReadIfEqual("phase_took", "false");
+    request.markReadIfEqual("search_pipeline", "_none");
+    checkMinimum(request, "batched_reduce_size", "batchedReduceSize", 2);
+    checkMinimum(request, "max_concurrent_shard_requests", "maxConcurrentShardRequests", 1);
+    checkMinimum(request, "pre_filter_shard_size", "preFilterShardSize", 1);
   }
 
-  private static void checkMinimum(RestRequest request, String name, int minimum) {
+  private static void checkMinimum(RestRequest request, String name, String label, int minimum) {
     int value = request.getInt(name, minimum);
     if (value < minimum) {
       throw WulanException.createIllegalArgument(
-          "[" + name + "] must be >= " + minimum + ", but was " + value);
+          "%s must be >= %d, but [%s] was %d".formatted(label, minimum, name, value));
     }
   }
 }

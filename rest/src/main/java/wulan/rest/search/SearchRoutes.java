@@ -11,7 +11,7 @@ public final class SearchRoutes {
 
   public static void registerRoutes(
       RestRouter router, SearchCoordinator coordinator, DocumentCoordinator documents) {
-    TermsLookups lookups = new TermsLookups(documents);
+    DocumentLookups lookups = new DocumentLookups(documents);
     router.registerRoute(
         "GET,POST", null, new SearchHandler(coordinator, lookups), "/_search", "/{index}/_search");
     router.registerRoute(

@@ -28,6 +28,11 @@ public record FieldMapping(
     return path.substring(0, Math.max(0, path.lastIndexOf('.')));
   }
 
+  /** Returns the type as the mapping declares it. */
+  public String getTypeName() {
+    return findParameter("scaling_factor") == null ? type.getTypeName() : FieldType.SCALED_FLOAT;
+  }
+
   public SortedMap<String, JsonNode> getParameters() {
     return revisions.getLast().parameters();
   }

@@ -25,13 +25,16 @@ public enum FieldType {
 
   private final String typeName = name().toLowerCase(Locale.ROOT);
 
+  /** A {@code double} whose values are rounded by its {@code scaling_factor}. */
+  public static final String SCALED_FLOAT = "scaled_float";
+
   public static @Nullable FieldType findByName(String typeName) {
     for (FieldType type : values()) {
       if (type.typeName.equals(typeName)) {
         return type;
       }
     }
-    return null;
+    return typeName.equals(SCALED_FLOAT) ? DOUBLE : null;
   }
 
   public String getTypeName() {

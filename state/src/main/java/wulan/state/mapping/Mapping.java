@@ -92,7 +92,7 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
               .putObject(field.getName());
       if (field.type() != FieldType.OBJECT
           || fields.subMap(field.path() + ".", field.path() + "/").isEmpty()) {
-        definition.put("type", field.type().getTypeName());
+        definition.put("type", field.getTypeName());
       }
       field.getParameters().forEach((name, value) -> definition.set(name, value.deepCopy()));
       definitions.put(field.path(), definition);

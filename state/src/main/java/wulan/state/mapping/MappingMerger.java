@@ -59,6 +59,9 @@ final class MappingMerger {
               + "]");
     }
     for (Map.Entry<String, JsonNode> child : children.properties()) {
+      if (child.getKey().isEmpty()) {
+        throw createParsingError("Failed to parse mapping: name cannot be empty string");
+      }
       List<String> segments = FieldNames.splitName(child.getKey());
       if (multiFields && segments.size() > 1) {
         throw createParsingError(
@@ -131,6 +134,13 @@ final class MappingMerger {
     if (type == null) {
       throw createParsingError(
           "No handler for type [" + typeName + "] declared on field [" + path + "]");
+    } else if (typeName.equals(FieldType.SCALED_FLOAT) != definition.has("scaling_factor")) {
+      throw createParsingError(
+          "Field [scaling_factor] is required for, and only for, type [scaled_float], but ["
+              + path
+              + "] has type ["
+              + typeName
+              + "]");
     }
     return type;
   }

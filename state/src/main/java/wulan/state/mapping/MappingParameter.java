@@ -97,6 +97,10 @@ record MappingParameter(String name, Update update, Parser parser) {
         parameters.add(
             new MappingParameter("meta", Update.UNVERSIONED, MappingParameter::parseObject));
       }
+      if (type == FieldType.DOUBLE) {
+        parameters.add(
+            new MappingParameter("scaling_factor", Update.FIXED, MappingParameter::parseFactor));
+      }
       FIELD_PARAMETERS.put(type, parameters);
     }
   }
@@ -120,7 +124,7 @@ record MappingParameter(String name, Update update, Parser parser) {
                   Update.FIXED,
                   value -> value.asText().equals("default") ? null : parseString(value)),
               NO_DOC_VALUES,
-              // Highlighting analyzes the source again, so term vectors would change no result.
+              // Highlighting analyzes the source again, so this only admits the [fvh] highlighter.
               new MappingParameter(
                   "term_vector",
                   Update.FIXED,
@@ -149,6 +153,8 @@ record MappingParameter(String name, Update update, Parser parser) {
                   "normalizer", Update.FIXED, value -> value.isNull() ? null : parseString(value)),
               new MappingParameter("norms", Update.FIXED, parseFlag(false)),
               new MappingParameter("index_options", Update.FIXED, parseChoice("docs", "freqs")),
+              new MappingParameter(
+                  "split_queries_on_whitespace", Update.UNVERSIONED, parseChoice("false")),
               new MappingParameter("ignore_above", Update.VERSIONED, MappingParameter::parseCount));
       case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT ->
           List.of(
@@ -236,6 +242,13 @@ record MappingParameter(String name, Update update, Parser parser) {
     (value.isArray() ? value.valueStream() : Stream.of(value))
         .forEach(element -> strings.add(parseString(element)));
     return strings.isEmpty() ? null : strings;
+  }
+
+  private static JsonNode parseFactor(JsonNode value) {
+    if (!(value.asDouble() > 0 && Double.isFinite(value.asDouble()))) {
+      throw createMismatch("a positive number", value);
+    }
+    return Json.MAPPER.getNodeFactory().numberNode(value.asDouble());
   }
 
   private static JsonNode parseCount(JsonNode value) {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.SourcePaths;
 import wulan.coordinator.document.DocumentCoordinator;
@@ -22,15 +24,15 @@ import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
 /**
- * Replaces each lookup of a {@code terms} query by the values of a document, before a search is
- * parsed.
+ * Fills in the documents that {@code terms} and {@code more_like_this} queries refer to, before a
+ * search is parsed.
  */
-record TermsLookups(DocumentCoordinator coordinator) {
+record DocumentLookups(DocumentCoordinator coordinator) {
   /** Bounds the memory and the time that parsing takes on the data loop. */
   private static final int MAX_VALUE_COUNT = 1 << 18;
 
-  /** {@code values} is the array that has replaced the lookup in the body. */
-  private record Lookup(DocumentRead read, String path, ArrayNode values) {}
+  /** {@code filler} copies from the source into the body, and returns how many values it copied. */
+  private record Lookup(DocumentRead read, ToLongFunction<JsonNode> filler) {}
 
   /**
    * Returns the action that {@code preparer} makes from {@code bodies}. If they have lookups, it is
@@ -40,7 +42,8 @@ record TermsLookups(DocumentCoordinator coordinator) {
       RestRequest request, List<? extends JsonNode> bodies, Supplier<RestHandler.Action> preparer) {
     List<Lookup> lookups = new ArrayList<>(0);
     for (JsonNode body : bodies) {
-      extractLookups(body, lookups);
+      // In a multi-search, a header line can name another index than the URL.
+      extractLookups(body, bodies.size() == 1 ? request.getString("index") : null, lookups);
     }
     RestHandler.Action action = preparer.get();
     if (lookups.isEmpty()) {
@@ -50,7 +53,7 @@ record TermsLookups(DocumentCoordinator coordinator) {
       throw WulanException.createIllegalArgument(
           "a request can have at most "
               + Limit.CLAUSE_COUNT.getCount()
-              + " terms lookups, but had "
+              + " document lookups, but had "
               + lookups.size());
     }
     lookups.forEach(
@@ -72,12 +75,16 @@ record TermsLookups(DocumentCoordinator coordinator) {
                 }));
   }
 
-  private static void extractLookups(JsonNode node, List<Lookup> lookups) {
+  private static void extractLookups(
+      JsonNode node, @Nullable String defaultIndex, List<Lookup> lookups) {
     if (node.get("terms") instanceof ObjectNode terms) {
       for (Map.Entry<String, JsonNode> entry : terms.properties()) {
         if (entry.getValue().has("index") && entry.getValue().has("path")) {
           JsonOptions options =
               new JsonOptions("terms_lookup", entry.getValue(), "x_content_parse_exception");
+          String path = options.getString("path");
+          ArrayNode values = terms.arrayNode();
+          options.getChoice("store", "false");
           lookups.add(
               new Lookup(
                   new DocumentRead(
@@ -85,39 +92,63 @@ record TermsLookups(DocumentCoordinator coordinator) {
                       options.getString("id"),
                       options.findString("routing"),
                       true),
-                  options.getString("path"),
-                  terms.arrayNode()));
+                  source ->
+                      values
+                          .addAll(
+                              SourcePaths.findValues(source, path).stream()
+                                  .filter(value -> !value.isNull())
+                                  .toList())
+                          .size()));
           options.checkFullyRead();
-          entry.setValue(lookups.getLast().values());
+          entry.setValue(values);
         }
+      }
+    }
+    for (JsonNode like :
+        JsonOptions.toList(node.path("more_like_this").get("like"), element -> element)) {
+      if (like instanceof ObjectNode item && item.has("_id") && !item.has("doc")) {
+        lookups.add(extractLikedDocument(item, defaultIndex));
       }
     }
     for (JsonNode child : node) {
       if (child.isContainerNode()) {
-        extractLookups(child, lookups);
+        extractLookups(child, defaultIndex, lookups);
       }
     }
   }
 
+  private static Lookup extractLikedDocument(ObjectNode item, @Nullable String defaultIndex) {
+    JsonOptions options = new JsonOptions("like", item);
+    String index =
+        defaultIndex == null
+            ? options.getString("_index")
+            : options.getString("_index", defaultIndex);
+    DocumentRead read =
+        new DocumentRead(index, options.getString("_id"), options.findString("routing"), true);
+    item.remove("routing");
+    ObjectNode document = item.putObject("doc");
+    return new Lookup(read, source -> document.<JsonNode>setAll((ObjectNode) source).size());
+  }
+
   /** A missing document leaves no values; a failed read fails the search. */
   private static void fillValues(List<Lookup> lookups, List<ReadOutcome> outcomes) {
-    int valueCount = 0;
+    long valueCount = 0;
     for (int i = 0; i < lookups.size(); i++) {
       ReadOutcome outcome = outcomes.get(i);
       if (outcome.failure() != null) {
         throw outcome.failure().toException();
       }
       if (outcome.document() != null) {
-        Lookup lookup = lookups.get(i);
-        SourcePaths.findValues(
-                Json.parseJson(requireNonNull(outcome.document().source())), lookup.path())
-            .stream()
-            .filter(value -> !value.isNull())
-            .forEach(lookup.values()::add);
-        valueCount += lookup.values().size();
+        valueCount +=
+            lookups
+                .get(i)
+                .filler()
+                .applyAsLong(Json.parseJson(requireNonNull(outcome.document().source())));
         if (valueCount > MAX_VALUE_COUNT) {
           throw WulanException.createIllegalArgument(
-              "the terms lookups of a request can return at most " + MAX_VALUE_COUNT + " values");
+              "the document lookups of a request can return at most "
+                  + MAX_VALUE_COUNT
+                  + " values");
         }
       }
     }

@@ -1,0 +1,36 @@
+package wulan.api.search;
+
+import java.util.List;
+import wulan.api.query.Query;
+
+/**
+ * Scores the best hits of each shard again. A shard ranks {@code candidateCount} hits for the first
+ * stage.
+ */
+public record Rescore(List<Stage> stages, int candidateCount) {
+  /**
+   * Hits beyond {@code windowSize}, or that {@code query} does not match, get only {@code
+   * queryWeight}.
+   */
+  public record Stage(
+      int windowSize, Query query, float queryWeight, float rescoreWeight, Mode mode) {}
+
+  /** Combines the two weighted scores. */
+  public enum Mode {
+    TOTAL,
+    MULTIPLY,
+    AVG,
+    MAX,
+    MIN;
+
+    public float combineScores(float first, float second) {
+      return switch (this) {
+        case TOTAL -> first + second;
+        case MULTIPLY -> first * second;
+        case AVG -> (first + second) / 2;
+        case MAX -> Math.max(first, second);
+        case MIN -> Math.min(first, second);
+      };
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package wulan.engine.highlight;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.text.BreakIterator;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.memory.MemoryIndex;
+import org.apache.lucene.queries.spans.SpanQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.highlight.DefaultEncoder;
+import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
+import org.apache.lucene.search.vectorhighlight.BoundaryScanner;
+import org.apache.lucene.search.vectorhighlight.BreakIteratorBoundaryScanner;
+import org.apache.lucene.search.vectorhighlight.FieldFragList;
+import org.apache.lucene.search.vectorhighlight.FieldFragList.WeightedFragInfo;
+import org.apache.lucene.search.vectorhighlight.FieldPhraseList;
+import org.apache.lucene.search.vectorhighlight.FieldQuery;
+import org.apache.lucene.search.vectorhighlight.FieldTermStack;
+import org.apache.lucene.search.vectorhighlight.SimpleBoundaryScanner;
+import org.apache.lucene.search.vectorhighlight.SimpleFragListBuilder;
+import org.apache.lucene.search.vectorhighlight.SimpleFragmentsBuilder;
+import org.apache.lucene.search.vectorhighlight.SingleFragListBuilder;
+import wulan.api.query.Highlight;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.document.SchemaField;
+
+/**
+ * Highlights one field with Lucene's fast vector highlighter, on term vectors built from the
+ * source. Not thread-safe.
+ */
+final class VectorHighlighting extends SimpleFragmentsBuilder {
+  private final String path;
+  private final Highlight.Field options;
+  private final Analyzer analyzer;
+  private final Query query;
+  private List<String> values = List.of();
+
+  VectorHighlighting(IndexSchema schema, SchemaField field, Highlight.Field options, Query query) {
+    super(
+        options.preTags().toArray(String[]::new),
+        options.postTags().toArray(String[]::new),
+        createScanner(options));
+
+    this.path = field.getPath();
+    this.options = options;
+    this.analyzer =
+        OffsetLimitAnalyzer.limitAnalyzer(schema.getIndexAnalyzer(), options.maxAnalyzerOffset());
+    this.query = query;
+    setDiscreteMultiValueHighlighting(true);
+  }
+
+  List<String> findFragments(List<String> newValues) {
+    values = newValues;
+    try {
+      MemoryIndex index = new MemoryIndex(true);
+      List<String> paths =
+          options.matchedFields().isEmpty()
+              ? List.of(path)
+              : options.matchedFields().stream().distinct().toList();
+      paths.forEach(
+          matchedPath -> values.forEach(value -> index.addField(matchedPath, value, analyzer)));
+      IndexSearcher searcher = index.createSearcher();
+      IndexReader reader = searcher.getIndexReader();
+      FieldQuery fieldQuery = new UnwrappingFieldQuery(query, reader, options.requiresFieldMatch());
+      FieldPhraseList[] phraseLists = new FieldPhraseList[paths.size()];
+      for (int i = 0; i < phraseLists.length; i++) {
+        phraseLists[i] =
+            new FieldPhraseList(
+                new FieldTermStack(reader, 0, paths.get(i), fieldQuery),
+                fieldQuery,
+                options.vectorOptions().phraseLimit());
+      }
+      FieldPhraseList phrases = new FieldPhraseList(phraseLists);
+      TagBudget.checkMatchCount(options, phrases.getPhraseList().size());
+      if (phrases.getPhraseList().isEmpty()) {
+        return new FragmentFormatter(options)
+            .formatLeadingText(values.isEmpty() ? "" : values.getFirst());
+      }
+      boolean wholeValues = options.fragmentCount() == 0;
+      FieldFragList fragments =
+          (wholeValues
+                  ? new SingleFragListBuilder()
+                  : new SimpleFragListBuilder(options.vectorOptions().fragmentOffset()))
+              .createFieldFragList(phrases, options.fragmentSize());
+      return List.of(
+          createFragments(
+              reader,
+              0,
+              path,
+              fragments,
+              wholeValues ? Integer.MAX_VALUE : options.fragmentCount(),
+              preTags,
+              postTags,
+              options.encodesHtml() ? new SimpleHTMLEncoder() : new DefaultEncoder()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public List<WeightedFragInfo> getWeightedFragInfoList(List<WeightedFragInfo> fragments) {
+    if (options.ordersByScore()) {
+      fragments.sort(Comparator.comparingDouble(fragment -> -fragment.getTotalBoost()));
+    }
+    return fragments;
+  }
+
+  @Override
+  protected Field[] getFields(IndexReader reader, int doc, String name) {
+    return values.stream()
+        .map(value -> new TextField(name, value, Field.Store.NO))
+        .toArray(Field[]::new);
+  }
+
+  private static BoundaryScanner createScanner(Highlight.Field options) {
+    Locale locale = Locale.forLanguageTag(options.boundaryLocale());
+    return switch (options.boundaryScanner()) {
+      case SENTENCE -> new BreakIteratorBoundaryScanner(BreakIterator.getSentenceInstance(locale));
+      case WORD -> new BreakIteratorBoundaryScanner(BreakIterator.getWordInstance(locale));
+      case CHARS ->
+          new SimpleBoundaryScanner(
+              options.vectorOptions().boundaryMaxScan(),
+              options
+                  .vectorOptions()
+                  .boundaryCharacters()
+                  .chars()
+                  .mapToObj(character -> (char) character)
+                  .toArray(Character[]::new));
+    };
+  }
+
+  /** Lucene's class drops the queries that it does not know. */
+  private static final class UnwrappingFieldQuery extends FieldQuery {
+    UnwrappingFieldQuery(Query query, IndexReader reader, boolean requiresFieldMatch)
+        throws IOException {
+      super(query, reader, true, requiresFieldMatch);
+    }
+
+    @Override
+    protected void flatten(
+        Query query, IndexSearcher searcher, Collection<Query> flatQueries, float boost)
+        throws IOException {
+      Query unwrapped = FieldHighlighting.unwrapQuery(query);
+      if (unwrapped != null) {
+        flatten(unwrapped, searcher, flatQueries, boost);
+      } else if (query instanceof SpanQuery || query instanceof MultiPhraseQuery) {
+        Set<Term> terms = new TreeSet<>();
+        if (searcher.count(query) > 0) {
+          searcher.rewrite(query).visit(QueryVisitor.termCollector(terms));
+        }
+        for (Term term : terms) {
+          super.flatten(new TermQuery(term), searcher, flatQueries, boost);
+        }
+      } else {
+        super.flatten(query, searcher, flatQueries, boost);
+      }
+    }
+  }
+}
