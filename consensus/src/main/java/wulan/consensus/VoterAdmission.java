@@ -38,7 +38,7 @@ import wulan.runtime.Request;
  *
  * <p>A wiped voter or witness never answers. It is skipped if all the surviving ones have answered
  * and none has a mark past this disk. That is wrong only if this disk is old as well, and then both
- * copies of the entries at stake are gone whatever this node does.
+ * copies of the affected entries are lost whatever this node does.
  */
 final class VoterAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterAdmission.class);

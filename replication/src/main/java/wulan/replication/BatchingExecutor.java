@@ -1,14 +1,11 @@
 package wulan.replication;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import wulan.runtime.BlockingExecutor;
+import wulan.runtime.BlockingJob;
 import wulan.runtime.Callback;
 import wulan.runtime.Scheduler;
-import wulan.runtime.WulanException;
 
 /**
  * Runs the tasks of one loop iteration as one pool task, which saves thread hand-offs. The hand-off
@@ -16,7 +13,6 @@ import wulan.runtime.WulanException;
  * itself, for as long as tasks turn out to be quick.
  */
 final class BatchingExecutor implements BlockingExecutor {
-  private static final Logger LOG = LoggerFactory.getLogger(BatchingExecutor.class);
   private static final int MAX_BATCH_SIZE = 32;
 
   /** A task this slow has read from the disk or handled a large document. */
@@ -27,27 +23,12 @@ final class BatchingExecutor implements BlockingExecutor {
 
   private static final int MAX_PENALTY = 256;
 
-  private record Job<T>(Task<T> task, Callback<T> callback) {
-    /** Runs the task, and returns the call of its callback. */
-    Runnable runJob() {
-      try {
-        T result = task.runTask();
-        return () -> callback.onSuccess(result);
-      } catch (IOException | RuntimeException | StackOverflowError exception) {
-        if (!(exception instanceof WulanException || exception instanceof IOException)) {
-          LOG.error("a task failed unexpectedly", exception);
-        }
-        return () -> callback.onFailure(WulanException.convertException(exception));
-      }
-    }
-  }
-
   private record Outcome(List<Runnable> completions, long elapsedNanos) {}
 
   private final Scheduler scheduler;
   private final BlockingExecutor pool;
   private final int maxInlineBatchSize;
-  private List<Job<?>> jobs = new ArrayList<>();
+  private List<BlockingJob<?>> jobs = new ArrayList<>();
   private int penalty;
 
   /** With a {@code maxInlineBatchSize} of 0, every batch runs in {@code pool}. */
@@ -59,7 +40,7 @@ final class BatchingExecutor implements BlockingExecutor {
 
   @Override
   public <T> void submitTask(Task<T> task, Callback<T> callback) {
-    jobs.add(new Job<>(task, callback));
+    jobs.add(new BlockingJob<>(task, callback));
     if (jobs.size() == 1) {
       scheduler.executeTask(this::submitBatch);
     } else if (jobs.size() == MAX_BATCH_SIZE) {
@@ -68,31 +49,32 @@ final class BatchingExecutor implements BlockingExecutor {
   }
 
   private void submitBatch() {
-    List<Job<?>> batch = jobs;
+    List<BlockingJob<?>> batch = jobs;
     if (batch.isEmpty()) {
       return;
     }
     jobs = new ArrayList<>();
     if (batch.size() <= maxInlineBatchSize && penalty == 0) {
-      completeJob(runBatch(batch));
+      completeBatch(runBatch(batch));
     } else {
       pool.submitTask(
           () -> runBatch(batch),
           Callback.createCallback(
-              this::completeJob, failure -> batch.forEach(job -> job.callback.onFailure(failure))));
+              this::completeBatch,
+              failure -> batch.forEach(job -> job.callback().onFailure(failure))));
     }
   }
 
-  private Outcome runBatch(List<Job<?>> batch) {
+  private Outcome runBatch(List<BlockingJob<?>> batch) {
     long startNanos = scheduler.getNanos();
     List<Runnable> completions = new ArrayList<>(batch.size());
-    for (Job<?> job : batch) {
+    for (BlockingJob<?> job : batch) {
       completions.add(job.runJob());
     }
     return new Outcome(completions, scheduler.getNanos() - startNanos);
   }
 
-  private void completeJob(Outcome outcome) {
+  private void completeBatch(Outcome outcome) {
     int taskCount = outcome.completions.size();
     boolean slow = outcome.elapsedNanos > SLOW_TASK_NANOS * taskCount;
     penalty = Math.clamp(penalty + (slow ? SLOW_TASK_PENALTY : -1L) * taskCount, 0, MAX_PENALTY);

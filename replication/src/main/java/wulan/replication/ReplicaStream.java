@@ -20,7 +20,7 @@ final class ReplicaStream {
   /** A new copy of a longer history copies files, which is cheaper than indexing again. */
   private static final long MAX_REPLAYED_HISTORY = 10_000;
 
-  // Timeouts count ticks, not time, so that a pause of this process does not blame the other.
+  // Timeouts count ticks, not time, so that a pause of this process does not expire them.
   private static final int RESEND_TICKS = 2;
   private static final int IDLE_RESEND_TICKS = 10;
   private static final int OVERDUE_TICKS = 16;

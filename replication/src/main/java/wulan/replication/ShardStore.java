@@ -27,7 +27,6 @@ public interface ShardStore extends Closeable {
 
   /** A commit whose files are kept until it is closed. */
   interface PinnedCommit extends Closeable {
-    Commit getCommit();
 
     List<StoreFile> listFiles();
 

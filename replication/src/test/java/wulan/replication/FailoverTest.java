@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
-import wulan.master.shard.ShardSupervisor;
+import wulan.master.shard.ShardDescriptions;
 import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Nanos;
@@ -114,7 +114,7 @@ final class FailoverTest {
     fixture.runForMillis(120_000);
 
     assertThat(fixture.findPrimary()).isNull();
-    assertThat(ShardSupervisor.explainMissingPrimary(fixture.master.getState(), SHARD))
+    assertThat(ShardDescriptions.explainMissingPrimary(fixture.master.getState(), SHARD))
         .contains("data-0")
         .doesNotContain("data-1");
     first.startNode();

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.RefreshPolicy;
+import wulan.master.shard.ShardDescriptions;
 import wulan.master.shard.ShardSupervisor;
 import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.CopyStats;
@@ -330,7 +331,7 @@ final class RecoveryTest {
     fixture.runForMillis(120_000);
 
     assertThat(fixture.findPrimary()).isNull();
-    assertThat(ShardSupervisor.explainMissingPrimary(fixture.master.getState(), SHARD))
+    assertThat(ShardDescriptions.explainMissingPrimary(fixture.master.getState(), SHARD))
         .contains("no in-sync copy remains");
   }
 
@@ -347,7 +348,7 @@ final class RecoveryTest {
     fixture.putDocument("a", "3");
     fixture.runForMillis(60_000);
     assertThat(fixture.findPrimary()).isNull();
-    assertThat(ShardSupervisor.explainMissingPrimary(fixture.master.getState(), SHARD))
+    assertThat(ShardDescriptions.explainMissingPrimary(fixture.master.getState(), SHARD))
         .contains("failed copy");
 
     acceptDataLoss(first);

@@ -21,7 +21,6 @@ import wulan.replication.protocol.MaintenanceResponse;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
-import wulan.runtime.Cancellable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Lane;
@@ -147,15 +146,6 @@ final class ShardFixture {
     simulation
         .getNetwork()
         .partitionNetwork(List.of(first.getAddress()), List.of(second.getAddress()));
-  }
-
-  /** Loses the messages of {@code type} that are sent to {@code destination}, until cancelled. */
-  Cancellable dropMessages(Class<?> type, DataNode destination) {
-    return simulation
-        .getNetwork()
-        .addFilter(
-            (_, address, message) ->
-                !(address.equals(destination.getAddress()) && type.isInstance(message)));
   }
 
   long createRequestId() {

@@ -46,11 +46,6 @@ public record Settings(SortedMap<String, JsonNode> values) {
     return text == null ? defaultNanos : Units.parseNanos(key, text);
   }
 
-  public long getBytes(String key, long defaultBytes) {
-    String text = getString(key);
-    return text == null ? defaultBytes : Units.parseBytes(key, text);
-  }
-
   public Settings withSetting(String key, Object value) {
     SortedMap<String, JsonNode> updated = new TreeMap<>(values);
     updated.put(key, TextNode.valueOf(value.toString()));

@@ -88,12 +88,10 @@ public final class WriteAheadLog {
     scheduler.executeTask(this::recycleSegments);
   }
 
-  /** Adds a record, starts making it durable, and returns its position. Positions only grow. */
-  public long appendRecord(byte[] record) {
-    return appendRecord(record, 0);
-  }
-
-  /** Adds a record whose fsync may wait for others, until {@code syncDelayNanos} after the last. */
+  /**
+   * Adds a record, and returns its position, which only grows. Its fsync may wait for other
+   * records, until {@code syncDelayNanos} after the last.
+   */
   public long appendRecord(byte[] record, long syncDelayNanos) {
     if (openGroup == null) {
       openGroup = new Group(nextGroupPosition, sealedEndPosition);

@@ -22,8 +22,6 @@ public record MatchOptions(
     boolean matchesAllWithoutTerms,
     boolean synonymPhrases) {
   public static final int DEFAULT_MAX_EXPANSIONS = 50;
-  public static final MatchOptions DEFAULT =
-      new MatchOptions(false, null, null, null, 0, DEFAULT_MAX_EXPANSIONS, null, false, true);
 
   /** Returns these options for a quoted phrase within a query string. */
   public MatchOptions withPhraseOptions(@Nullable String phraseAnalyzer, int phraseSlop) {

@@ -46,7 +46,7 @@ public sealed interface SortKey {
       @Nullable String numericType)
       implements SortKey {
     /** Returns the key with default options. */
-    public static Field of(String field, boolean descending) {
+    public static Field createKey(String field, boolean descending) {
       return new Field(
           field, descending, descending ? Mode.MAX : Mode.MIN, MISSING_LAST, null, null);
     }

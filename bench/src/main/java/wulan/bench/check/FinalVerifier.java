@@ -94,7 +94,7 @@ public final class FinalVerifier {
   public int verifyQueries(int index) {
     client.sendWithRetries(
         HttpCall.createCall("POST", "/" + dataset.getIndexName(index) + "/_refresh"),
-        result -> result.isSuccess() && result.json().at("/_shards/failed").asInt() == 0);
+        result -> result.isSuccess() && result.parseJson().at("/_shards/failed").asInt() == 0);
     List<ExpectedAnswer> expectedAnswers =
         sampleQueries(index).stream().map(ExpectedAnswer::new).toList();
     IndexModel indexModel = model.getIndex(index);

@@ -33,10 +33,6 @@ public record ClientSettings(
     return new ClientSettings(urls, Duration.ofSeconds(30), null, null);
   }
 
-  public ClientSettings withTimeout(Duration newTimeout) {
-    return new ClientSettings(urls, newTimeout, caFile, credentials);
-  }
-
   @Override
   public String toString() {
     return "ClientSettings" + urls;

@@ -136,7 +136,7 @@ public final class HttpClient implements AutoCloseable {
 
   /** Repeats an idempotent request until it succeeds, and returns the parsed body. */
   public JsonNode fetchJson(HttpCall call) {
-    return sendWithRetries(call, HttpResult::isSuccess).json();
+    return sendWithRetries(call, HttpResult::isSuccess).parseJson();
   }
 
   /** Fails the requests in flight and stops the event loop. */

@@ -36,7 +36,7 @@ public record HttpResult(int status, byte[] body) {
     return status < 0 || status == 408 || status == 429 || status >= 500;
   }
 
-  public JsonNode json() {
+  public JsonNode parseJson() {
     try {
       return MAPPER.readTree(body);
     } catch (IOException e) {

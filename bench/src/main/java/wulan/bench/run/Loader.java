@@ -141,7 +141,8 @@ public final class Loader {
             client.sendWithRetries(
                 HttpCall.createCall(method, "/" + dataset.getIndexName(index) + endpoint, body),
                 result ->
-                    result.isSuccess() || getErrorType(result.json()).equals(toleratedErrorType)));
+                    result.isSuccess()
+                        || getErrorType(result.parseJson()).equals(toleratedErrorType)));
   }
 
   private static String getErrorType(JsonNode response) {
@@ -173,7 +174,8 @@ public final class Loader {
     }
     statuses.removeIf(status -> new HttpResult(status, result.body()).isTransientFailure());
     if (statuses.stream().anyMatch(status -> status >= 300)) {
-      throw new IllegalStateException("a bulk item failed: " + result.json().findValue("error"));
+      throw new IllegalStateException(
+          "a bulk item failed: " + result.parseJson().findValue("error"));
     }
     return statuses.size();
   }

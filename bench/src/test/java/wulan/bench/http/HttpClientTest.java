@@ -85,8 +85,11 @@ class HttpClientTest {
     try (ServerSocket unresponsive = new ServerSocket(0, 1, ANY_PORT.getAddress());
         HttpClient client =
             new HttpClient(
-                ClientSettings.createSettings(List.of(createUrl(unresponsive.getLocalPort())))
-                    .withTimeout(Duration.ofSeconds(1)))) {
+                new ClientSettings(
+                    List.of(createUrl(unresponsive.getLocalPort())),
+                    Duration.ofSeconds(1),
+                    null,
+                    null))) {
       assertThat(client.sendAndWait(CALL).status()).isEqualTo(HttpResult.NO_RESPONSE);
     }
   }

@@ -81,7 +81,7 @@ final class WitnessPoller {
     }
   }
 
-  /** Renews the lease from the latest time that more than half of the witnesses vouch for. */
+  /** Renews the lease from the latest time that more than half of the witnesses confirm. */
   void evaluateReplies() {
     if (replies.isEmpty()) {
       return;

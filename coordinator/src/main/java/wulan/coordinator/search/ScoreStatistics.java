@@ -7,7 +7,6 @@ import java.util.Map;
 
 /** The BM25 inputs of a query's fields and terms, summed over shards. */
 public record ScoreStatistics(Map<String, FieldCounts> fields, Map<FieldTerm, TermCounts> terms) {
-  public static final ScoreStatistics EMPTY = new ScoreStatistics(Map.of(), Map.of());
 
   /** A term of a field; {@code term} has one character for each byte. */
   public record FieldTerm(String field, String term) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -169,7 +170,7 @@ final class SimulatedSearchCluster {
 
     @Override
     public ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) {
-      return ScoreStatistics.EMPTY;
+      return new ScoreStatistics(Map.of(), Map.of());
     }
 
     @Override

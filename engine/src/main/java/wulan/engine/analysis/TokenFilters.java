@@ -1,17 +1,12 @@
 package wulan.engine.analysis;
 
 import java.io.IOException;
-import java.io.StringReader;
-import java.io.UncheckedIOException;
-import java.text.ParseException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.FilteringTokenFilter;
 import org.apache.lucene.analysis.StopFilter;
@@ -26,7 +21,6 @@ import org.apache.lucene.analysis.miscellaneous.LimitTokenCountFilter;
 import org.apache.lucene.analysis.miscellaneous.PatternKeywordMarkerFilter;
 import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
 import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
-import org.apache.lucene.analysis.miscellaneous.StemmerOverrideFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
@@ -34,14 +28,10 @@ import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.NGramTokenFilter;
 import org.apache.lucene.analysis.pattern.PatternCaptureGroupTokenFilter;
 import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
-import org.apache.lucene.analysis.snowball.SnowballFilter;
-import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.util.ElisionFilter;
-import org.apache.lucene.util.CharsRef;
-import org.apache.lucene.util.CharsRefBuilder;
 import wulan.state.IndexSettings;
 
 /** Lucene's token filters under OpenSearch's names. */
@@ -79,8 +69,6 @@ final class TokenFilters {
           "keep",
           "limit",
           "remove_duplicates");
-
-  private static final Set<String> SYNONYM_TYPES = Set.of("synonym", "synonym_graph");
 
   private static final Map<String, String> LUCENE_NAMES =
       Map.ofEntries(
@@ -123,10 +111,10 @@ final class TokenFilters {
         yield input -> new StopFilter(input, words);
       }
       case "stemmer" ->
-          createStemmer(
+          Stemmers.createStemmer(
               options.getString("language", options.getString("name", "porter")), options);
       case "snowball" ->
-          createSnowballStemmer(
+          Stemmers.createSnowballStemmer(
               options.getString("language", options.getString("name", "english")), options);
       case "keyword_marker" -> {
         if (options.hasOption("keywords_pattern")) {
@@ -138,9 +126,9 @@ final class TokenFilters {
                 options.getRequiredRules("keywords"), options.getBoolean("ignore_case", false));
         yield input -> new SetKeywordMarkerFilter(input, keywords);
       }
-      case "stemmer_override" -> createStemmerOverride(options);
+      case "stemmer_override" -> Stemmers.createStemmerOverride(options);
       case "synonym", "synonym_graph" -> {
-        SynonymMap synonyms = parseSynonyms(options, precedingChain);
+        SynonymMap synonyms = SynonymRules.parseSynonyms(options, precedingChain);
         yield input ->
             synonyms.fst == null
                 ? input
@@ -257,60 +245,8 @@ final class TokenFilters {
     };
   }
 
-  private static UnaryOperator<TokenStream> loadFactory(
-      String luceneName, Map<String, String> arguments) {
+  static UnaryOperator<TokenStream> loadFactory(String luceneName, Map<String, String> arguments) {
     return TokenFilterFactory.forName(luceneName, new HashMap<>(arguments))::create;
-  }
-
-  private static UnaryOperator<TokenStream> createStemmer(
-      String language, ComponentOptions options) {
-    String name = language.toLowerCase(Locale.ROOT);
-    return switch (name) {
-      case "english", "porter" -> loadFactory("porterStem", Map.of());
-      case "light_english", "kstem" -> loadFactory("kStem", Map.of());
-      case "minimal_english" -> loadFactory("englishMinimalStem", Map.of());
-      case "possessive_english" -> loadFactory("englishPossessive", Map.of());
-      case "porter2" -> createSnowballStemmer("english", options);
-      case "indonesian", "arabic", "hindi" -> loadFactory(name + "Stem", Map.of());
-      case "light_french",
-          "light_german",
-          "light_italian",
-          "light_portuguese",
-          "light_russian",
-          "light_spanish" ->
-          loadFactory(name.substring("light_".length()) + "LightStem", Map.of());
-      default -> createSnowballStemmer(name, options);
-    };
-  }
-
-  private static UnaryOperator<TokenStream> createSnowballStemmer(
-      String language, ComponentOptions options) {
-    if (!language.matches("[A-Za-z]+")) {
-      throw options.createError("unknown stemmer language [" + language + "]");
-    }
-    String stemmerName =
-        language.substring(0, 1).toUpperCase(Locale.ROOT)
-            + language.substring(1).toLowerCase(Locale.ROOT);
-    return input -> new SnowballFilter(input, stemmerName);
-  }
-
-  private static UnaryOperator<TokenStream> createStemmerOverride(ComponentOptions options) {
-    StemmerOverrideFilter.Builder builder = new StemmerOverrideFilter.Builder(false);
-    for (String rule : options.getRequiredRules("rules")) {
-      String[] sides = rule.split("=>", -1);
-      if (sides.length != 2 || sides[0].isBlank() || sides[1].isBlank() || sides[1].contains(",")) {
-        throw options.createError("Invalid keyword override rule: [" + rule + "]");
-      }
-      for (String word : sides[0].split(",")) {
-        builder.add(word.strip(), sides[1].strip());
-      }
-    }
-    try {
-      StemmerOverrideFilter.StemmerOverrideMap overrides = builder.build();
-      return input -> new StemmerOverrideFilter(input, overrides);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 
   private static UnaryOperator<TokenStream> createShingleFilter(
@@ -366,57 +302,6 @@ final class TokenFilters {
         | (options.getBoolean("stem_english_possessive", true)
             ? WordDelimiterGraphFilter.STEM_ENGLISH_POSSESSIVE
             : 0);
-  }
-
-  private static SynonymMap parseSynonyms(ComponentOptions options, ChainAnalyzer precedingChain) {
-    // Every synonym filter of a search analyzer can be updated, so the option is only checked.
-    options.getBoolean("updateable", false);
-    String rules = String.join("\n", options.getRequiredRules("synonyms"));
-    try (Analyzer ruleAnalyzer =
-        precedingChain.withTokenFilters(
-            precedingChain.getTokenFilters().stream()
-                .filter(stage -> !SYNONYM_TYPES.contains(stage.type()))
-                .toList())) {
-      SynonymRuleParser parser =
-          new SynonymRuleParser(
-              options.getBoolean("expand", true),
-              options.getBoolean("lenient", false),
-              ruleAnalyzer);
-      parser.parse(new StringReader(rules));
-      return parser.build();
-    } catch (IOException | ParseException exception) {
-      throw options.createError(
-          "Failed to build synonyms: " + exception.getMessage() + ": " + exception.getCause());
-    }
-  }
-
-  /** Parses Solr's rule format; if lenient, it skips the terms that analysis eliminates. */
-  private static final class SynonymRuleParser extends SolrSynonymParser {
-    private final boolean lenient;
-
-    SynonymRuleParser(boolean expand, boolean lenient, Analyzer analyzer) {
-      super(true, expand, analyzer);
-      this.lenient = lenient;
-    }
-
-    @Override
-    public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
-      try {
-        return super.analyze(text, reuse);
-      } catch (IllegalArgumentException exception) {
-        if (!lenient) {
-          throw exception;
-        }
-        return new CharsRef("");
-      }
-    }
-
-    @Override
-    public void add(CharsRef input, CharsRef output, boolean includeOriginal) {
-      if (input.length > 0 && output.length > 0) {
-        super.add(input, output, includeOriginal);
-      }
-    }
   }
 
   /** Drops each token whose term has already occurred in the stream. */

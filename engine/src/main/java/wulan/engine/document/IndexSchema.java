@@ -44,8 +44,6 @@ public final class IndexSchema {
   private final @Nullable Sort indexSort;
   private final Analyzer indexAnalyzer = new PerFieldAnalyzer(SchemaField::getIndexAnalyzer);
   private final Analyzer searchAnalyzer = new PerFieldAnalyzer(SchemaField::getSearchAnalyzer);
-  private final Analyzer searchQuoteAnalyzer =
-      new PerFieldAnalyzer(SchemaField::getSearchQuoteAnalyzer);
 
   /** The schema of the last older mapping version that an operation has needed. */
   private volatile @Nullable IndexSchema earlierSchema;
@@ -138,10 +136,6 @@ public final class IndexSchema {
 
   public Analyzer getSearchAnalyzer() {
     return searchAnalyzer;
-  }
-
-  public Analyzer getSearchQuoteAnalyzer() {
-    return searchQuoteAnalyzer;
   }
 
   /** Returns a configured or built-in analyzer, or throws a 400. */

@@ -140,7 +140,7 @@ final class CommitLog {
       storeFiles.add(describeFile(name));
     }
     lastFileNames.forEach(files::retainFile);
-    return new Pin(lastCommit, List.copyOf(storeFiles));
+    return new Pin(List.copyOf(storeFiles));
   }
 
   List<String> getLastFileNames() {
@@ -178,18 +178,11 @@ final class CommitLog {
   }
 
   private final class Pin implements PinnedCommit {
-    private final Commit commit;
     private final List<StoreFile> storeFiles;
     private final AtomicBoolean released = new AtomicBoolean();
 
-    Pin(Commit commit, List<StoreFile> storeFiles) {
-      this.commit = commit;
+    Pin(List<StoreFile> storeFiles) {
       this.storeFiles = storeFiles;
-    }
-
-    @Override
-    public Commit getCommit() {
-      return commit;
     }
 
     @Override

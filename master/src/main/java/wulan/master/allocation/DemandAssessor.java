@@ -4,7 +4,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wulan.master.shard.ShardSupervisor;
+import wulan.master.shard.ShardDescriptions;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterSettings;
 import wulan.state.IndexMetadata;
@@ -29,7 +29,7 @@ final class DemandAssessor {
     if (!shard.isNew() && shard.findActivePrimary() == null) {
       return new ShardDemand.Blocked(
           "no_valid_shard_copy",
-          ShardSupervisor.explainMissingPrimary(tracker.getState(), shard.id));
+          ShardDescriptions.explainMissingPrimary(tracker.getState(), shard.id));
     }
     IndexMetadata index = tracker.getMetadata(shard.id.index());
     List<TrackedShard.Copy> copies = shard.listStayingCopies();

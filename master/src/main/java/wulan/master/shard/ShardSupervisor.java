@@ -2,7 +2,6 @@ package wulan.master.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -16,14 +15,12 @@ import org.slf4j.LoggerFactory;
 import wulan.master.ChangeCursor;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
-import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
-import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexState;
 import wulan.state.MasterRequest;
@@ -75,54 +72,20 @@ public final class ShardSupervisor implements MasterComponent {
     return RoutingChanges.dropCopy(routing, allocationId);
   }
 
-  /** Returns what a shard without an active primary waits for. */
-  public static String explainMissingPrimary(ClusterState state, ShardId shardId) {
-    ShardRouting routing = state.getShard(shardId);
-    if (routing == null || routing.primaryTerm() == 0) {
-      return "the shard is new and waits for a data node to be allocated";
-    }
-    List<String> waits = new ArrayList<>();
-    for (ShardCopy copy : routing.copies()) {
-      NodeInfo node = state.getNode(copy.nodeId());
-      if (copy.isInSync() && node != null) {
-        waits.add("node [" + node.name() + "] (" + node.getId() + ")" + describeWait(copy, node));
-      }
-    }
-    String override = "Promoting any other copy needs _cluster/reroute with accept_data_loss.";
-    if (waits.isEmpty()) {
-      return "no in-sync copy remains: each was damaged, on an old disk or on a forgotten node. "
-          + override;
-    }
-    return "the shard waits for an in-sync copy: for "
-        + String.join(", or for ", waits)
-        + ". A restarted copy waits up to "
-        + Nanos.toMillis(RestartElection.ABSENT_COPY_TIMEOUT_NANOS) / 1000
-        + " s for the other in-sync copies. "
-        + override;
-  }
-
-  private static String describeWait(ShardCopy copy, NodeInfo node) {
-    if (!node.online()) {
-      return " to return";
-    }
-    return copy.isInSyncSince(node.identity().bootId())
-        ? " to reopen its failed copy (see that node's log)"
-        : " to open and report its copy";
-  }
-
   @Override
   public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
     if (!(request instanceof ShardRequest shardRequest)) {
       return false;
     }
     switch (shardRequest) {
-      case ChangeInSyncRequest change -> changeInSync(builder, sender, change);
+      case ChangeInSyncRequest change -> RoutingRequests.changeInSync(builder, sender, change);
       case ReportUnreachableRequest(List<NodeId> nodeIds) ->
           nodeIds.forEach(nodeId -> context.reportUnreachablePeer(sender.id(), nodeId));
-      case HandOverRequest handOver -> transferPrimary(builder, sender, handOver);
+      case HandOverRequest handOver -> RoutingRequests.transferPrimary(builder, sender, handOver);
       case ReportCopiesRequest(List<Report> reports) ->
           reports.forEach(report -> handleReport(builder, sender, report));
-      case AcceptDataLossRequest override -> acceptDataLoss(builder, override);
+      case AcceptDataLossRequest override ->
+          RoutingRequests.acceptDataLoss(builder, override, context.getScheduler().getRandom());
     }
     return true;
   }
@@ -189,25 +152,12 @@ public final class ShardSupervisor implements MasterComponent {
       } else if (isOnOldDisk(copy, node)) {
         LOG.warn(
             "shard {}: node {} returned with an old disk, so its copy is stale",
-            describeShard(state, shardId),
+            ShardDescriptions.describeShard(state, shardId),
             node.name());
         updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
       }
     }
     return updated;
-  }
-
-  /** Returns the name that operators see, and the ID that data nodes log. */
-  private static String describeShard(ClusterState state, ShardId shardId) {
-    IndexState index = state.getIndex(shardId.index());
-    return index == null
-        ? shardId.toString()
-        : "[" + index.metadata().name() + "][" + shardId.number() + "] (" + shardId + ")";
-  }
-
-  private static String describeNode(ClusterState state, NodeId nodeId) {
-    NodeInfo node = state.getNode(nodeId);
-    return node == null ? nodeId.toString() : node.name();
   }
 
   private static boolean isOnOldDisk(ShardCopy copy, NodeInfo node) {
@@ -236,9 +186,9 @@ public final class ShardSupervisor implements MasterComponent {
       elections.remove(shardId);
       LOG.info(
           "shard {}: promoted {} copy on node {} in term {}, because the primary is offline, restarted or failed",
-          describeShard(state, shardId),
+          ShardDescriptions.describeShard(state, shardId),
           successor != null ? "the in-sync" : "the most recent restarted",
-          describeNode(
+          ShardDescriptions.describeNode(
               state,
               requireNonNull(updated.findAllocation(updated.primaryAllocationId())).nodeId()),
           updated.primaryTerm());
@@ -293,50 +243,6 @@ public final class ShardSupervisor implements MasterComponent {
     return !node.online() && onlineAddresses.contains(node.getAddress());
   }
 
-  private void changeInSync(
-      StateBuilder builder, NodeIdentity sender, ChangeInSyncRequest request) {
-    ClusterState state = builder.getState();
-    ShardRouting routing = requirePrimary(state, sender, request.shardId(), request.primaryTerm());
-    if (routing.epoch() != request.expectedEpoch()) {
-      return;
-    }
-    ShardRouting updated = RoutingChanges.replaceCopies(routing, routing.copies());
-    for (long allocationId : request.removedAllocationIds()) {
-      ShardCopy copy = routing.findAllocation(allocationId);
-      if (copy != null && copy.isInSync() && copy.allocationId() != routing.primaryAllocationId()) {
-        LOG.info(
-            "shard {}: the copy on node {} leaves the in-sync set, because it holds up requests",
-            describeShard(state, request.shardId()),
-            describeNode(state, copy.nodeId()));
-        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
-      }
-    }
-    for (ChangeInSyncRequest.Addition addition : request.additions()) {
-      ShardCopy copy = routing.findAllocation(addition.allocationId());
-      if (copy != null && isOnline(state, copy.nodeId(), addition.bootId())) {
-        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), addition.bootId());
-      }
-    }
-    builder.applyChange(new StateChange.PutShard(request.shardId(), updated));
-  }
-
-  private static void transferPrimary(
-      StateBuilder builder, NodeIdentity sender, HandOverRequest request) {
-    ClusterState state = builder.getState();
-    ShardRouting routing = requirePrimary(state, sender, request.shardId(), request.primaryTerm());
-    ShardCopy target = routing.findAllocation(request.targetAllocationId());
-    if (target != null && target.isActive(state)) {
-      LOG.info(
-          "shard {}: node {} hands over the primary to node {}",
-          describeShard(state, request.shardId()),
-          describeNode(state, sender.id()),
-          describeNode(state, target.nodeId()));
-      builder.applyChange(
-          new StateChange.PutShard(
-              request.shardId(), RoutingChanges.promoteCopy(routing, target.allocationId())));
-    }
-  }
-
   private void handleReport(StateBuilder builder, NodeIdentity sender, Report report) {
     ClusterState state = builder.getState();
     ShardRouting routing = state.getShard(report.shardId());
@@ -344,7 +250,7 @@ public final class ShardSupervisor implements MasterComponent {
     if (routing == null
         || copy == null
         || routing.primaryTerm() != report.primaryTerm()
-        || !isOnline(state, copy.nodeId(), sender.bootId())) {
+        || !RoutingRequests.isOnline(state, copy.nodeId(), sender.bootId())) {
       return;
     }
     ShardRouting updated =
@@ -363,8 +269,8 @@ public final class ShardSupervisor implements MasterComponent {
     if (updated != routing) {
       LOG.warn(
           "shard {}: node {} reports its copy as {}",
-          describeShard(state, report.shardId()),
-          describeNode(state, sender.id()),
+          ShardDescriptions.describeShard(state, report.shardId()),
+          ShardDescriptions.describeNode(state, sender.id()),
           report.status());
       builder.applyChange(new StateChange.PutShard(report.shardId(), updated));
     }
@@ -388,68 +294,5 @@ public final class ShardSupervisor implements MasterComponent {
     return copy.isActive(state)
         ? RoutingChanges.setInSyncBootId(routing, copy.allocationId(), -copy.inSyncBootId())
         : routing;
-  }
-
-  private void acceptDataLoss(StateBuilder builder, AcceptDataLossRequest request) {
-    ClusterState state = builder.getState();
-    ShardRouting routing = state.getShard(request.shardId());
-    NodeInfo node = state.getNode(request.nodeId());
-    if (routing == null) {
-      throw WulanException.createIllegalArgument(
-          "shard [" + request.shardId() + "] does not exist");
-    }
-    if (node == null || !node.online() || !node.dataNode()) {
-      throw WulanException.createIllegalArgument(
-          "node [" + request.nodeId() + "] is not an online data node");
-    }
-    ShardCopy primary = routing.findActivePrimary(state);
-    if (primary != null) {
-      if (primary.nodeId().equals(node.getId()) && routing.historyId() == routing.primaryTerm()) {
-        return; // A repeated request.
-      }
-      throw WulanException.createIllegalArgument(
-          "shard ["
-              + request.shardId()
-              + "] already has a primary on node ["
-              + primary.nodeId()
-              + "]");
-    }
-    LOG.warn(
-        "shard {}: an operator accepted data loss and promoted node {}",
-        describeShard(builder.getState(), request.shardId()),
-        node.name());
-    long term = routing.primaryTerm() + 1;
-    long allocationId = Ids.generateId(context.getScheduler().getRandom());
-    ShardCopy copy = new ShardCopy(allocationId, node.getId(), node.identity().bootId(), 0);
-    builder.applyChange(
-        new StateChange.PutShard(
-            request.shardId(),
-            new ShardRouting(term, routing.epoch() + 1, allocationId, term, List.of(copy))));
-  }
-
-  private static ShardRouting requirePrimary(
-      ClusterState state, NodeIdentity sender, ShardId shardId, long primaryTerm) {
-    ShardRouting routing = state.getShard(shardId);
-    ShardCopy primary = routing == null ? null : routing.findActivePrimary(state);
-    if (routing == null
-        || primary == null
-        || routing.primaryTerm() != primaryTerm
-        || primary.inSyncBootId() != sender.bootId()) {
-      throw new WulanException(
-          409,
-          "no_longer_primary_shard_exception",
-          "node ["
-              + sender.id()
-              + "] is not the active primary of ["
-              + shardId
-              + "] in term "
-              + primaryTerm);
-    }
-    return routing;
-  }
-
-  private static boolean isOnline(ClusterState state, NodeId nodeId, long bootId) {
-    NodeInfo node = state.getNode(nodeId);
-    return node != null && node.online() && node.identity().bootId() == bootId;
   }
 }

@@ -105,13 +105,9 @@ public final class MemoryStore implements ShardStore {
 
   @Override
   public PinnedCommit pinLastCommit() {
-    Commit commit = getLastCommit();
+
     byte[] bytes = RecordCodec.getCodec(Content.class).encodeValue(lastCommit);
     return new PinnedCommit() {
-      @Override
-      public Commit getCommit() {
-        return commit;
-      }
 
       @Override
       public List<StoreFile> listFiles() {

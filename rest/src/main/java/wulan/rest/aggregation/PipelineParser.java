@@ -51,7 +51,7 @@ final class PipelineParser {
     List<BucketOrder> order = new ArrayList<>();
     for (SortKey key : SortParser.parseSort(options.findNode("sort"))) {
       if (!(key instanceof SortKey.Field field
-          && field.equals(SortKey.Field.of(field.field(), field.descending())))) {
+          && field.equals(SortKey.Field.createKey(field.field(), field.descending())))) {
         throw options.createFailure("each key of [sort] must be a path with only an [order]");
       }
       order.add(new BucketOrder(field.field(), !field.descending()));

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Locale;
-import wulan.master.shard.ShardSupervisor;
+import wulan.master.shard.ShardDescriptions;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyView;
 import wulan.rest.admin.Health;
@@ -165,7 +165,8 @@ public record HealthHandler(AdminContext context) implements RestHandler {
                     .put("index", copy.index().name())
                     .put("shard", copy.shardNumber())
                     .put(
-                        "reason", ShardSupervisor.explainMissingPrimary(state, copy.getShardId())));
+                        "reason",
+                        ShardDescriptions.explainMissingPrimary(state, copy.getShardId())));
   }
 
   private static void renderIndex(

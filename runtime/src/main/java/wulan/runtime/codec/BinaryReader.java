@@ -24,10 +24,6 @@ public final class BinaryReader {
     this.limit = offset + length;
   }
 
-  public boolean hasRemaining() {
-    return offset < limit;
-  }
-
   public byte readByte() {
     return bytes[Objects.checkIndex(offset++, limit)];
   }

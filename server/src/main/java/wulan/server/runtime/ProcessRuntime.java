@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.BlockingExecutor;
+import wulan.runtime.BlockingJob;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
@@ -26,7 +27,6 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
-import wulan.runtime.WulanException;
 import wulan.transport.ChannelSecurity;
 import wulan.transport.CrossLoopNetwork;
 import wulan.transport.LoopScheduler;
@@ -127,7 +127,8 @@ public final class ProcessRuntime implements NodeRuntime {
     return new BlockingExecutor() {
       @Override
       public <T> void submitTask(Task<T> task, Callback<T> callback) {
-        executor.execute(() -> callbackLoop.executeTask(runTask(task, callback)));
+        executor.execute(
+            () -> callbackLoop.executeTask(new BlockingJob<>(task, callback).runJob()));
       }
     };
   }
@@ -151,18 +152,6 @@ public final class ProcessRuntime implements NodeRuntime {
       throw new IOException("the event loops did not stop", exception);
     } finally {
       dataDirectory.close();
-    }
-  }
-
-  private <T> Runnable runTask(BlockingExecutor.Task<T> task, Callback<T> callback) {
-    try {
-      T result = task.runTask();
-      return () -> callback.onSuccess(result);
-    } catch (IOException | RuntimeException | StackOverflowError exception) {
-      if (!(exception instanceof WulanException || exception instanceof IOException)) {
-        LOG.error("a task failed unexpectedly", exception);
-      }
-      return () -> callback.onFailure(WulanException.convertException(exception));
     }
   }
 

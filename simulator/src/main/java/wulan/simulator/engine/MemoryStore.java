@@ -113,7 +113,7 @@ final class MemoryStore implements ShardStore {
   @Override
   public PinnedCommit pinLastCommit() throws IOException {
     beginOperation();
-    Commit commit = committed.commit;
+
     byte[] bytes = RecordCodec.getCodec(Content.class).encodeValue(committed);
     SortedMap<String, byte[]> files = new TreeMap<>();
     for (int i = 0; i < PINNED_FILE_COUNT; i++) {
@@ -125,10 +125,6 @@ final class MemoryStore implements ShardStore {
               bytes.length * (i + 1) / PINNED_FILE_COUNT));
     }
     return new PinnedCommit() {
-      @Override
-      public Commit getCommit() {
-        return commit;
-      }
 
       @Override
       public List<StoreFile> listFiles() {

@@ -1,0 +1,133 @@
+package wulan.master.shard;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.Ids;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.ChangeInSyncRequest;
+import wulan.state.shard.HandOverRequest;
+
+/** Checks and executes the requests by which a primary or an operator changes a shard's routing. */
+final class RoutingRequests {
+  private static final Logger LOG = LoggerFactory.getLogger(RoutingRequests.class);
+
+  private RoutingRequests() {}
+
+  static void changeInSync(StateBuilder builder, NodeIdentity sender, ChangeInSyncRequest request) {
+    ClusterState state = builder.getState();
+    ShardRouting routing = requirePrimary(state, sender, request.shardId(), request.primaryTerm());
+    if (routing.epoch() != request.expectedEpoch()) {
+      return;
+    }
+    ShardRouting updated = RoutingChanges.replaceCopies(routing, routing.copies());
+    for (long allocationId : request.removedAllocationIds()) {
+      ShardCopy copy = routing.findAllocation(allocationId);
+      if (copy != null && copy.isInSync() && copy.allocationId() != routing.primaryAllocationId()) {
+        LOG.info(
+            "shard {}: the copy on node {} leaves the in-sync set, because it holds up requests",
+            ShardDescriptions.describeShard(state, request.shardId()),
+            ShardDescriptions.describeNode(state, copy.nodeId()));
+        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
+      }
+    }
+    for (ChangeInSyncRequest.Addition addition : request.additions()) {
+      ShardCopy copy = routing.findAllocation(addition.allocationId());
+      if (copy != null && isOnline(state, copy.nodeId(), addition.bootId())) {
+        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), addition.bootId());
+      }
+    }
+    builder.applyChange(new StateChange.PutShard(request.shardId(), updated));
+  }
+
+  static void transferPrimary(StateBuilder builder, NodeIdentity sender, HandOverRequest request) {
+    ClusterState state = builder.getState();
+    ShardRouting routing = requirePrimary(state, sender, request.shardId(), request.primaryTerm());
+    ShardCopy target = routing.findAllocation(request.targetAllocationId());
+    if (target != null && target.isActive(state)) {
+      LOG.info(
+          "shard {}: node {} hands over the primary to node {}",
+          ShardDescriptions.describeShard(state, request.shardId()),
+          ShardDescriptions.describeNode(state, sender.id()),
+          ShardDescriptions.describeNode(state, target.nodeId()));
+      builder.applyChange(
+          new StateChange.PutShard(
+              request.shardId(), RoutingChanges.promoteCopy(routing, target.allocationId())));
+    }
+  }
+
+  static void acceptDataLoss(
+      StateBuilder builder, AcceptDataLossRequest request, RandomGenerator random) {
+    ClusterState state = builder.getState();
+    ShardRouting routing = state.getShard(request.shardId());
+    NodeInfo node = state.getNode(request.nodeId());
+    if (routing == null) {
+      throw WulanException.createIllegalArgument(
+          "shard [" + request.shardId() + "] does not exist");
+    }
+    if (node == null || !node.online() || !node.dataNode()) {
+      throw WulanException.createIllegalArgument(
+          "node [" + request.nodeId() + "] is not an online data node");
+    }
+    ShardCopy primary = routing.findActivePrimary(state);
+    if (primary != null) {
+      if (primary.nodeId().equals(node.getId()) && routing.historyId() == routing.primaryTerm()) {
+        return; // A repeated request.
+      }
+      throw WulanException.createIllegalArgument(
+          "shard ["
+              + request.shardId()
+              + "] already has a primary on node ["
+              + primary.nodeId()
+              + "]");
+    }
+    LOG.warn(
+        "shard {}: an operator accepted data loss and promoted node {}",
+        ShardDescriptions.describeShard(builder.getState(), request.shardId()),
+        node.name());
+    long term = routing.primaryTerm() + 1;
+    long allocationId = Ids.generateId(random);
+    ShardCopy copy = new ShardCopy(allocationId, node.getId(), node.identity().bootId(), 0);
+    builder.applyChange(
+        new StateChange.PutShard(
+            request.shardId(),
+            new ShardRouting(term, routing.epoch() + 1, allocationId, term, List.of(copy))));
+  }
+
+  private static ShardRouting requirePrimary(
+      ClusterState state, NodeIdentity sender, ShardId shardId, long primaryTerm) {
+    ShardRouting routing = state.getShard(shardId);
+    ShardCopy primary = routing == null ? null : routing.findActivePrimary(state);
+    if (routing == null
+        || primary == null
+        || routing.primaryTerm() != primaryTerm
+        || primary.inSyncBootId() != sender.bootId()) {
+      throw new WulanException(
+          409,
+          "no_longer_primary_shard_exception",
+          "node ["
+              + sender.id()
+              + "] is not the active primary of ["
+              + shardId
+              + "] in term "
+              + primaryTerm);
+    }
+    return routing;
+  }
+
+  static boolean isOnline(ClusterState state, NodeId nodeId, long bootId) {
+    NodeInfo node = state.getNode(nodeId);
+    return node != null && node.online() && node.identity().bootId() == bootId;
+  }
+}

@@ -1,0 +1,23 @@
+package wulan.runtime;
+
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A task of a {@link BlockingExecutor} with its callback. */
+public record BlockingJob<T>(BlockingExecutor.Task<T> task, Callback<T> callback) {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockingJob.class);
+
+  /** Runs the task, and returns the call of its callback, which belongs on the event loop. */
+  public Runnable runJob() {
+    try {
+      T result = task.runTask();
+      return () -> callback.onSuccess(result);
+    } catch (IOException | RuntimeException | StackOverflowError exception) {
+      if (!(exception instanceof WulanException || exception instanceof IOException)) {
+        LOG.error("a task failed unexpectedly", exception);
+      }
+      return () -> callback.onFailure(WulanException.convertException(exception));
+    }
+  }
+}
