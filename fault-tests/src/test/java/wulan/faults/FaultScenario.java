@@ -61,6 +61,16 @@ abstract class FaultScenario {
   }
 
   /**
+   * Starts a cluster for {@link #expectNoFailedRequest}. On 2 cores, the load exceeds the capacity
+   * of cold JVMs, which rightly answer 429 without any fault.
+   */
+  void startWarmCluster(int dataNodeCount) throws Exception {
+    startCluster(dataNodeCount);
+    load.waitUntilNoBacklog();
+    load.logStep("warm");
+  }
+
+  /**
    * Requires of the final history that no request to {@code nodes} failed from {@code startMicros}
    * until now, and waits for those requests, which the next fault could otherwise interrupt.
    */

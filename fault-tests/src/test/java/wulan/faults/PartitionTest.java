@@ -10,7 +10,7 @@ import wulan.server.launcher.NodeProcess;
 class PartitionTest extends FaultScenario {
   @Test
   void failsOverFromAnIsolatedPrimary() throws Exception {
-    startCluster(3);
+    startWarmCluster(3);
     List<NodeProcess> primary = load.fetchCopyHolders(0).subList(0, 1);
     long startMicros = load.getTimeMicros();
     cluster.isolateNodes(primary);
@@ -42,7 +42,7 @@ class PartitionTest extends FaultScenario {
 
   @Test
   void acceptsWritesWhenAPrimaryCannotReachItsReplica() throws Exception {
-    startCluster(4);
+    startWarmCluster(4);
     List<NodeProcess> pair = load.fetchCopyHolders(0);
     long startMicros = load.getTimeMicros();
     cluster.blockBothWays(pair.subList(0, 1), pair.subList(1, 2));

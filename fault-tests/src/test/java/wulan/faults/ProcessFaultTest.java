@@ -13,7 +13,7 @@ import wulan.server.launcher.NodeProcess;
 class ProcessFaultTest extends FaultScenario {
   @Test
   void servesAllRequestsWhileOneNodeIsKilled() throws Exception {
-    startCluster(3);
+    startWarmCluster(3);
     for (List<NodeProcess> target :
         List.of(List.of(load.fetchElectedMaster()), load.fetchCopyHolders(0).subList(0, 1))) {
       long startMicros = load.getTimeMicros();
@@ -38,7 +38,7 @@ class ProcessFaultTest extends FaultScenario {
 
   @Test
   void servesAllRequestsWhileOneNodeIsPaused() throws Exception {
-    startCluster(3);
+    startWarmCluster(3);
     for (List<NodeProcess> target :
         List.of(List.of(load.fetchElectedMaster()), load.fetchCopyHolders(0).subList(0, 1))) {
       long startMicros = load.getTimeMicros();
@@ -68,7 +68,7 @@ class ProcessFaultTest extends FaultScenario {
 
   @Test
   void servesHealthyShardsWithoutAnyMaster() throws Exception {
-    startCluster(3);
+    startWarmCluster(3);
     long startMicros = load.getTimeMicros();
     cluster.killNodes(cluster.getMasters());
     load.runLoad(LONG_FAULT);
@@ -126,7 +126,7 @@ class ProcessFaultTest extends FaultScenario {
 
   @Test
   void failsNoRequestWhileNodesAreDrainedAndOneIsKilled() throws Exception {
-    startCluster(4);
+    startWarmCluster(4);
     NodeProcess master = cluster.getMasters().getFirst();
     long startMicros = load.getTimeMicros();
     List<NodeProcess> drainedNodes = cluster.getDataNodes().subList(0, 2);
@@ -157,7 +157,7 @@ class ProcessFaultTest extends FaultScenario {
 
   @Test
   void failsNoRequestToARunningNodeInARollingRestart() throws Exception {
-    startCluster(3);
+    startWarmCluster(3);
     for (NodeProcess node : cluster.getNodes()) {
       long startMicros = load.getTimeMicros();
       load.logStep("terminating " + node.name());

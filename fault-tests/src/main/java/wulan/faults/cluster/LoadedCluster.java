@@ -97,6 +97,27 @@ public final class LoadedCluster implements AutoCloseable {
         () -> "an acknowledged metadata change");
   }
 
+  /** Waits until the latest 200 searches have each succeeded within 1 s of their scheduled time. */
+  public void waitUntilNoBacklog() throws TimeoutException {
+    waitUntil(
+        () ->
+            workload
+                    .getRecording()
+                    .streamEvents()
+                    .filter(Event.Search.class::isInstance)
+                    .toList()
+                    .reversed()
+                    .stream()
+                    .takeWhile(
+                        search ->
+                            search.succeeded()
+                                && search.call().endMicros() - search.call().scheduledMicros()
+                                    < 1_000_000)
+                    .count()
+                >= 200,
+        () -> "the cluster to sustain the load");
+  }
+
   public void waitForRunningOperations() throws TimeoutException {
     workload.waitForRunningOperations();
   }
