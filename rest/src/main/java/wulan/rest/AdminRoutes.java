@@ -17,16 +17,20 @@ import wulan.rest.cluster.RerouteHandler;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRouter;
+import wulan.rest.indices.BlockHandler;
 import wulan.rest.indices.CreateIndexHandler;
 import wulan.rest.indices.DeleteIndexHandler;
 import wulan.rest.indices.GetAliasesHandler;
 import wulan.rest.indices.GetFieldMappingHandler;
 import wulan.rest.indices.GetIndexHandler;
 import wulan.rest.indices.GetIndexHandler.Section;
+import wulan.rest.indices.IndexStatsHandler;
 import wulan.rest.indices.MaintenanceHandler;
 import wulan.rest.indices.PutIndexSettingsHandler;
 import wulan.rest.indices.PutMappingHandler;
+import wulan.rest.indices.TemplateRoutes;
 import wulan.rest.indices.UpdateAliasesHandler;
+import wulan.state.Template;
 
 /** The endpoints that manage indices and the cluster. */
 public final class AdminRoutes {
@@ -50,7 +54,12 @@ public final class AdminRoutes {
         "/_nodes/{node}",
         "/_nodes/{node}/{metric}");
     registerIndexRoutes(router, context);
+    registerBlockRoutes(router, context);
     registerAliasRoutes(router, context);
+    new TemplateRoutes(context, Template.Kind.INDEX).registerRoutes(router, "/_index_template");
+    new TemplateRoutes(context, Template.Kind.COMPONENT)
+        .registerRoutes(router, "/_component_template");
+    new TemplateRoutes(context, Template.Kind.LEGACY).registerRoutes(router, "/_template");
     registerClusterRoutes(router, context);
     CatRoutes.registerRoutes(router, context, searches);
   }
@@ -58,6 +67,14 @@ public final class AdminRoutes {
   private static void registerIndexRoutes(RestRouter router, AdminContext context) {
     router.registerRoute("PUT", Access.ADMIN, new CreateIndexHandler(context), "/{index}");
     router.registerRoute("DELETE", Access.ADMIN, new DeleteIndexHandler(context), "/{index}");
+    router.registerRoute(
+        "GET",
+        Access.READ,
+        new IndexStatsHandler(context),
+        "/_stats",
+        "/_stats/{metric}",
+        "/{index}/_stats",
+        "/{index}/_stats/{metric}");
     router.registerRoute(
         "GET,HEAD",
         Access.READ,
@@ -115,6 +132,24 @@ public final class AdminRoutes {
         new MaintenanceHandler(context, MaintenanceHandler::planForceMerge),
         "/_forcemerge",
         "/{index}/_forcemerge");
+  }
+
+  private static void registerBlockRoutes(RestRouter router, AdminContext context) {
+    router.registerRoute(
+        "POST",
+        Access.ADMIN,
+        new BlockHandler(context, BlockHandler.Operation.CLOSE),
+        "/{index}/_close");
+    router.registerRoute(
+        "POST",
+        Access.ADMIN,
+        new BlockHandler(context, BlockHandler.Operation.OPEN),
+        "/{index}/_open");
+    router.registerRoute(
+        "PUT",
+        Access.ADMIN,
+        new BlockHandler(context, BlockHandler.Operation.BLOCK),
+        "/{index}/_block/{block}");
   }
 
   private static void registerAliasRoutes(RestRouter router, AdminContext context) {

@@ -70,7 +70,9 @@ public final class IndexResolver {
     List<String> requestRouting = routingValues.isEmpty() ? null : routingValues;
     IndexState namedIndex = expression.size() == 1 ? state.getIndex(expression.getFirst()) : null;
     if (namedIndex != null) {
-      return List.of(new SearchTarget(namedIndex, List.of(), requestRouting));
+      return admitSearch(namedIndex, options)
+          ? List.of(new SearchTarget(namedIndex, List.of(), requestRouting))
+          : List.of();
     }
     Set<String> names = expandNames(state, expression, options, true);
     List<SearchTarget> targets = new ArrayList<>();
@@ -79,7 +81,8 @@ public final class IndexResolver {
           names.contains(index.metadata().name())
               ? new SearchTarget(index, List.of(), requestRouting)
               : combineAliases(index, names, requestRouting);
-      if (target.routingValues() == null || !target.routingValues().isEmpty()) {
+      if (admitSearch(index, options)
+          && (target.routingValues() == null || !target.routingValues().isEmpty())) {
         targets.add(target);
       }
     }
@@ -133,6 +136,18 @@ public final class IndexResolver {
     }
     IndexState index = indices.getFirst();
     return applyIndexRouting(index, requireNonNull(index.metadata().aliases().get(name)), routing);
+  }
+
+  /**
+   * Returns false for a closed index that {@code options} ignore; throws for any other that cannot
+   * be read.
+   */
+  private static boolean admitSearch(IndexState index, IndexOptions options) {
+    if (options.ignoreUnavailable() && IndexBlock.CLOSED.isSet(index.metadata())) {
+      return false;
+    }
+    IndexBlock.checkReadable(index.metadata());
+    return true;
   }
 
   private static DocumentTarget applyIndexRouting(
@@ -229,12 +244,13 @@ public final class IndexResolver {
   private static List<String> matchNames(
       ClusterState state, String pattern, IndexOptions options, boolean includeAliases) {
     List<String> matches = new ArrayList<>();
-    if (!options.expandVisible()) {
-      return matches;
-    }
+
     boolean includeHidden = options.expandHidden() || pattern.startsWith(".");
     for (IndexState index : state.indices().values()) {
       IndexMetadata metadata = index.metadata();
+      if (!(IndexBlock.CLOSED.isSet(metadata) ? options.expandClosed() : options.expandVisible())) {
+        continue;
+      }
       if (Wildcards.matchesPattern(pattern, metadata.name())
           && (includeHidden || !IndexSettings.HIDDEN.getValue(metadata.settings()))) {
         matches.add(metadata.name());

@@ -114,6 +114,7 @@ public final class IndexSettings {
     REGISTRY.registerSetting(ofChoice("index.translog.durability", "request", "request"));
     REGISTRY.registerSetting(ofChoice("index.replication.type", "DOCUMENT", "DOCUMENT"));
     REGISTRY.registerSetting(ofChoice("index.routing_partition_size", "1", "1"));
+    REGISTRY.registerSetting(ofChoice("index.blocks.read_only_allow_delete", "false", "false"));
     REGISTRY.registerSetting(ofChoice("index.codec", "default", "default"));
     REGISTRY.registerSetting(ofChoice("index.auto_expand_replicas", "false", "false"));
     REGISTRY.registerSetting(ofChoice("index.write.wait_for_active_shards", "1", "1"));

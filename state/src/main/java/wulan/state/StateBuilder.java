@@ -40,6 +40,7 @@ public final class StateBuilder {
   private Settings persistentSettings;
   private Settings transientSettings;
   private PSortedMap<String, Credential> credentials;
+  private PSortedMap<String, Template> templates;
 
   public StateBuilder(ClusterState baseState) {
     this.baseState = baseState;
@@ -54,6 +55,7 @@ public final class StateBuilder {
     persistentSettings = baseState.persistentSettings();
     transientSettings = baseState.transientSettings();
     credentials = baseState.credentials();
+    templates = baseState.templates();
   }
 
   /** Returns the state before any change. */
@@ -82,6 +84,8 @@ public final class StateBuilder {
       case StateChange.PutCredential(String name, Credential credential) ->
           credentials =
               credential == null ? credentials.minus(name) : credentials.plus(name, credential);
+      case StateChange.PutTemplate(String key, Template template) ->
+          templates = template == null ? templates.minus(key) : templates.plus(key, template);
       case StateChange.RemoveNode(NodeId nodeId) -> nodes = nodes.minus(nodeId);
       case StateChange.PutIndex(IndexMetadata metadata) -> putIndex(metadata);
       case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
@@ -120,6 +124,7 @@ public final class StateBuilder {
         indices,
         indexNames,
         credentials,
+        templates,
         aliasIndices,
         mappingPool,
         recentRequestIds,

@@ -38,4 +38,7 @@ public sealed interface StateChange {
 
   /** Creates or replaces a credential, or deletes it if {@code credential} is null. */
   record PutCredential(String name, @Nullable Credential credential) implements StateChange {}
+
+  /** Creates or replaces the template of {@code key}, or deletes it if {@code template} is null. */
+  record PutTemplate(String key, @Nullable Template template) implements StateChange {}
 }

@@ -20,6 +20,7 @@ public record StateSnapshot(
     Settings transientSettings,
     List<Long> recentRequestIds,
     SortedMap<String, Credential> credentials,
+    List<Template> templates,
     List<NodeInfo> nodes,
     List<Mapping> mappings,
     List<IndexEntry> indices) {
@@ -51,6 +52,7 @@ public record StateSnapshot(
         state.transientSettings(),
         state.recentRequestIds(),
         state.credentials(),
+        List.copyOf(state.templates().values()),
         List.copyOf(state.nodes().values()),
         List.copyOf(mappingOrdinals.keySet()),
         indices);
@@ -65,6 +67,8 @@ public record StateSnapshot(
     recentRequestIds.forEach(id -> builder.applyChange(new StateChange.RecordRequest(id)));
     credentials.forEach(
         (name, credential) -> builder.applyChange(new StateChange.PutCredential(name, credential)));
+    templates.forEach(
+        template -> builder.applyChange(new StateChange.PutTemplate(template.getKey(), template)));
     nodes.forEach(node -> builder.applyChange(new StateChange.PutNode(node)));
     for (IndexEntry index : indices) {
       builder.putIndex(

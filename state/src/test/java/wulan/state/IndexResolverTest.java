@@ -61,7 +61,8 @@ class IndexResolverTest {
         .hasMessageContaining("no such index [x]");
     assertThatThrownBy(() -> resolveNames("cars,-boats", IndexOptions.DEFAULT))
         .hasMessageContaining("no such index [-boats]");
-    assertThatThrownBy(() -> resolveNames("cars,x*", new IndexOptions(true, false, true, false)))
+    assertThatThrownBy(
+            () -> resolveNames("cars,x*", new IndexOptions(true, false, true, false, false)))
         .hasMessageContaining("[x*]");
     assertThat(resolveNames("ca*,x", IndexOptions.LENIENT)).isEqualTo("cabins,cars");
     assertThat(resolveNames("*", IndexOptions.DEFAULT.withExpandWildcards(List.of("none"))))

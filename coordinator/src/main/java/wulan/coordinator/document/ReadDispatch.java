@@ -13,6 +13,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.IndexBlock;
 import wulan.state.IndexResolver;
 
 /** Delivers the gets of one request. They are safe to repeat. */
@@ -32,11 +33,10 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
     for (int i = 0; i < outcomes.length; i++) {
       DocumentRead read = reads.get(i);
       try {
-        addItem(
-            IndexResolver.resolveReadTarget(state, read.index(), read.routing()),
-            read.id(),
-            i,
-            read);
+        IndexResolver.DocumentTarget target =
+            IndexResolver.resolveReadTarget(state, read.index(), read.routing());
+        IndexBlock.checkReadable(target.index().metadata());
+        addItem(target, read.id(), i, read);
       } catch (WulanException failure) {
         outcomes[i] = new ReadOutcome(null, null, failure.getFailure());
       }

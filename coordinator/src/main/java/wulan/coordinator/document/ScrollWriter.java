@@ -64,6 +64,7 @@ public final class ScrollWriter {
       long conflictCount,
       int retryCount,
       long throttledMillis,
+      long remainingDelayMillis,
       List<WriteOutcome> failedWrites,
       @Nullable Failure abortCause) {}
 
@@ -82,8 +83,10 @@ public final class ScrollWriter {
   private long deletedCount;
   private long conflictCount;
   private long throttledNanos;
+  private long nextBatchNanos;
   private int batchCount;
   private int retryCount;
+  private boolean cancelled;
 
   /** {@code callback} fails only if the search could not be started. */
   public ScrollWriter(
@@ -98,6 +101,7 @@ public final class ScrollWriter {
     this.job = job;
     this.callback = callback;
     startNanos = scheduler.getNanos();
+    nextBatchNanos = startNanos;
   }
 
   /** Returns fetch options with everything that a write needs to know of a hit. */
@@ -129,7 +133,7 @@ public final class ScrollWriter {
 
   private void continueJob() {
     long remainingCount = job.maxDocumentCount() - createdCount - updatedCount - deletedCount;
-    if (remainingCount == 0 || !failedWrites.isEmpty()) {
+    if (cancelled || remainingCount == 0 || !failedWrites.isEmpty()) {
       finishJob(null);
     } else if (!pendingWrites.isEmpty()) {
       List<DocumentWrite> batch = new ArrayList<>();
@@ -177,6 +181,7 @@ public final class ScrollWriter {
               if (rejected.isEmpty()) {
                 long delayNanos = Math.max(0, resumeNanos - scheduler.getNanos());
                 throttledNanos += delayNanos;
+                nextBatchNanos = resumeNanos;
                 scheduler.scheduleTask(delayNanos, this::continueJob);
               } else {
                 retry.accept(rejected);
@@ -210,20 +215,30 @@ public final class ScrollWriter {
     }
   }
 
+  /** Ends the job before its next batch. */
+  public void cancelJob() {
+    cancelled = true;
+  }
+
+  /** Returns what has been done so far. */
+  public Summary createSummary(@Nullable Failure abortCause) {
+    return new Summary(
+        Nanos.toMillis(scheduler.getNanos() - startNanos),
+        totalCount,
+        createdCount,
+        updatedCount,
+        deletedCount,
+        batchCount,
+        conflictCount,
+        retryCount,
+        Nanos.toMillis(throttledNanos),
+        Nanos.toMillis(Math.max(0, nextBatchNanos - scheduler.getNanos())),
+        List.copyOf(failedWrites),
+        abortCause);
+  }
+
   private void finishJob(@Nullable Failure abortCause) {
-    Summary summary =
-        new Summary(
-            Nanos.toMillis(scheduler.getNanos() - startNanos),
-            totalCount,
-            createdCount,
-            updatedCount,
-            deletedCount,
-            batchCount,
-            conflictCount,
-            retryCount,
-            Nanos.toMillis(throttledNanos),
-            failedWrites,
-            abortCause);
+    Summary summary = createSummary(abortCause);
     if (scrollId == null) {
       callback.onSuccess(summary);
       return;

@@ -30,7 +30,6 @@ import wulan.state.admin.AliasAction;
 
 /** Turns a list of alias actions into state changes, after checking their combined result. */
 final class AliasUpdate {
-  private static final IndexOptions INDEX_OPTIONS = new IndexOptions(false, false, true, false);
 
   private final ClusterState state;
   private final Map<IndexUuid, SortedMap<String, Alias>> aliasesByIndex = new TreeMap<>();
@@ -78,7 +77,7 @@ final class AliasUpdate {
 
   private void applyAction(AliasAction action) {
     List<IndexState> indices =
-        IndexResolver.resolveConcreteIndices(state, action.indexExpression(), INDEX_OPTIONS);
+        IndexResolver.resolveConcreteIndices(state, action.indexExpression(), IndexOptions.UPDATE);
     indices.forEach(index -> IndexBlock.READ_ONLY.checkNotSet(index.metadata()));
     switch (action) {
       case AliasAction.Add(_, Alias alias) -> {

@@ -22,6 +22,7 @@ import wulan.state.IndexNames;
 import wulan.state.IndexResolver;
 import wulan.state.IndexSettings;
 import wulan.state.IndexState;
+import wulan.state.IndexTemplates;
 import wulan.state.IndexValidator;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
@@ -33,7 +34,9 @@ import wulan.state.StateChange;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.mapping.Mapping;
 
-/** Executes changes of indices, mappings, aliases and settings. Each is all or nothing. */
+/**
+ * Executes changes of indices, mappings, aliases, templates and settings. Each is all or nothing.
+ */
 public final class MetadataComponent implements MasterComponent {
   private final MasterContext context;
   private final IndexValidator validator;
@@ -61,6 +64,14 @@ public final class MetadataComponent implements MasterComponent {
               builder,
               update.requestId(),
               () -> AliasUpdate.computeChanges(state, update.actions(), validator));
+      case MetadataRequest.PutTemplate put ->
+          applyOnce(
+              builder,
+              put.requestId(),
+              () -> TemplateUpdate.putTemplate(state, put, this::buildMetadata));
+      case MetadataRequest.DeleteTemplates delete ->
+          applyOnce(
+              builder, delete.requestId(), () -> TemplateUpdate.deleteTemplates(state, delete));
       default -> {
         return false;
       }
@@ -100,6 +111,18 @@ public final class MetadataComponent implements MasterComponent {
     if (state.aliasIndices().containsKey(name)) {
       throw IndexNames.createInvalidIndexName(name, "already exists as alias");
     }
+    IndexMetadata metadata = buildMetadata(IndexTemplates.applyTemplates(state, request));
+    checkShardLimit(state, metadata.getCopyCount());
+    StateChange change = new StateChange.PutIndex(metadata);
+    StateBuilder trial = new StateBuilder(state);
+    trial.applyChange(change);
+    AliasUpdate.validateAliases(trial.getState(), metadata.aliases().keySet());
+    return List.of(change);
+  }
+
+  /** Returns the index that {@code request} defines, or throws a 400. */
+  private IndexMetadata buildMetadata(CreateIndexRequest request) {
+    String name = request.name();
     Settings settings = Settings.EMPTY.applyChanges(request.settings());
     IndexSettings.REGISTRY.validateSettings(settings);
     if (settings.getString(IndexSettings.CREATION_DATE.key()) == null) {
@@ -122,12 +145,7 @@ public final class MetadataComponent implements MasterComponent {
             Mapping.EMPTY.mergePatch(request.mapping()),
             aliases);
     validator.validateIndex(metadata);
-    checkShardLimit(state, metadata.getCopyCount());
-    StateChange change = new StateChange.PutIndex(metadata);
-    StateBuilder trial = new StateBuilder(state);
-    trial.applyChange(change);
-    AliasUpdate.validateAliases(trial.getState(), aliases.keySet());
-    return List.of(change);
+    return metadata;
   }
 
   private static List<StateChange> deleteIndices(

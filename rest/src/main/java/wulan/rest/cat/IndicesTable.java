@@ -12,6 +12,7 @@ import wulan.rest.admin.Health;
 import wulan.rest.admin.IndexJson;
 import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
+import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexOptions;
 import wulan.state.IndexSettings;
@@ -37,7 +38,10 @@ record IndicesTable(AdminContext context) implements CatTable<IndicesTable.Row> 
     request.getBoolean("include_unloaded_segments", false);
     return List.of(
         defineColumn("health,h", "health status", row -> row.status().getLabel()),
-        defineColumn("status,s", "always open", _ -> "open"),
+        defineColumn(
+            "status,s",
+            "open or close",
+            row -> IndexBlock.CLOSED.isSet(row.index()) ? "close" : "open"),
         defineColumn("index,i,idx", "index name", row -> row.index().name()),
         defineColumn(
             "uuid,id", "index UUID", row -> IndexJson.formatUuid(row.index().uuid().value())),

@@ -1,14 +1,19 @@
 package wulan.rest.cat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Nanos;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 
-/** A size or a duration in a {@code _cat} table, shown in the unit that the request asks for. */
-record Quantity(Kind kind, long amount) {
+/**
+ * A size or a duration in a {@code _cat} table or under {@code human}, shown in the unit that the
+ * request asks for.
+ */
+public record Quantity(Kind kind, long amount) {
   /** What is measured. The request parameter of the same name chooses the unit. */
-  enum Kind {
+  public enum Kind {
     BYTES(List.of("pb", "tb", "gb", "mb", "kb", "b")),
     TIME(List.of("d", "h", "m", "s", "ms"));
 
@@ -26,13 +31,29 @@ record Quantity(Kind kind, long amount) {
             "[" + unit + "] is not one of the units " + descendingUnits);
       }
       return this == BYTES
-          ? Units.parseBytes("bytes", 1 + unit)
+          ? Units.parseBytes("bytes", 1 + (unit.equals("p") ? "pb" : unit))
           : Units.parseNanos("time", 1 + unit);
     }
   }
 
   static @Nullable Quantity ofBytes(@Nullable Long byteCount) {
     return byteCount == null ? null : new Quantity(Kind.BYTES, byteCount);
+  }
+
+  /** Adds the field {@code NAME_in_bytes}, and with {@code human} also {@code NAME}. */
+  public static void putBytes(ObjectNode json, String name, long byteCount, boolean human) {
+    json.put(name + "_in_bytes", byteCount);
+    if (human) {
+      json.put(name, formatBytes(byteCount));
+    }
+  }
+
+  public static String formatBytes(long byteCount) {
+    return new Quantity(Kind.BYTES, byteCount).formatQuantity(null);
+  }
+
+  public static String formatMillis(long millis) {
+    return millis == 0 ? "0s" : ofNanos(Nanos.ofMillis(millis)).formatQuantity(null);
   }
 
   static Quantity ofNanos(long nanos) {

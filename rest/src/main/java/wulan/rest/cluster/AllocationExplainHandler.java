@@ -10,6 +10,7 @@ import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyView;
 import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.Nodes;
+import wulan.rest.cat.Quantity;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
@@ -34,6 +35,7 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
         body, "allocation explain", List.of("index", "shard", "primary", "current_node"));
     boolean includeYes = request.getBoolean("include_yes_decisions", false);
     boolean includeDisks = request.getBoolean("include_disk_info", false);
+    boolean human = request.getBoolean("human", false);
     long timeoutNanos = AdminContext.parseMasterTimeout(request);
     return context.prepareAction(
         request,
@@ -52,7 +54,7 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
                         ObjectNode json = renderExplanation(state, view, explanation);
                         renderNodes(json, state, explanation, includeYes);
                         if (includeDisks) {
-                          renderDisks(json.putObject("cluster_info"), state, explanation);
+                          renderDisks(json.putObject("cluster_info"), state, explanation, human);
                         }
                         callback.onSuccess(RestResponse.ofJson(200, json));
                       }));
@@ -169,7 +171,7 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
 
   /** The master knows no paths or shard sizes, but clients require those fields. */
   private static void renderDisks(
-      ObjectNode json, ClusterState state, AllocationExplanation explanation) {
+      ObjectNode json, ClusterState state, AllocationExplanation explanation, boolean human) {
     ObjectNode nodes = json.putObject("nodes");
     json.putObject("shard_sizes");
     json.putObject("shard_paths");
@@ -187,6 +189,11 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
                 .put("free_bytes", usage.freeBytes())
                 .put("free_disk_percent", freePercent)
                 .put("used_disk_percent", 100 - freePercent);
+        if (human) {
+          for (String name : List.of("total", "used", "free")) {
+            disk.put(name, Quantity.formatBytes(disk.path(name + "_bytes").asLong()));
+          }
+        }
         nodes
             .putObject(node.getId().toString())
             .put("node_name", node.name())

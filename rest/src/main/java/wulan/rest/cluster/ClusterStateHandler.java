@@ -15,6 +15,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.rest.indices.IndexParameters;
+import wulan.rest.indices.TemplateJson;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Json;
@@ -26,9 +27,11 @@ import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexOptions;
 import wulan.state.IndexState;
+import wulan.state.IndexTemplates;
 import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.Template;
 
 /** {@code GET /_cluster/state/{metric}/{index}}. */
 public record ClusterStateHandler(AdminContext context) implements RestHandler {
@@ -79,14 +82,15 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
                                           "wait_for_timed_out", state.version() < minVersion));
                             }));
                   });
-          context
-              .clusterView()
-              .awaitState(
-                  state -> state.version() >= minVersion,
-                  waitNanos,
-                  Callback.createCallback(
-                      respond::onSuccess,
-                      _ -> respond.onSuccess(context.clusterView().getState())));
+          AdminContext.awaitUnlessCancelled(
+              request,
+              waitNanos,
+              (nanos, done) ->
+                  context
+                      .clusterView()
+                      .awaitState(state -> state.version() >= minVersion, nanos, done),
+              Callback.createCallback(
+                  respond::onSuccess, _ -> respond.onSuccess(context.clusterView().getState())));
         });
   }
 
@@ -128,11 +132,8 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
                   .putObject(Integer.toString(block.getId()))
                   .put("description", block.getDescription())
                   .put("retryable", false)
-                  .putArray("levels")
-                  .add("write");
-          if (block == IndexBlock.READ_ONLY) {
-            levels.add("metadata_write");
-          }
+                  .putArray("levels");
+          block.listLevels().forEach(levels::add);
         }
       }
     }
@@ -152,14 +153,17 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
     json.put("cluster_uuid", IndexJson.formatUuid(state.clusterUuid()))
         .put("cluster_uuid_committed", state.clusterUuid() != 0);
     json.putObject("cluster_coordination").put("term", state.term());
-    json.putObject("templates");
+    json.set(
+        "templates",
+        TemplateJson.renderTemplates(
+            Template.Kind.LEGACY, IndexTemplates.listTemplates(state, Template.Kind.LEGACY), flat));
     ObjectNode indicesJson = json.putObject("indices");
     for (IndexState index : indices) {
       IndexMetadata metadata = index.metadata();
       ObjectNode indexJson =
           indicesJson
               .putObject(metadata.name())
-              .put("state", "open")
+              .put("state", IndexBlock.CLOSED.isSet(metadata) ? "close" : "open")
               .put("routing_num_shards", DocumentRouting.getRoutingShardCount(metadata))
               .put("mapping_version", metadata.mapping().version());
       indexJson.set(

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.Nodes;
+import wulan.rest.cat.Quantity;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
@@ -18,6 +19,21 @@ import wulan.state.NodeInfo;
 /** {@code GET /_nodes/{node}/{metric}}: the addresses that clients sniff. */
 public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implements RestHandler {
   private static final List<String> METRICS = List.of("_all", "http", "transport");
+  private static final List<String> ABSENT_METRICS =
+      List.of(
+          "stats",
+          "usage",
+          "hot_threads",
+          "settings",
+          "os",
+          "process",
+          "jvm",
+          "thread_pool",
+          "plugins",
+          "ingest",
+          "indices",
+          "aggregations",
+          "search_pipelines");
 
   @Override
   public Action prepareAction(RestRequest request) {
@@ -25,13 +41,14 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
     boolean metricsOnly = request.getString("metric") == null && METRICS.containsAll(firstSegment);
     List<String> filters = metricsOnly ? List.of() : firstSegment;
     List<String> metrics = metricsOnly ? firstSegment : request.getList("metric");
-    if (!METRICS.containsAll(metrics) || filters.contains("stats")) {
+    if (!METRICS.containsAll(metrics) || filters.stream().anyMatch(ABSENT_METRICS::contains)) {
       throw WulanException.createIllegalArgument(
           "only the node metrics " + METRICS + " are supported; see /_metrics and /_cat/nodes");
     }
     // No node is contacted and no setting is shown, so neither parameter has anything to change.
     AdminContext.parseTimeout(request);
     request.getBoolean("flat_settings", false);
+    boolean human = request.getBoolean("human", false);
     return context.prepareRead(
         request,
         state -> {
@@ -47,7 +64,8 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
           ObjectNode nodesJson =
               json.put("cluster_name", AdminContext.CLUSTER_NAME).putObject("nodes");
           nodes.forEach(
-              node -> renderNode(nodesJson.putObject(node.getId().toString()), node, metrics));
+              node ->
+                  renderNode(nodesJson.putObject(node.getId().toString()), node, metrics, human));
           return json;
         });
   }
@@ -77,7 +95,7 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
     return selected;
   }
 
-  private void renderNode(ObjectNode json, NodeInfo node, List<String> metrics) {
+  private void renderNode(ObjectNode json, NodeInfo node, List<String> metrics, boolean human) {
     Nodes.renderNode(json, node)
         .put("host", node.getAddress().host())
         .put("ip", node.getAddress().host())
@@ -86,8 +104,11 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
         .put("build_hash", "unknown");
     Nodes.listRoles(node).forEach(json.putArray("roles")::add);
     if (IndexParameters.matchName(metrics, "http")) {
-      renderAddress(json.putObject("http"), node.httpAddress())
-          .put("max_content_length_in_bytes", maxBodyBytes);
+      Quantity.putBytes(
+          renderAddress(json.putObject("http"), node.httpAddress()),
+          "max_content_length",
+          maxBodyBytes,
+          human);
     }
     if (IndexParameters.matchName(metrics, "transport")) {
       renderAddress(json.putObject("transport"), node.getAddress()).putObject("profiles");

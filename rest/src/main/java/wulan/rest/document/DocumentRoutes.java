@@ -41,7 +41,14 @@ public final class DocumentRoutes {
     router.registerRoute("GET,POST", null, new MultiGetHandler(reader), "/_mget", "/{index}/_mget");
 
     ScrollJobs jobs =
-        new ScrollJobs(runtime.getLane(Lane.Kind.DATA).scheduler(), searchCoordinator, coordinator);
+        new ScrollJobs(
+            runtime.getLane(Lane.Kind.DATA).scheduler(),
+            searchCoordinator,
+            coordinator,
+            new TaskRegistry(runtime));
+    TaskHandlers tasks = new TaskHandlers(runtime.getLane(Lane.Kind.DATA), clusterView);
+    router.registerRoute("GET", null, tasks::prepareGet, "/_tasks/{task_id}");
+    router.registerRoute("POST", null, tasks::prepareCancel, "/_tasks/{task_id}/_cancel");
     router.registerRoute(
         "POST", Access.WRITE, new WriteByQueryHandler(jobs, true), "/{index}/_delete_by_query");
     router.registerRoute(

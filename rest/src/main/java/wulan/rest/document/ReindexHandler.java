@@ -18,6 +18,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.query.JsonOptions;
 import wulan.rest.query.QueryParser;
+import wulan.rest.search.SearchBodyParser;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -63,7 +64,9 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
             request.getBoolean("require_alias", false));
     request.getAuthorizer().authorizeRequest(Access.READ, search.scope().toIndexExpression());
     request.getAuthorizer().authorizeRequest(Access.WRITE, destination.index());
-    Action job = jobs.prepareJob(request, body, search, destination::toWrite, true);
+    Action job =
+        jobs.prepareJob(
+            request, body, search, destination::toWrite, "reindex", destination.index());
     return callback -> {
       ClusterState state = clusterView.getState();
       IndexResolver.DocumentTarget target =
@@ -97,7 +100,9 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
     SearchRequest search =
         ScrollJobs.createSearch(
             SearchScope.createScope(indices),
-            query == null ? new Query.MatchAll() : QueryParser.parseQuery(query),
+            SearchBodyParser.applySlice(
+                query == null ? new Query.MatchAll() : QueryParser.parseQuery(query),
+                source.findNode("slice")),
             source.findNode("sort"),
             source.getInt("size", ScrollJobs.DEFAULT_BATCH_SIZE, 1),
             filter);

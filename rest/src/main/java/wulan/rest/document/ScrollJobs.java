@@ -1,58 +1,63 @@
 package wulan.rest.document;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
-import wulan.api.document.WriteOutcome;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
-import wulan.api.write.WriteResult;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.ScrollWriter;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
-import wulan.rest.http.FailureWriter;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.rest.query.JsonOptions;
 import wulan.rest.search.SortParser;
-import wulan.runtime.Failure;
+import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
-/** The parameters, execution and response that reindexing and the writes by query share. */
+/** The parameters and execution that reindexing and the writes by query share. */
 record ScrollJobs(
     Scheduler scheduler,
     SearchCoordinator searchCoordinator,
-    DocumentCoordinator documentCoordinator) {
+    DocumentCoordinator documentCoordinator,
+    TaskRegistry tasks) {
   static final int DEFAULT_BATCH_SIZE = 1000;
+  private static final int MAX_SLICE_COUNT = 128;
 
-  /** Reads the shared parameters of the URL and of {@code body}, which must have no others left. */
+  /**
+   * Reads the shared parameters of the URL and of {@code body}, which must have no others left.
+   * {@code target} is the index expression that is written to.
+   */
   RestHandler.Action prepareJob(
       RestRequest request,
       JsonOptions body,
       SearchRequest search,
       Function<Hit, DocumentWrite> converter,
-      boolean reportsCreations) {
-    if (!request.getBoolean("wait_for_completion", true)) {
+      String action,
+      String target) {
+    boolean waits = request.getBoolean("wait_for_completion", true);
+    // One slice already searches and writes all shards in parallel.
+    int sliceCount = "auto".equals(request.getString("slices")) ? 1 : request.getInt("slices", 1);
+    if (sliceCount < 1 || sliceCount > MAX_SLICE_COUNT) {
       throw WulanException.createIllegalArgument(
-          "[wait_for_completion=false] is not supported: there is no tasks API");
-    }
-    // Every shard is already searched and written in parallel, so slices change nothing.
-    if (!request.getString("slices", "1").matches("auto|[1-9]\\d*")) {
-      throw WulanException.createIllegalArgument(
-          "[slices] must be a positive integer or the string \"auto\", but was ["
-              + request.getString("slices")
+          "[slices] must be a positive integer or the string \"auto\", and at most "
+              + MAX_SLICE_COUNT
+              + ", but was ["
+              + sliceCount
               + "]");
     }
     String conflicts =
@@ -61,40 +66,68 @@ record ScrollJobs(
             request.getString("conflicts", body.getString("conflicts", "abort")),
             "abort",
             "proceed");
-    String maxDocuments =
-        request.getString(
-            "max_docs",
-            body.getString("max_docs", body.getString("size", Long.toString(Long.MAX_VALUE))));
-    long maxDocumentCount = WriteSpec.parseLong("max_docs", maxDocuments);
-    if (maxDocumentCount <= 0) {
-      throw WulanException.createValidationError(
-          "max_docs must be greater than 0, but was [" + maxDocumentCount + "]");
-    }
+    long maxDocumentCount = parseMaxDocumentCount(request, body, sliceCount);
     body.checkFullyRead();
     double rate = parseRate(request.getString("requests_per_second", "-1"));
-    ScrollWriter.Job job =
-        new ScrollWriter.Job(
-            search,
-            converter,
-            WriteParameters.parseOptions(request),
-            Math.max(0, request.getNanos("scroll", Nanos.ofSeconds(300))),
-            maxDocumentCount,
-            conflicts.equals("proceed"),
-            rate);
-    return callback ->
-        new ScrollWriter(
-                scheduler,
-                searchCoordinator,
-                documentCoordinator,
-                job,
-                callback.onResult(
-                    summary ->
-                        callback.onSuccess(
-                            RestResponse.ofJson(
-                                getStatus(summary),
-                                generator ->
-                                    writeSummary(generator, summary, rate, reportsCreations)))))
-            .startScroll();
+    List<ScrollWriter.Job> slices = new ArrayList<>();
+    for (int i = 0; i < sliceCount; i++) {
+      slices.add(
+          new ScrollWriter.Job(
+              sliceCount == 1 ? search : restrictToSlice(search, new Query.Slice(i, sliceCount)),
+              converter,
+              WriteParameters.parseOptions(request),
+              Math.max(0, request.getNanos("scroll", Nanos.ofSeconds(300))),
+              maxDocumentCount / sliceCount,
+              conflicts.equals("proceed"),
+              rate / sliceCount));
+    }
+    JobReport.Format format =
+        new JobReport.Format(
+            rate, !action.startsWith("delete"), request.getBoolean("human", false));
+    return callback -> {
+      SlicedJob job = new SlicedJob(this, slices, format);
+      if (waits) {
+        job.startJob(() -> callback.onSuccess(job.createReport().toResponse()));
+      } else {
+        callback.onSuccess(
+            RestResponse.ofJson(
+                200, Json.createObject().put("task", tasks.startTask(job, action, target))));
+      }
+    };
+  }
+
+  private static long parseMaxDocumentCount(RestRequest request, JsonOptions body, int sliceCount) {
+    List<String> values =
+        Stream.of(
+                body.findString("max_docs"), body.findString("size"), request.getString("max_docs"))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    if (values.size() > 1) {
+      throw WulanException.createIllegalArgument(
+          "[max_docs] set to two different values ["
+              + values.get(0)
+              + "] and ["
+              + values.get(1)
+              + "]");
+    }
+    long count =
+        values.isEmpty() ? Long.MAX_VALUE : WriteSpec.parseLong("max_docs", values.getFirst());
+    if (count < sliceCount) {
+      throw WulanException.createValidationError(
+          "max_docs must be greater than 0 and at least [slices], but was [" + count + "]");
+    }
+    return count;
+  }
+
+  private static SearchRequest restrictToSlice(SearchRequest search, Query.Slice slice) {
+    return new SearchRequest(
+        search.scope(),
+        SearchBody.createBody(
+            Query.Bool.createFiltered(search.body().query(), slice), search.body().hits()),
+        search.timeoutNanos(),
+        false,
+        false);
   }
 
   /** Returns a search that fails unless every shard answers. {@code sort} is in JSON form. */
@@ -128,59 +161,5 @@ record ScrollJobs(
               + "]");
     }
     return rate == 0 ? Double.POSITIVE_INFINITY : rate;
-  }
-
-  private static int getStatus(ScrollWriter.Summary summary) {
-    int status = summary.abortCause() == null ? 200 : summary.abortCause().status();
-    for (WriteOutcome outcome : summary.failedWrites()) {
-      status = Math.max(status, WriteResponses.getStatus(outcome.result()));
-    }
-    return status;
-  }
-
-  private static void writeSummary(
-      JsonGenerator generator, ScrollWriter.Summary summary, double rate, boolean reportsCreations)
-      throws IOException {
-    generator.writeStartObject();
-    generator.writeNumberField("took", summary.tookMillis());
-    generator.writeBooleanField("timed_out", false);
-    generator.writeNumberField("total", summary.totalCount());
-    if (reportsCreations) {
-      generator.writeNumberField("updated", summary.updatedCount());
-      generator.writeNumberField("created", summary.createdCount());
-    }
-    generator.writeNumberField("deleted", summary.deletedCount());
-    generator.writeNumberField("batches", summary.batchCount());
-    generator.writeNumberField("version_conflicts", summary.conflictCount());
-    generator.writeNumberField("noops", 0);
-    generator.writeObjectFieldStart("retries");
-    generator.writeNumberField("bulk", summary.retryCount());
-    generator.writeNumberField("search", 0);
-    generator.writeEndObject();
-    generator.writeNumberField("throttled_millis", summary.throttledMillis());
-    generator.writeNumberField("requests_per_second", Double.isInfinite(rate) ? -1.0 : rate);
-    generator.writeNumberField("throttled_until_millis", 0);
-    generator.writeArrayFieldStart("failures");
-    for (WriteOutcome outcome : summary.failedWrites()) {
-      generator.writeStartObject();
-      generator.writeStringField("index", outcome.index());
-      generator.writeStringField("id", outcome.id());
-      writeCause(generator, "cause", ((WriteResult.Failed) outcome.result()).failure());
-      generator.writeEndObject();
-    }
-    if (summary.abortCause() != null) {
-      generator.writeStartObject();
-      writeCause(generator, "reason", summary.abortCause());
-      generator.writeEndObject();
-    }
-    generator.writeEndArray();
-    generator.writeEndObject();
-  }
-
-  private static void writeCause(JsonGenerator generator, String key, Failure failure)
-      throws IOException {
-    generator.writeFieldName(key);
-    FailureWriter.writeFailure(generator, failure);
-    generator.writeNumberField("status", failure.status());
   }
 }

@@ -15,6 +15,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.query.JsonOptions;
 import wulan.rest.query.QueryParser;
+import wulan.rest.search.SearchBodyParser;
 import wulan.rest.search.SearchParameters;
 import wulan.runtime.WulanException;
 
@@ -40,11 +41,17 @@ record WriteByQueryHandler(ScrollJobs jobs, boolean deletes) implements RestHand
     SearchRequest search =
         ScrollJobs.createSearch(
             SearchParameters.parseScope(request),
-            query,
+            SearchBodyParser.applySlice(query, body.findNode("slice")),
             body.findNode("sort"),
             request.getInt("scroll_size", ScrollJobs.DEFAULT_BATCH_SIZE),
             deletes ? SourceFilter.NONE : SourceFilter.ALL);
-    return jobs.prepareJob(request, body, search, this::toWrite, !deletes);
+    return jobs.prepareJob(
+        request,
+        body,
+        search,
+        this::toWrite,
+        deletes ? "delete/byquery" : "update/byquery",
+        request.getRequiredString("index"));
   }
 
   private DocumentWrite toWrite(Hit hit) {

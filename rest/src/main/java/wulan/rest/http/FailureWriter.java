@@ -1,9 +1,13 @@
 package wulan.rest.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import wulan.runtime.Failure;
+import wulan.runtime.Json;
 
 /** Writes failures in OpenSearch's JSON format. */
 public final class FailureWriter {
@@ -40,6 +44,16 @@ public final class FailureWriter {
     generator.writeStartObject();
     writeFields(generator, failure);
     generator.writeEndObject();
+  }
+
+  /** Returns what {@link #writeFailure} writes. */
+  public static JsonNode toJson(Failure failure) {
+    try (TokenBuffer buffer = new TokenBuffer(Json.MAPPER, false)) {
+      writeFailure(buffer, failure);
+      return Json.MAPPER.readTree(buffer.asParser());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private static void writeFields(JsonGenerator generator, Failure failure) throws IOException {

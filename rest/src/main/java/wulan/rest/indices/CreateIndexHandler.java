@@ -24,6 +24,7 @@ import wulan.state.CreateIndexRequest;
 import wulan.state.IndexNames;
 import wulan.state.IndexSettings;
 import wulan.state.IndexState;
+import wulan.state.IndexTemplates;
 import wulan.state.Settings;
 
 /** {@code PUT /{index}}. */
@@ -44,16 +45,22 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
       request.getAuthorizer().authorizeRequest(Access.ADMIN, alias.getKey());
       aliases.add(AliasParser.parseAlias(alias.getKey(), alias.getValue(), List.of()));
     }
+    boolean requiresAll = "all".equals(request.getString("wait_for_active_shards"));
     int requiredCount =
-        parseRequiredCopyCount(
-            request,
-            1 + IndexSettings.REPLICA_COUNT.getValue(Settings.EMPTY.applyChanges(settings)));
+        requiresAll ? Integer.MAX_VALUE : request.getInt("wait_for_active_shards", 1);
     long timeoutNanos = AdminContext.parseTimeout(request);
     return context.prepareUpdate(
         request,
-        _ ->
-            new CreateIndexRequest(
-                new IndexUuid(context.generateId()), name, settings, mapping, aliases),
+        state -> {
+          CreateIndexRequest creation =
+              new CreateIndexRequest(
+                  new IndexUuid(context.generateId()), name, settings, mapping, aliases);
+          if (!requiresAll) {
+            checkRequiredCopyCount(
+                requiredCount, IndexTemplates.applyTemplates(state, creation).settings());
+          }
+          return creation;
+        },
         (acknowledged, callback) ->
             awaitCopies(
                 request,
@@ -79,7 +86,8 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
         copies ->
             requiredCount == 0
                 || (copies.getFirst().isActive()
-                    && copies.stream().filter(CopyView::isActive).count() >= requiredCount);
+                    && copies.stream().filter(CopyView::isActive).count()
+                        >= Math.min(requiredCount, copies.size()));
     Predicate<List<CopyView>> isSettled =
         copies ->
             requiredCount == 0
@@ -111,14 +119,12 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
             .allMatch(number -> condition.test(CopyView.listCopies(state, index, number)));
   }
 
-  private static int parseRequiredCopyCount(RestRequest request, int copyCount) {
-    String name = "wait_for_active_shards";
-    int requiredCount = "all".equals(request.getString(name)) ? copyCount : request.getInt(name, 1);
+  private static void checkRequiredCopyCount(int requiredCount, Settings settings) {
+    int copyCount = 1 + IndexSettings.REPLICA_COUNT.getValue(Settings.EMPTY.applyChanges(settings));
     if (requiredCount < 0 || requiredCount > copyCount) {
       throw WulanException.createIllegalArgument(
-          "invalid %s[%s]: must be from 0 to the number of shard copies [%s]"
-              .formatted(name, requiredCount, copyCount));
+          "invalid wait_for_active_shards[%s]: must be from 0 to the number of shard copies [%s]"
+              .formatted(requiredCount, copyCount));
     }
-    return requiredCount;
   }
 }

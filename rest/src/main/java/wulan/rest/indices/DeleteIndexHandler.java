@@ -17,7 +17,8 @@ public record DeleteIndexHandler(AdminContext context) implements RestHandler {
     if (expression.isEmpty()) {
       throw WulanException.createValidationError("index / indices is missing");
     }
-    IndexOptions options = IndexParameters.parseOptions(request, IndexOptions.DEFAULT);
+    IndexOptions options =
+        IndexParameters.parseOptions(request, new IndexOptions(false, true, true, false, true));
     return context.prepareUpdate(
         request,
         state ->

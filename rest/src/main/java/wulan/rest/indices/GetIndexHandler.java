@@ -33,7 +33,8 @@ public record GetIndexHandler(AdminContext context, List<Section> sections) impl
   public Action prepareAction(RestRequest request) {
     var resolveIndices =
         IndexParameters.parseIndices(
-            request, new IndexOptions(false, !request.getMethod().equals("HEAD"), true, false));
+            request,
+            new IndexOptions(false, !request.getMethod().equals("HEAD"), true, false, false));
     boolean hasSettings = sections.contains(Section.SETTINGS);
     boolean human = request.getBoolean("human", false);
     boolean flat = hasSettings && request.getBoolean("flat_settings", false);

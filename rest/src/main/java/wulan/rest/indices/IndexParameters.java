@@ -21,7 +21,8 @@ public final class IndexParameters {
             request.getBoolean("ignore_unavailable", defaults.ignoreUnavailable()),
             request.getBoolean("allow_no_indices", defaults.allowNoIndices()),
             defaults.expandVisible(),
-            defaults.expandHidden());
+            defaults.expandHidden(),
+            defaults.expandClosed());
     List<String> expandWildcards = request.getList("expand_wildcards");
     return expandWildcards.isEmpty() ? options : options.withExpandWildcards(expandWildcards);
   }

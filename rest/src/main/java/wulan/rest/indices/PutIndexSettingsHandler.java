@@ -21,8 +21,7 @@ public record PutIndexSettingsHandler(AdminContext context) implements RestHandl
     if (changes.values().isEmpty()) {
       throw WulanException.createValidationError("no settings to update");
     }
-    var resolveIndices =
-        IndexParameters.parseIndices(request, new IndexOptions(false, false, true, false));
+    var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.UPDATE);
     boolean preserveExisting = request.getBoolean("preserve_existing", false);
     request.getBoolean("flat_settings", false); // The response has no settings to format.
     return context.prepareUpdate(

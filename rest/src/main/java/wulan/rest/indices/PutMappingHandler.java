@@ -25,8 +25,7 @@ public record PutMappingHandler(AdminContext context) implements RestHandler {
           "Types cannot be provided in put mapping requests");
     }
     List<String> expression = request.getList("index");
-    IndexOptions options =
-        IndexParameters.parseOptions(request, new IndexOptions(false, false, true, false));
+    IndexOptions options = IndexParameters.parseOptions(request, IndexOptions.UPDATE);
     boolean writeIndexOnly = request.getBoolean("write_index_only", false);
     return context.prepareUpdate(
         request,

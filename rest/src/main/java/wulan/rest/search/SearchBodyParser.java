@@ -133,7 +133,8 @@ public final class SearchBodyParser {
         null);
   }
 
-  private static Query applySlice(Query query, @Nullable JsonNode json) {
+  /** Restricts {@code query} to the {@code slice} that {@code json} defines, if any. */
+  public static Query applySlice(Query query, @Nullable JsonNode json) {
     if (json == null) {
       return query;
     }

@@ -18,11 +18,10 @@ import wulan.server.TestCluster;
 /** Replays each file of recorded requests in order; the expected values are OpenSearch 3.5's. */
 class RecordedRequestsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"requests", "aggregations", "search-options"})
+  @ValueSource(strings = {"requests", "aggregations", "search-options", "administration"})
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
-    try (InputStream input = getClass().getResourceAsStream("recorded-" + name + ".json");
-        TestCluster cluster = new TestCluster(directory, 2)) {
-      for (JsonNode step : Json.parseJson(input.readAllBytes())) {
+    try (TestCluster cluster = new TestCluster(directory, 2)) {
+      for (JsonNode step : readSteps(name)) {
         JsonNode body = step.path("body");
         TestCluster.Response response =
             cluster.sendRequest(
@@ -53,6 +52,13 @@ class RecordedRequestsTest {
         ids.addAll(sliceIds);
       }
       assertThat(ids).hasSize(100).doesNotHaveDuplicates();
+    }
+  }
+
+  static JsonNode readSteps(String name) throws IOException {
+    try (InputStream input =
+        RecordedRequestsTest.class.getResourceAsStream("recorded-" + name + ".json")) {
+      return Json.parseJson(input.readAllBytes());
     }
   }
 }

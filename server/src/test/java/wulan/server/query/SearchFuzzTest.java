@@ -50,6 +50,9 @@ class SearchFuzzTest {
   private static TestCluster cluster;
   private static SearchServer server;
 
+  /** The searches of the recorded requests, which cover the less common options. */
+  private static final List<ObjectNode> RECORDED_SEARCHES = new ArrayList<>();
+
   @BeforeAll
   static void loadIndex(@TempDir Path directory) throws IOException {
     cluster = new TestCluster(directory, 1);
@@ -58,6 +61,18 @@ class SearchFuzzTest {
         INDEX,
         RandomRequests.createIndexDefinition(2),
         IntStream.range(0, 20).mapToObj(new RandomRequests(1)::createDocument).toList());
+    for (String name : List.of("aggregations", "search-options")) {
+      for (JsonNode step : RecordedRequestsTest.readSteps(name)) {
+        String path = step.get("path").asText();
+        JsonNode body = step.path("body");
+        if (path.matches("/a(/_bulk.*)?")) {
+          server.sendRequest(
+              step.get("method").asText(), path, body.isObject() ? body.toString() : body.asText());
+        } else if (path.contains("/_search") && body instanceof ObjectNode search) {
+          RECORDED_SEARCHES.add(search);
+        }
+      }
+    }
   }
 
   @AfterAll
@@ -110,7 +125,7 @@ class SearchFuzzTest {
   }
 
   private static String findServerFailure(String body) {
-    JsonNode response = server.sendRequest("POST", "/" + INDEX + "/_search", body);
+    JsonNode response = server.sendRequest("POST", "/_search", body);
     boolean failed =
         response.path("status").asInt() >= 500
             || response.at("/_shards/failures").toString().contains("internal_error");
@@ -122,7 +137,9 @@ class SearchFuzzTest {
       long seed, IntUnaryOperator chooser, Supplier<JsonNode> values) {
     RandomRequests requests = new RandomRequests(seed);
     ObjectNode body =
-        switch (chooser.applyAsInt(5)) {
+        switch (chooser.applyAsInt(8)) {
+          case 5, 6, 7 ->
+              RECORDED_SEARCHES.get(chooser.applyAsInt(RECORDED_SEARCHES.size())).deepCopy();
           case 0, 1 -> requests.createQuerySearch();
           case 2, 3 -> requests.createAggregationSearch();
           default -> requests.createHighlightSearch();

@@ -4,6 +4,7 @@ import java.util.List;
 import wulan.runtime.IndexUuid;
 import wulan.state.MasterRequest;
 import wulan.state.Settings;
+import wulan.state.Template;
 
 /**
  * A client's change of index or cluster metadata. A request with a {@code requestId} takes effect
@@ -30,4 +31,12 @@ public sealed interface MetadataRequest extends MasterRequest {
 
   /** Applies all of {@code actions} in one state version, or none. */
   record UpdateAliases(long requestId, List<AliasAction> actions) implements MetadataRequest {}
+
+  /** Creates {@code template}, or unless {@code createOnly} replaces it. */
+  record PutTemplate(long requestId, Template template, boolean createOnly)
+      implements MetadataRequest {}
+
+  /** Deletes the templates of {@code kind} whose names match {@code pattern}. */
+  record DeleteTemplates(long requestId, Template.Kind kind, String pattern)
+      implements MetadataRequest {}
 }

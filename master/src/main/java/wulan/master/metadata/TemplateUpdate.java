@@ -1,0 +1,130 @@
+package wulan.master.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.CreateIndexRequest;
+import wulan.state.IndexSettings;
+import wulan.state.IndexTemplates;
+import wulan.state.Settings;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.Template;
+import wulan.state.admin.MetadataRequest;
+
+/**
+ * Turns a change of templates into state changes, after checking that they still define valid
+ * indices.
+ */
+final class TemplateUpdate {
+  private static final int MAX_TEMPLATE_COUNT = 1_000;
+
+  private TemplateUpdate() {}
+
+  /** {@code validator} throws a 400 if its request defines an invalid index. */
+  static List<StateChange> putTemplate(
+      ClusterState state,
+      MetadataRequest.PutTemplate request,
+      Consumer<CreateIndexRequest> validator) {
+    Template template = request.template();
+    boolean exists = state.templates().containsKey(template.getKey());
+    if (exists && request.createOnly()) {
+      throw WulanException.createIllegalArgument(
+          "index template [" + template.name() + "] already exists");
+    } else if (!exists && state.templates().size() >= MAX_TEMPLATE_COUNT) {
+      throw WulanException.createIllegalArgument(
+          "a cluster holds at most " + MAX_TEMPLATE_COUNT + " templates");
+    }
+    IndexSettings.REGISTRY.validateSettings(template.settings());
+    StateBuilder trial = new StateBuilder(state);
+    trial.applyChange(new StateChange.PutTemplate(template.getKey(), template));
+    // A component can use the analyzers of another, so it is checked as a part of its index
+    // templates.
+    for (Template affected :
+        template.kind() == Template.Kind.COMPONENT
+            ? listDependents(state, template)
+            : List.of(template)) {
+      validator.accept(
+          IndexTemplates.applyLayers(
+              IndexTemplates.listLayers(trial.getState(), affected),
+              new CreateIndexRequest(
+                  new IndexUuid(request.requestId()),
+                  affected.name(),
+                  Settings.EMPTY,
+                  Json.createObject(),
+                  List.of())));
+    }
+    if (template.kind() == Template.Kind.INDEX) {
+      checkPriority(state, template);
+    }
+    return trial.getChanges();
+  }
+
+  static List<StateChange> deleteTemplates(
+      ClusterState state, MetadataRequest.DeleteTemplates request) {
+    List<StateChange> changes = new ArrayList<>();
+    for (Template template : IndexTemplates.listTemplates(state, request.kind())) {
+      if (Wildcards.matchesPattern(request.pattern(), template.name())) {
+        if (template.kind() == Template.Kind.COMPONENT
+            && !listDependents(state, template).isEmpty()) {
+          throw WulanException.createIllegalArgument(
+              "component template ["
+                  + template.name()
+                  + "] cannot be removed as it is still in use by index template ["
+                  + listDependents(state, template).getFirst().name()
+                  + "]");
+        }
+        changes.add(new StateChange.PutTemplate(template.getKey(), null));
+      }
+    }
+    if (changes.isEmpty() && !request.pattern().equals("*")) {
+      throw new WulanException(
+          404,
+          "index_template_missing_exception",
+          "index_template [" + request.pattern() + "] missing");
+    }
+    return changes;
+  }
+
+  private static List<Template> listDependents(ClusterState state, Template component) {
+    return IndexTemplates.listTemplates(state, Template.Kind.INDEX).stream()
+        .filter(template -> template.componentNames().contains(component.name()))
+        .toList();
+  }
+
+  private static void checkPriority(ClusterState state, Template template) {
+    for (Template other : IndexTemplates.listTemplates(state, Template.Kind.INDEX)) {
+      if (!other.name().equals(template.name())
+          && other.getRank() == template.getRank()
+          && other.patterns().stream()
+              .anyMatch(
+                  left ->
+                      template.patterns().stream()
+                          .anyMatch(right -> haveCommonMatch(left, right)))) {
+        throw WulanException.createIllegalArgument(
+            "index template [%s] has index patterns %s matching patterns from existing template [%s] with the same priority [%d]; use a different priority"
+                .formatted(template.name(), template.patterns(), other.name(), template.getRank()));
+      }
+    }
+  }
+
+  /**
+   * Two patterns with wildcards match a common name if their prefixes agree and their suffixes
+   * agree.
+   */
+  private static boolean haveCommonMatch(String left, String right) {
+    if (!Wildcards.isPattern(left) || !Wildcards.isPattern(right)) {
+      return Wildcards.matchesPattern(left, right) || Wildcards.matchesPattern(right, left);
+    }
+    int suffixLength =
+        Math.min(left.length() - left.lastIndexOf('*'), right.length() - right.lastIndexOf('*'))
+            - 1;
+    return left.regionMatches(0, right, 0, Math.min(left.indexOf('*'), right.indexOf('*')))
+        && left.endsWith(right.substring(right.length() - suffixLength));
+  }
+}

@@ -1,0 +1,142 @@
+package wulan.state;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import wulan.runtime.Json;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+
+/**
+ * Applies the templates that match a new index: the index template of the highest priority, or else
+ * all legacy ones in order.
+ */
+public final class IndexTemplates {
+  private IndexTemplates() {}
+
+  public static List<Template> listTemplates(ClusterState state, Template.Kind kind) {
+    return state.templates().values().stream().filter(template -> template.kind() == kind).toList();
+  }
+
+  /** Returns {@code request} with what the templates define and it does not. */
+  public static CreateIndexRequest applyTemplates(ClusterState state, CreateIndexRequest request) {
+    List<Template> matches = listMatches(state, Template.Kind.INDEX, request.name());
+    List<Template> layers =
+        matches.isEmpty()
+            ? listMatches(state, Template.Kind.LEGACY, request.name())
+            : listLayers(state, matches.getLast());
+    return layers.isEmpty() ? request : applyLayers(layers, request);
+  }
+
+  /**
+   * Returns the components of {@code template}, followed by itself. A missing component is a 400.
+   */
+  public static List<Template> listLayers(ClusterState state, Template template) {
+    List<Template> layers = new ArrayList<>();
+    for (String name : template.componentNames()) {
+      Template component = state.templates().get(Template.Kind.COMPONENT.toKey(name));
+      if (component == null) {
+        throw new WulanException(
+            400,
+            "invalid_index_template_exception",
+            "index template ["
+                + template.name()
+                + "] specifies component templates ["
+                + name
+                + "] that do not exist");
+      }
+      layers.add(component);
+    }
+    layers.add(template);
+    return layers;
+  }
+
+  /** Each of {@code layers} overrides the earlier ones, and {@code request} overrides all. */
+  public static CreateIndexRequest applyLayers(List<Template> layers, CreateIndexRequest request) {
+    Settings settings = Settings.EMPTY;
+    ObjectNode mapping = Json.createObject();
+    Map<String, Alias> aliases = new TreeMap<>();
+    boolean composes = layers.getLast().kind() != Template.Kind.LEGACY;
+    for (Template layer : layers) {
+      settings = settings.applyChanges(layer.settings());
+      overlayMapping(mapping, layer.mapping(), composes);
+      for (Alias alias : layer.aliases()) {
+        String name = alias.name().replace("{index}", request.name());
+        aliases.put(
+            name,
+            new Alias(
+                name,
+                alias.filter(),
+                alias.indexRouting(),
+                alias.searchRouting(),
+                alias.writeIndex(),
+                alias.hidden()));
+      }
+    }
+    overlayMapping(mapping, request.mapping(), composes);
+    request.aliases().forEach(alias -> aliases.put(alias.name(), alias));
+    return new CreateIndexRequest(
+        request.uuid(),
+        request.name(),
+        settings.applyChanges(request.settings()),
+        mapping,
+        List.copyOf(aliases.values()));
+  }
+
+  /**
+   * Objects are merged, and a leaf field or a parameter is replaced. With {@code composes}, dynamic
+   * templates are merged by name.
+   */
+  private static void overlayMapping(ObjectNode target, JsonNode overlay, boolean composes) {
+    overlay.forEachEntry(
+        (key, value) -> {
+          if (key.equals("properties")
+              && value.isObject()
+              && target.get(key) instanceof ObjectNode fields) {
+            value.forEachEntry(
+                (name, field) -> {
+                  if (field.has("properties")
+                      && fields.get(name) instanceof ObjectNode existing
+                      && existing.path("type").asText("object").matches("object|nested")) {
+                    overlayMapping(existing, field, composes);
+                  } else {
+                    fields.set(name, field.deepCopy());
+                  }
+                });
+          } else if (composes
+              && key.equals("dynamic_templates")
+              && value instanceof ArrayNode added
+              && target.get(key) instanceof ArrayNode existing) {
+            Map<String, JsonNode> templatesByName = new LinkedHashMap<>();
+            existing
+                .addAll(added)
+                .forEach(
+                    named ->
+                        templatesByName.put(
+                            named
+                                .propertyStream()
+                                .map(Map.Entry::getKey)
+                                .collect(Collectors.joining()),
+                            named));
+            existing.removeAll().addAll(templatesByName.values());
+          } else {
+            target.set(key, value.deepCopy());
+          }
+        });
+  }
+
+  private static List<Template> listMatches(
+      ClusterState state, Template.Kind kind, String indexName) {
+    return listTemplates(state, kind).stream()
+        .filter(template -> Wildcards.matchesAny(template.patterns(), indexName))
+        .sorted(Comparator.comparingInt(Template::getRank))
+        .toList();
+  }
+}
