@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.master.protocol.JoinRequest;
+import wulan.master.protocol.Publication;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.simulation.SimulatedDisk;
@@ -202,5 +203,18 @@ class FailureDetectionTest {
         observer.addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
     assertThat(cluster.runUntil(() -> !results.isEmpty())).isLessThan(100);
     cluster.runUntil(() -> observer.getState().getNode(predecessor) == null);
+  }
+
+  /** The master's second connection succeeds, because it reaches the next process. */
+  @Test
+  void restartedNodeIsMarkedOfflineBeforeItsNextProcessJoins() {
+    cluster.network.addFilter(
+        (_, destination, message) ->
+            !(destination.equals(target.getAddress()) && message instanceof Publication));
+    NodeId nodeId = target.getId();
+    target.machine.killProcess();
+    target.startNode();
+    assertThat(cluster.runUntil(() -> !observer.getState().getNode(nodeId).online()))
+        .isLessThan(500);
   }
 }

@@ -93,6 +93,13 @@ final class FailureDetector {
 
   /** Records {@code heartbeat}, and returns whether its sender may join if it is offline. */
   boolean handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {
+    NodeInfo registered = state.getNode(sender.id());
+    if (registered != null
+        && registered.online()
+        && !registered.identity().equals(sender)
+        && watchNode(registered).disconnectCount > 0) {
+      suspectNode(registered, "its connection was closed, and another process has its node ID");
+    }
     Observation observation = observations.computeIfAbsent(sender, _ -> new Observation());
     long latenessTicks = tick - observation.heartbeatTick - HEARTBEAT_TICKS - 1;
     if (observation.heard && !observation.suspected && latenessTicks < MAX_SILENCE_TICKS) {
