@@ -1,7 +1,7 @@
 package wulan.engine.aggregation;
 
-import java.text.DecimalFormat;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.DecimalFormats;
 import wulan.api.aggregation.GeoFunction;
 import wulan.api.aggregation.ValueFormat.Kind;
 import wulan.api.aggregation.ValueSource;
@@ -85,10 +85,6 @@ final class ValueSources {
       throw WulanException.createIllegalArgument(
           "Field [" + path + "] does not support custom formats");
     }
-    try {
-      new DecimalFormat().applyPattern(pattern);
-    } catch (IllegalArgumentException exception) {
-      throw WulanException.createIllegalArgument("invalid [format]: " + exception.getMessage());
-    }
+    DecimalFormats.compilePattern(pattern);
   }
 }

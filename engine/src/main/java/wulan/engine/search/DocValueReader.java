@@ -2,10 +2,8 @@ package wulan.engine.search;
 
 import java.io.IOException;
 import java.text.DecimalFormat;
-import java.text.DecimalFormatSymbols;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.LongFunction;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
@@ -13,6 +11,7 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.DecimalFormats;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
@@ -36,8 +35,7 @@ final class DocValueReader {
     } else if (type == FieldType.DATE) {
       formatter = DateFormat.compilePattern(format)::formatMillis;
     } else if (type.isNumeric()) {
-      DecimalFormat decimalFormat =
-          new DecimalFormat(format, DecimalFormatSymbols.getInstance(Locale.ROOT));
+      DecimalFormat decimalFormat = DecimalFormats.compilePattern(format);
       formatter = value -> decimalFormat.format(field.formatValue(value));
     } else {
       throw WulanException.createIllegalArgument(

@@ -1,6 +1,5 @@
 package wulan.rest.aggregation;
 
-import java.text.DecimalFormat;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import wulan.api.aggregation.AggregationType.BucketSort;
 import wulan.api.aggregation.AggregationType.Pipeline;
 import wulan.api.aggregation.BucketOrder;
 import wulan.api.aggregation.BucketPaths;
+import wulan.api.aggregation.DecimalFormats;
 import wulan.api.search.SortKey;
 import wulan.rest.query.JsonOptions;
 import wulan.rest.search.SortParser;
@@ -34,11 +34,7 @@ final class PipelineParser {
           "[buckets_path] must be like [buckets>metric], but was [" + path + "]");
     }
     String format = options.findString("format");
-    try {
-      new DecimalFormat().applyPattern(Objects.requireNonNullElse(format, ""));
-    } catch (IllegalArgumentException exception) {
-      throw options.createFailure("invalid [format]: " + exception.getMessage());
-    }
+    DecimalFormats.compilePattern(Objects.requireNonNullElse(format, ""));
     return new Pipeline(
         AggregationType.PipelineKind.valueOf(typeName.toUpperCase(Locale.ROOT)),
         readsSibling ? parts[0] : null,

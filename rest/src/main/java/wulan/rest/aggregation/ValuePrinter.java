@@ -4,12 +4,11 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.text.DecimalFormat;
-import java.text.DecimalFormatSymbols;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.DecimalFormats;
 import wulan.api.aggregation.ValueFormat;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DateMath;
@@ -40,7 +39,7 @@ final class ValuePrinter {
       return DateFormat.compilePattern(pattern).formatMillis(value.longValue(), zone);
     }
     if (decimalFormat == null) {
-      decimalFormat = new DecimalFormat(pattern, DecimalFormatSymbols.getInstance(Locale.ROOT));
+      decimalFormat = DecimalFormats.compilePattern(pattern);
     }
     return decimalFormat.format(value);
   }
