@@ -32,15 +32,21 @@ what listeners see, so I did not build it.
    Short per-cluster numbers in place of random 48-bit IDs would also shrink what compression cannot.
 2. **One task for one batch.** Placing 100,000 copies holds the master's state loop for 1.6 to 2.0 s, partly JIT
    warm-up; 24,000 take 0.5 s. Heartbeats have their own loop, so only other metadata changes wait.
-3. **Applying deltas** was 64% of the CPU samples of a 1,000-node run, up to the loss of the zone. A node updates two
-   persistent trees for each changed shard, and encodes the delta again to hash it (12%).
+3. **Applying deltas** was 64% of the CPU samples of a 1,000-node run, up to the loss of the zone, before the changes
+   in the next section.
 4. **Each version and each 100 ms tick visit all local copies** (15% and 9% of those samples). This is bounded by the
    copies on a node, not by the cluster, and was left as it is.
 
-## What was not measured
+## Why the restart of 1,000 nodes did not finish
 
-At 1,000 nodes the last two phases, restarting every node and then reading every shard, did not finish, so the final
-check for lost writes ran only at 400 nodes. One run with a 36 GB heap reached its 30-minute limit in the restart. A
-second, with 52 GB, had nearly filled the heap and was still applying deltas when its time ran out. Each simulated
-node keeps its own copy of the state, and all of them share one thread. I believe that this is the cost of the
-simulation, but I have not shown that the phase ends.
+Two runs never completed "restart all nodes": one with a 36 GB heap reached its 30-minute limit, and one with 52 GB
+nearly filled it. The guess was that 1,003 copies of the state are simply that large. A class histogram during the
+restart showed otherwise: 88 million live `ShardRouting` objects, where all running nodes can hold 50 million, and in a
+later run 2,334 `LocalCopies` for 1,000 data nodes. It was a leak in the simulated runtime, not in the product. A link
+refers to the peer's process, and that process kept its handlers, so every stopped process kept its cluster state.
+
+| change | where | effect at 1,000 nodes |
+|---|---|---|
+| Hash the received bytes of a delta, not a second encoding. Keep an index's shards in a list that is copied once a delta, not in a tree. Keep copies in immutable lists. | product | A data node's CPU for "create all indices": 190 to 110 ms; for a lost zone: 92 to 59 ms. About 264 to 188 bytes a shard. The three were measured together, and the trace hash of 2,000 seeds is unchanged. |
+| A stopped process drops its message handlers and timers. | simulated runtime | None: its `Rpc` objects still held the components. |
+| It also drops its lanes, and so its `Rpc` objects. | simulated runtime | Live heap at a full collection in the restart: 21 GB before, 1.7 GB at the start and 10.5 GB near the end. The run ends in 15 minutes with a 24 GB heap, and no write is lost. |

@@ -35,7 +35,8 @@ class ClusterStateTest {
           IntStream.range(0, 50)
               .mapToObj(i -> "\"field_" + i + "\":{\"type\":\"keyword\"}")
               .collect(Collectors.joining(",", "{\"properties\":{", "}}")));
-  static final JsonNode PATCH = Json.parseJson("{\"properties\":{\"price\":{\"type\":\"long\"}}}");
+  private static final JsonNode PATCH =
+      Json.parseJson("{\"properties\":{\"price\":{\"type\":\"long\"}}}");
 
   @Test
   void snapshotOfTheFullClusterIsUnderOneMegabyteAndRoundTrips() {
@@ -129,7 +130,7 @@ class ClusterStateTest {
     return instances.size();
   }
 
-  static ClusterState createState(int indexCount) {
+  private static ClusterState createState(int indexCount) {
     RandomGenerator random = new SplittableRandom(1);
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     List<NodeIdentity> nodes = new ArrayList<>();
