@@ -18,6 +18,7 @@ import wulan.bench.demo.DemoScenario;
 import wulan.server.launcher.ClusterLauncher;
 import wulan.server.launcher.ClusterOptions;
 import wulan.server.launcher.Manifest;
+import wulan.server.launcher.NodeClient;
 import wulan.server.launcher.NodeProcess;
 
 /** Runs the demo scenario on a temporary local cluster. */
@@ -58,6 +59,7 @@ final class DemoCommand implements Callable<Integer> {
             .filter(node -> node.roles().contains("data"))
             .map(node -> URI.create(node.http()))
             .toList();
+    new NodeClient(null).disableDiskWatermarks(urls.getFirst().toString());
     boolean passed =
         new DemoScenario(urls, createControl(manifest.nodes().getLast()), output).runDemo();
     Console console = System.console();

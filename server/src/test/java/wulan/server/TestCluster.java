@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import picocli.CommandLine;
 import wulan.runtime.Json;
 import wulan.runtime.NodeAddress;
+import wulan.server.launcher.NodeClient;
 
 /**
  * Nodes in this JVM, with real sockets and disks, driven over HTTP. The first node is the master.
@@ -57,6 +58,7 @@ public final class TestCluster implements AutoCloseable {
     for (int i = 0; i < nodeCount; i++) {
       addNode();
     }
+    sendOk("PUT", "/_cluster/settings", NodeClient.NO_DISK_WATERMARKS);
   }
 
   /** Starts one more data node, waits until it has joined, and returns its index. */

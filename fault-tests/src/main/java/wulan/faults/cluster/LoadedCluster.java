@@ -38,9 +38,11 @@ public final class LoadedCluster implements AutoCloseable {
   }
 
   /** Starts the nodes and the load, and returns once the cluster is green. */
-  public void startCluster() throws IOException, TimeoutException {
+  public void startCluster() throws IOException, InterruptedException, TimeoutException {
     cluster.startNodes(cluster.getNodes());
     workload.startLoad();
+    NodeProcess node = cluster.getNodes().getFirst();
+    node.createClient().disableDiskWatermarks(node.http());
   }
 
   public long getTimeMicros() {

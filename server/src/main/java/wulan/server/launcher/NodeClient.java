@@ -28,6 +28,10 @@ public final class NodeClient {
   /** A status with its JSON body. */
   public record Response(int status, JsonNode body) {}
 
+  /** A body for {@code PUT /_cluster/settings}. */
+  public static final String NO_DISK_WATERMARKS =
+      "{\"transient\":{\"cluster.routing.allocation.disk.threshold_enabled\":false}}";
+
   private final HttpClient client;
   private final @Nullable String credential;
 
@@ -83,6 +87,19 @@ public final class NodeClient {
               + exception
               + ")";
     };
+  }
+
+  /** Lets a temporary cluster recover and move copies however full the machine's disk is. */
+  public void disableDiskWatermarks(String url) throws IOException, InterruptedException {
+    Response response =
+        sendRequest(
+            "PUT",
+            url + "/_cluster/settings",
+            Json.parseJson(NO_DISK_WATERMARKS),
+            Duration.ofSeconds(90));
+    if (response.status != 200) {
+      throw new IOException("cannot disable the disk watermarks: " + response.body);
+    }
   }
 
   /** Returns the node's view of cluster health, or nothing while it cannot answer. */
