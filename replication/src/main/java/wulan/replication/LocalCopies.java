@@ -170,8 +170,10 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
       pinned = true;
       StoreDriver store = copy.getStore();
       boolean overdue = wal.getSegmentCount() > 2 * context.options.retainedSegmentCount();
-      if (store != null && log.getCommitPoint() > log.getFlushedSeqNo() && flushQuota-- > 0) {
-        store.requestFlush();
+      if (store != null && log.getCommitPoint() > log.getFlushedSeqNo()) {
+        if (flushQuota-- > 0) {
+          store.requestFlush();
+        }
         if (overdue) {
           // A rewrite holds the entries in memory and lengthens the WAL, so a large log waits for
           // its flush.

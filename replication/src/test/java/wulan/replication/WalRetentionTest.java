@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
+import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
 
 class WalRetentionTest {
   private final ShardFixture fixture = new ShardFixture(1, 2);
@@ -30,6 +34,28 @@ class WalRetentionTest {
         () ->
             replica.service.getStats().walSegmentCount()
                 <= DataNode.OPTIONS.retainedSegmentCount());
+  }
+
+  @Test
+  void logThatAwaitsItsTurnToFlushIsNotRewritten() throws IOException {
+    ShardId earlierShard = new ShardId(new IndexUuid(1), 0);
+    fixture.createIndex(earlierShard, fixture.nodes);
+    fixture.runForMillis(500);
+    replica.link.receivesStates = false;
+    WriteItem item =
+        ShardFixture.createItem("a", new WriteItem.Index(ShardFixture.toBytes("{'price':1}")));
+    fixture.awaitReply(
+        fixture.startWrite(
+            fixture.nodes.getFirst(),
+            fixture.createRequestId(),
+            RefreshPolicy.NONE,
+            new WriteRequest.Shard(earlierShard, 1, 1, false, -1, List.of(item))));
+
+    for (int i = 0; i < 60; i++) {
+      fixture.putDocument("b", "x".repeat(40_000));
+      fixture.runForMillis(300);
+      assertThat(measureLargestSegment(replica)).isLessThan(2L * DataNode.OPTIONS.segmentBytes());
+    }
   }
 
   private static long measureLargestSegment(DataNode node) throws IOException {
