@@ -77,7 +77,10 @@ public record FileDisk(Path directory) implements Disk {
   @Override
   public Usage getUsage() throws IOException {
     FileStore store = Files.getFileStore(directory);
-    return new Usage(store.getTotalSpace(), store.getUsableSpace());
+    // As in df, reserved blocks count neither as used nor as free.
+    long usedBytes = store.getTotalSpace() - store.getUnallocatedSpace();
+    long freeBytes = store.getUsableSpace();
+    return new Usage(usedBytes + freeBytes, freeBytes);
   }
 
   private record ChannelFile(FileChannel channel) implements DiskFile {
