@@ -12,7 +12,7 @@ public final class ShardSearchCounter {
   private final Map<IndexUuid, Work> counts = new ConcurrentHashMap<>();
 
   public void add(IndexUuid index, Work work) {
-    counts.merge(index, work, Work::add);
+    counts.merge(index, work, Work::addWork);
   }
 
   /** Returns the counts since the previous call. */

@@ -3,7 +3,6 @@ package wulan.coordinator.placement;
 import java.util.Map;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.state.MasterClient;
 import wulan.state.ShardSearchCounter;
@@ -11,7 +10,6 @@ import wulan.state.admin.SearchLoadReport;
 
 /** Tells the master how many shard searches this data node ran, for load-sized placement. */
 public final class SearchLoadReporter {
-  private static final long REPORT_INTERVAL_NANOS = Nanos.ofSeconds(5);
 
   private SearchLoadReporter() {}
 
@@ -24,10 +22,11 @@ public final class SearchLoadReporter {
           if (!counts.isEmpty()) {
             masterClient.queryMaster(
                 new SearchLoadReport(counts),
-                REPORT_INTERVAL_NANOS,
+                SearchLoadReport.INTERVAL_NANOS,
                 Callback.createCallback(_ -> {}, _ -> {}));
           }
         };
-    dataLoop.executeTask(() -> dataLoop.scheduleRepeating(REPORT_INTERVAL_NANOS, sendReport));
+    dataLoop.executeTask(
+        () -> dataLoop.scheduleRepeating(SearchLoadReport.INTERVAL_NANOS, sendReport));
   }
 }

@@ -32,7 +32,7 @@ public final class Allocator implements MasterComponent {
   private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final CopyScheduler copyScheduler;
-  private final SearchLoads searchLoads = new SearchLoads();
+  private final SearchLoads searchLoads;
   private final Rebalancer rebalancer;
   private long nextPeriodicCheckNanos;
   private long plannedVersion = -1;
@@ -41,6 +41,7 @@ public final class Allocator implements MasterComponent {
 
   public Allocator(MasterContext context) {
     scheduler = context.getScheduler();
+    searchLoads = new SearchLoads(scheduler.getNanos());
     tracker = new PlacementTracker(scheduler);
     rules = new PlacementRules(context, tracker);
     DemandAssessor assessor = new DemandAssessor(tracker, rules, scheduler);
@@ -92,6 +93,7 @@ public final class Allocator implements MasterComponent {
     rebalancer.drainFullDisks();
     searchLoads.advanceWindow(state, rules.getAvailableNodes().size(), nowNanos);
     if (!copyScheduler.hasQueuedRecoveries()
+        && !searchLoads.isMeasurementPending(rules.getAvailableNodes().size(), nowNanos)
         && (state.version() != plannedVersion || nowNanos >= nextUnconditionalPlanNanos)) {
       plannedVersion = state.version();
       nextUnconditionalPlanNanos = nowNanos + MAX_PLAN_INTERVAL_NANOS;

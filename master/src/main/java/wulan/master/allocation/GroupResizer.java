@@ -42,15 +42,17 @@ final class GroupResizer {
     }
   }
 
-  /** Merges groups of the indices that have no move under way. */
+  /** Merges groups of the indices that have no move under way, the busiest first. */
   void planMerges() {
-    plan.getSizings()
-        .forEach(
-            (index, sizing) -> {
-              if (sizing.mergeUpTo() > 1 && !plan.hasMoves(index)) {
-                listCopySets(index).forEach(nodes -> mergeGroups(index, nodes, sizing));
-              }
-            });
+    for (IndexUuid index :
+        plan.getSizings().keySet().stream()
+            .sorted(Comparator.comparingDouble(uuid -> -plan.getSizing(uuid).copyLoad()))
+            .toList()) {
+      GroupSizing sizing = plan.getSizing(index);
+      if (sizing.mergeUpTo() > 1 && !plan.hasMoves(index)) {
+        listCopySets(index).forEach(nodes -> mergeGroups(index, nodes, sizing));
+      }
+    }
   }
 
   private void splitGroup(IndexUuid index, TrackedNode source, List<TrackedNode> targets) {
@@ -99,7 +101,7 @@ final class GroupResizer {
             && plan.isIdle(source)
             && target.getGroupSize(index) + count <= sizing.mergeUpTo()
             && plan.hasCapacityForCopies(target, count)
-            && (sizing.explicit() || plan.hasCapacityForLoad(target, sizing.copyLoad() * count))
+            && (sizing.explicit() || plan.hasCapacityForMerge(target, sizing.copyLoad() * count))
             && plan.moveGroup(index, source, target)) {
           addedCount = count;
         }

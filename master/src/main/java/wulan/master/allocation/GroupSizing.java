@@ -31,8 +31,17 @@ record GroupSizing(
   /** Up to this fan-out, merging saves too little to be worth moving copies. */
   private static final int SMALL_FAN_OUT = 4;
 
-  /** With the hysteresis, just below two groups of the initial grid. */
-  private static final double MAX_GRID_MULTIPLE = 1.5;
+  /** The cost of a node request in searches of a shard of 170,000 documents. */
+  private static final double FULL_SHARD_REQUEST_COST = 5;
+
+  /**
+   * Groups exceed the grid's only while their shard searches cost less than this many requests. So
+   * only small shards form large groups, and large ones are rebuilt from many sources.
+   */
+  private static final double MAX_REQUEST_COST_MULTIPLE = 2;
+
+  /** A group whose shards have grown is split at this factor above its largest size. */
+  private static final double MAX_OVERSIZE = 1.5;
 
   static GroupSizing compute(
       IndexMetadata index, Layout layout, int nodeCount, SearchLoads.@Nullable IndexLoad load) {
@@ -49,23 +58,24 @@ record GroupSizing(
     if (load == null || layout == Layout.SPREAD) {
       return new GroupSizing(0, 0, index.shardCount(), 0, initialSize, false);
     }
-    double loadSize = MAX_GROUP_LOAD / nodeCount / copyLoad;
     int gridSize = Math.max(initialSize, Layout.GRID_SIDE);
-    // Merged groups are split again once their shards have grown, so that a rebuild has many
-    // sources.
-    double recoverySize = requestCost == 0 ? index.shardCount() : MAX_GRID_MULTIPLE * gridSize;
-    // Splitting a group leaves the request on every part, so a group whose shard searches cost less
-    // than its request is too small whatever its load.
+    // Splitting a group leaves the request on every part, so the more that costs, the larger the
+    // load that is worth keeping together.
+    double loadSize =
+        MAX_GROUP_LOAD / nodeCount / copyLoad * Math.max(1, requestCost / FULL_SHARD_REQUEST_COST);
+    double maxSize = Math.max(gridSize, MAX_REQUEST_COST_MULTIPLE * requestCost);
     int mergeSize =
         initialNodeCount > SMALL_FAN_OUT * (1 + index.replicaCount())
-            ? Math.max(
-                roundGroupSize(requestCost),
-                Math.min(roundGroupSize(loadSize / HYSTERESIS), gridSize))
+            ? roundGroupSize(Math.min(loadSize / HYSTERESIS, maxSize))
             : 0;
+    double splitSize =
+        requestCost == 0
+            ? index.shardCount()
+            : Math.min(loadSize * HYSTERESIS, maxSize * MAX_OVERSIZE);
     return new GroupSizing(
         copyLoad,
         requestCost,
-        roundGroupSize(HYSTERESIS * Math.max(requestCost, Math.min(loadSize, recoverySize))),
+        roundGroupSize(Math.max(splitSize, Math.min(Math.ceil(requestCost), Layout.GRID_SIDE))),
         mergeSize,
         Math.max(initialSize, mergeSize),
         false);

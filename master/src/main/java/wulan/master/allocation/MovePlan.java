@@ -47,6 +47,7 @@ final class MovePlan {
   private final List<Move> moves = new ArrayList<>();
   private final double meanCopyCount;
   private final double meanLoad;
+  private final double maxLoad;
 
   MovePlan(
       PlacementTracker tracker,
@@ -77,6 +78,7 @@ final class MovePlan {
 
     meanCopyCount = nodes.stream().mapToInt(node -> node.copyCount).average().orElse(0);
     meanLoad = nodes.stream().mapToDouble(this::getLoad).average().orElse(0);
+    maxLoad = nodes.stream().mapToDouble(this::getLoad).max().orElse(0);
     nodes.stream()
         .collect(Collectors.groupingBy(TrackedNode::getHost))
         .forEach(
@@ -150,6 +152,11 @@ final class MovePlan {
 
   boolean hasCapacityForLoad(TrackedNode target, double load) {
     return load == 0 || getLoad(target) + load <= MAX_RELATIVE_TARGET_LOAD * meanLoad;
+  }
+
+  /** A merge lowers the total load, so it may also make a node half as busy as the busiest one. */
+  boolean hasCapacityForMerge(TrackedNode target, double load) {
+    return hasCapacityForLoad(target, load) || getLoad(target) + load <= maxLoad / 2;
   }
 
   /** Returns the shards of {@code index} that can move from {@code source} to {@code target}. */

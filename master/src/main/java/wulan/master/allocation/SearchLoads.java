@@ -22,8 +22,10 @@ final class SearchLoads {
   /** A single window can be a warm-up or a batch job. */
   private static final int MIN_WINDOW_COUNT = 2;
 
+  private static final Work NO_WORK = new Work(0, 0);
+
   // CPU times, of which only the ratios matter. See journal/request-cost.md.
-  private static final double REQUEST_MICROS = 500;
+  private static final double REQUEST_MICROS = 530;
   private static final double SHARD_SEARCH_MICROS = 20;
   private static final double DOCUMENT_MICROS = 0.0005;
 
@@ -37,11 +39,17 @@ final class SearchLoads {
 
   private final Map<IndexUuid, Work> windowWork = new TreeMap<>();
   private final Map<IndexUuid, IndexLoad> loads = new TreeMap<>();
+  private final long firstReportsNanos;
   private long windowEndNanos;
+  private boolean lastWindowMeasured;
   private int measuredWindowCount;
 
+  SearchLoads(long nowNanos) {
+    firstReportsNanos = nowNanos + 2 * SearchLoadReport.INTERVAL_NANOS;
+  }
+
   void addReport(SearchLoadReport report) {
-    report.workByIndex().forEach((index, work) -> windowWork.merge(index, work, Work::add));
+    report.workByIndex().forEach((index, work) -> windowWork.merge(index, work, Work::addWork));
   }
 
   /** Ends the current window if it is due. */
@@ -52,15 +60,29 @@ final class SearchLoads {
     windowEndNanos = nowNanos + WINDOW_NANOS;
     loads.keySet().retainAll(state.indices().keySet());
     windowWork.keySet().retainAll(state.indices().keySet());
-    Work noWork = new Work(0, 0);
-    Work totalWork = windowWork.values().stream().reduce(noWork, Work::add);
-    if (totalWork.searchCount() >= Math.max(1, nodeCount) * MIN_SEARCHES_PER_NODE_AND_WINDOW) {
+    Work totalWork = sumWindowWork();
+    lastWindowMeasured =
+        totalWork.searchCount() >= Math.max(1, nodeCount) * MIN_SEARCHES_PER_NODE_AND_WINDOW;
+    if (lastWindowMeasured) {
       measuredWindowCount++;
       for (IndexUuid index : state.indices().keySet()) {
-        updateLoad(index, windowWork.getOrDefault(index, noWork), totalWork);
+        updateLoad(index, windowWork.getOrDefault(index, NO_WORK), totalWork);
       }
     }
     windowWork.clear();
+  }
+
+  /**
+   * Returns whether loads are unknown, as after an election, but may soon be known. Evening out
+   * copy counts meanwhile would undo the moves that were made for them.
+   */
+  boolean isMeasurementPending(int nodeCount, long nowNanos) {
+    double windowShare = 1 - (double) (windowEndNanos - nowNanos) / WINDOW_NANOS;
+    return measuredWindowCount < MIN_WINDOW_COUNT
+        && (nowNanos < firstReportsNanos
+            || lastWindowMeasured
+            || sumWindowWork().searchCount()
+                > windowShare * nodeCount * MIN_SEARCHES_PER_NODE_AND_WINDOW);
   }
 
   /** Returns null if {@code index} has not been measured. */
@@ -71,6 +93,10 @@ final class SearchLoads {
   /** Returns the cost of a node request in shard searches like those of {@code work}. */
   static double computeRequestCost(Work work) {
     return REQUEST_MICROS * work.searchCount() / estimateMicros(work);
+  }
+
+  private Work sumWindowWork() {
+    return windowWork.values().stream().reduce(NO_WORK, Work::addWork);
   }
 
   private void updateLoad(IndexUuid index, Work work, Work totalWork) {

@@ -106,6 +106,19 @@ class FullScalePlacementTest {
   }
 
   @Test
+  void movesNoCopyAfterAnElectionUnderSteadyTraffic() {
+    Cluster cluster = createCluster("grid");
+    ModelMaster master = cluster.master();
+    cluster.traffic().runSeconds(master, 300);
+    long moveCount = master.recoveryCount;
+
+    master.electMaster();
+    cluster.traffic().runSeconds(master, 120);
+
+    assertThat((long) master.recoveryCount).isEqualTo(moveCount);
+  }
+
+  @Test
   void splitsMergedGroupsOnceTheirShardsHaveGrown() {
     Cluster cluster = createCluster("grid", 850, 1);
     ModelMaster master = cluster.master();

@@ -2,14 +2,17 @@ package wulan.state.admin;
 
 import java.util.Map;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
 import wulan.runtime.Request;
 import wulan.runtime.Unit;
 
 /** The shard searches that one data node ran for each index since its previous report. */
 public record SearchLoadReport(Map<IndexUuid, Work> workByIndex) implements Request<Unit> {
+  public static final long INTERVAL_NANOS = Nanos.ofSeconds(5);
+
   /** A number of shard searches, and the documents in the searched shards, summed over them. */
   public record Work(long searchCount, long documentCount) {
-    public Work add(Work other) {
+    public Work addWork(Work other) {
       return new Work(searchCount + other.searchCount, documentCount + other.documentCount);
     }
   }
