@@ -4,33 +4,64 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
+import wulan.runtime.Nanos;
 
 /**
- * Makes an idle event loop poll at most once an interval, so that each wake-up handles more events.
- *
- * <p>Off by default: at 2 ms it saves 6 to 12% of a node's CPU time, but it adds up to the interval
- * to every hop, which slows clients that wait for each answer. Turn it on with {@code
- * -Dwulan.data_loop.poll_interval_micros=2000} on nodes that are short of CPU under steady traffic.
- * See journal/runtime-tuning.md.
+ * Makes an event loop poll at most once an interval while the machine is short of CPU, so that each
+ * wake-up handles more events. The interval follows the time that the loop's thread waits for a
+ * core, and is zero while it hardly waits. See journal/runtime-tuning.md.
  */
 final class CoalescingIoHandler implements IoHandler {
-  private final IoHandler delegate;
-  private final long intervalNanos;
-  private long lastPollNanos = System.nanoTime();
+  /** Its second field is the nanoseconds that the reading thread has spent in a run queue. */
+  private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
 
-  CoalescingIoHandler(IoHandler delegate, long intervalNanos) {
+  private static final long SAMPLE_NANOS = Nanos.ofMillis(200);
+  private static final long MAX_INTERVAL_NANOS = Nanos.ofMillis(3);
+
+  // The interval rises from zero to its maximum between these shares of time spent waiting.
+  private static final double MIN_WAIT_SHARE = 0.04;
+  private static final double MAX_WAIT_SHARE = 0.16;
+
+  private final IoHandler delegate;
+  private long intervalNanos;
+  private long lastPollNanos = System.nanoTime();
+  private long lastSampleNanos = lastPollNanos;
+  private long sampledWaitNanos;
+
+  CoalescingIoHandler(IoHandler delegate) {
     this.delegate = delegate;
-    this.intervalNanos = intervalNanos;
   }
 
   @Override
   public int run(IoHandlerContext context) {
     if (context.canBlock()) {
-      LockSupport.parkNanos(lastPollNanos + intervalNanos - System.nanoTime());
+      long nowNanos = System.nanoTime();
+      if (nowNanos - lastSampleNanos >= SAMPLE_NANOS) {
+        updateInterval(nowNanos);
+      }
+      LockSupport.parkNanos(lastPollNanos + intervalNanos - nowNanos);
       lastPollNanos = System.nanoTime();
     }
     return delegate.run(context);
+  }
+
+  private void updateInterval(long nowNanos) {
+    long waitNanos;
+    try {
+      waitNanos = Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", -1)[1]);
+    } catch (IOException _) {
+      waitNanos = sampledWaitNanos; // Without the statistics, the loop polls at once.
+    }
+    double waitShare = (double) (waitNanos - sampledWaitNanos) / (nowNanos - lastSampleNanos);
+    double pressure =
+        Math.clamp((waitShare - MIN_WAIT_SHARE) / (MAX_WAIT_SHARE - MIN_WAIT_SHARE), 0, 1);
+    intervalNanos = (intervalNanos + (long) (pressure * MAX_INTERVAL_NANOS)) / 2;
+    sampledWaitNanos = waitNanos;
+    lastSampleNanos = nowNanos;
   }
 
   @Override

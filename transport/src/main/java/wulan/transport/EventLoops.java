@@ -16,7 +16,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.TimeUnit;
 
 /** Creates Netty event loops and matching channel types: epoll where available, NIO elsewhere. */
 public final class EventLoops {
@@ -27,15 +26,11 @@ public final class EventLoops {
   public static EventLoopGroup createGroup(String name, int threadCount) {
     IoHandlerFactory factory =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-    long pollIntervalNanos =
-        TimeUnit.MICROSECONDS.toNanos(
-            Long.getLong("wulan." + name + "_loop.poll_interval_micros", 0));
+
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(name),
-        pollIntervalNanos <= 0
-            ? factory
-            : executor -> new CoalescingIoHandler(factory.newHandler(executor), pollIntervalNanos));
+        executor -> new CoalescingIoHandler(factory.newHandler(executor)));
   }
 
   public static EventLoop createLoop(String name) {
