@@ -15,7 +15,6 @@ import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Failure;
-import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -37,9 +36,6 @@ import wulan.state.shard.ReportCopiesRequest.Status;
 final class LocalCopy implements StoreDriver.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
 
-  private static final long MIN_RETRY_NANOS = Nanos.ofMillis(500);
-  private static final long MAX_RETRY_NANOS = Nanos.ofSeconds(10);
-
   /** What a copy needs of the node's other copies. */
   interface Owner {
     /** {@link #createReport} has something new for the master. */
@@ -55,6 +51,7 @@ final class LocalCopy implements StoreDriver.Listener {
 
   private final ReplicationContext context;
   private final Owner owner;
+  private final StoreFailureState failures;
   private final ReadLease lease = new ReadLease();
   private final Waiters waiters = new Waiters();
   private ShardRouting routing = ShardRouting.UNASSIGNED;
@@ -68,26 +65,13 @@ final class LocalCopy implements StoreDriver.Listener {
   /** Whether the store is being opened, closed, replaced or deleted. */
   private boolean busy;
 
-  /** The allocation under which the store last failed, or 0. */
-  private long failedAllocationId;
-
-  /** The allocation under which this process last was the primary, or 0. */
-  private long servedAllocationId;
-
-  private boolean failing;
-
   /** Whether the store failed on a corrupt WAL record, and has not been opened since. */
   private boolean logCorrupt;
-
-  /** Whether the last attempt to open the store found its files corrupt. */
-  private boolean corrupt;
-
-  private long retryDelayNanos = MIN_RETRY_NANOS;
-  private long retryNanos;
 
   LocalCopy(ReplicationContext context, Owner owner, ShardId shardId) {
     this.context = context;
     this.owner = owner;
+    this.failures = new StoreFailureState(context.identity.bootId());
     this.shardId = shardId;
     this.log = context.nodeLog.getLog(shardId);
   }
@@ -110,7 +94,7 @@ final class LocalCopy implements StoreDriver.Listener {
     IndexState index = state.getIndex(shardId.index());
     applyRouting(index == null ? ShardRouting.UNASSIGNED : index.shards().get(shardId.number()));
     ShardCopy copy = assignment;
-    if (busy || context.scheduler.getNanos() < retryNanos) {
+    if (busy || failures.isRetryDelayed(context.scheduler.getNanos())) {
       waiters.completeSatisfied();
       return;
     }
@@ -124,11 +108,10 @@ final class LocalCopy implements StoreDriver.Listener {
     } else if (store != null) {
       store.setIndex(index.metadata());
       assumeRole(state, copy, store);
-    } else if (isReplaceable(state, copy)) {
-      failedAllocationId = 0;
-      corrupt = false;
+    } else if (failures.isReplaceable(state, routing, copy)) {
+      failures.recordReplacement();
       deleteStore(this::reconcileState);
-    } else if (!awaitsDiskCheck(state, copy)) {
+    } else if (!failures.mustStayClosed(state, routing, copy)) {
       openStore(index.metadata());
     }
     waiters.completeSatisfied();
@@ -136,8 +119,7 @@ final class LocalCopy implements StoreDriver.Listener {
 
   void handleTick() {
     long nowNanos = context.scheduler.getNanos();
-    if (retryNanos != 0 && nowNanos >= retryNanos) {
-      retryNanos = 0;
+    if (failures.pollDueRetry(nowNanos)) {
       reconcileState();
     }
     if (primary != null) {
@@ -260,7 +242,7 @@ final class LocalCopy implements StoreDriver.Listener {
     }
     boolean unverified = copy.isInSync() && !isVerified(copy);
     Status status;
-    if (failing && failedAllocationId == copy.allocationId()) {
+    if (failures.isFailingAs(copy)) {
       status = Status.FAILED;
     } else if (unverified && store != null && log.isDamaged()) {
       status = Status.DAMAGED;
@@ -318,7 +300,7 @@ final class LocalCopy implements StoreDriver.Listener {
   private CopyStats.Phase getPhase() {
     if (fileCopy != null) {
       return CopyStats.Phase.COPYING_FILES;
-    } else if (failing
+    } else if (failures.isFailing()
         || (store != null && log.isDamaged())
         || (replica != null && replica.isDiverged())) {
       return CopyStats.Phase.FAILED;
@@ -364,7 +346,7 @@ final class LocalCopy implements StoreDriver.Listener {
       log.repairLog();
     }
     if (primary == null && isAssignedPrimary()) {
-      servedAllocationId = copy.allocationId();
+      failures.recordPrimaryRole(copy);
       primary =
           new Primary(
               context,
@@ -419,35 +401,6 @@ final class LocalCopy implements StoreDriver.Listener {
         && isVerified(assignment);
   }
 
-  /**
-   * A failed store can reopen with less than it acknowledged, and a primary cannot resume its term.
-   * So it stays closed until the master has dropped the copy or made it inactive.
-   */
-  private boolean awaitsDiskCheck(ClusterState state, ShardCopy copy) {
-    return failing
-        && failedAllocationId == copy.allocationId()
-        && (isVerified(copy) || !copy.isInSync() || routing.findActivePrimary(state) != null);
-  }
-
-  /**
-   * A failed store is discarded once the master has dropped its copy and another primary serves, or
-   * if it is corrupt and an operator has accepted the loss.
-   */
-  private boolean isReplaceable(ClusterState state, ShardCopy copy) {
-    if (copy.isInSync()) {
-      // The new history is empty until this process, which the operator chose, has been its
-      // primary.
-      return corrupt
-          && routing.historyId() == routing.primaryTerm()
-          && servedAllocationId != copy.allocationId()
-          && copy.allocationId() == routing.primaryAllocationId()
-          && copy.isInSyncSince(context.identity.bootId());
-    }
-    return failedAllocationId != 0
-        && failedAllocationId != copy.allocationId()
-        && routing.findActivePrimary(state) != null;
-  }
-
   private void openStore(IndexMetadata index) {
     busy = true;
     // No request waits for a copy that is still recovering.
@@ -464,8 +417,8 @@ final class LocalCopy implements StoreDriver.Listener {
         Callback.createCallback(
             opened -> {
               busy = false;
-              failing = false;
-              corrupt = false;
+              failures.recordSuccess();
+              failures.setCorrupt(false);
               if (logCorrupt) {
                 logCorrupt = false;
                 log.markDamaged();
@@ -477,7 +430,7 @@ final class LocalCopy implements StoreDriver.Listener {
             },
             failure -> {
               busy = false;
-              corrupt = failure.hasType(StoreDriver.CORRUPT_STORE);
+              failures.setCorrupt(failure.hasType(StoreDriver.CORRUPT_STORE));
               recordFailure(failure);
             }));
   }
@@ -518,7 +471,7 @@ final class LocalCopy implements StoreDriver.Listener {
                 Callback.createCallback(
                     _ -> {
                       busy = false;
-                      failing = false;
+                      failures.recordSuccess();
                       onDeleted.run();
                     },
                     failure -> {
@@ -550,7 +503,7 @@ final class LocalCopy implements StoreDriver.Listener {
                       shardId,
                       source.id(),
                       failure.getMessage());
-                  delayRetry();
+                  failures.delayRetry(context.scheduler.getNanos());
                   finishFileCopy();
                 }));
     closeStore(
@@ -576,14 +529,8 @@ final class LocalCopy implements StoreDriver.Listener {
 
   private void recordFailure(WulanException failure) {
     LOG.error("shard {}: the store failed: {}", shardId, failure.getMessage());
-    failing = true;
-    failedAllocationId = assignment == null ? 0 : assignment.allocationId();
-    delayRetry();
+    failures.recordFailure(
+        assignment == null ? 0 : assignment.allocationId(), context.scheduler.getNanos());
     owner.scheduleReports();
-  }
-
-  private void delayRetry() {
-    retryNanos = context.scheduler.getNanos() + retryDelayNanos;
-    retryDelayNanos = Math.min(MAX_RETRY_NANOS, retryDelayNanos * 2);
   }
 }
