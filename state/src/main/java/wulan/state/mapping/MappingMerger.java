@@ -60,7 +60,9 @@ final class MappingMerger {
     }
     for (Map.Entry<String, JsonNode> child : children.properties()) {
       if (child.getKey().isEmpty()) {
-        throw createParsingError("Failed to parse mapping: name cannot be empty string");
+        String problem = "name cannot be empty string";
+        throw createParsingError(
+            "Failed to parse mapping: " + problem, WulanException.createIllegalArgument(problem));
       }
       List<String> segments = FieldNames.splitName(child.getKey());
       if (multiFields && segments.size() > 1) {
