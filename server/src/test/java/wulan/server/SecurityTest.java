@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +28,7 @@ import wulan.server.launcher.Manifest;
 import wulan.server.launcher.NodeClient;
 import wulan.server.launcher.NodeProcess;
 import wulan.server.security.CertificateAuthority;
+import wulan.server.security.SecurityDirectory;
 
 class SecurityTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -145,6 +150,45 @@ class SecurityTest {
             .as("%s holds the secret", file)
             .isFalse();
       }
+    }
+  }
+
+  @Test
+  void limitsAdminApiKeyToItsPattern() throws Exception {
+    startCluster(1);
+    String apiKey =
+        sendRequest(
+                adminCredential,
+                "PUT",
+                "/_security/credentials/team",
+                "{\"read\":[\"*\"],\"admin\":[\"cars-*\"]}")
+            .body()
+            .path("api_key")
+            .asText();
+    assertThat(sendWithApiKey(apiKey, "PUT", "/cars-1").statusCode()).isEqualTo(200);
+    assertThat(sendWithApiKey(apiKey, "PUT", "/payments").statusCode()).isEqualTo(403);
+    assertThat(sendWithApiKey(apiKey, "DELETE", "/*").statusCode()).isEqualTo(403);
+    assertThat(sendWithApiKey(apiKey, "DELETE", "/_security/credentials/team").statusCode())
+        .isEqualTo(403);
+    assertThat(sendWithApiKey(apiKey, "GET", "/_metrics").body())
+        .contains("wulan_certificate_expiry_timestamp_seconds");
+    assertThat(sendWithApiKey(apiKey.substring(4), "GET", "/").statusCode()).isEqualTo(401);
+  }
+
+  private HttpResponse<String> sendWithApiKey(String apiKey, String method, String path)
+      throws Exception {
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(
+                SecurityDirectory.createClientContext(
+                    authority.getNodeDirectory().getCaCertificate()))
+            .build()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create(manifest.nodes().getLast().http() + path))
+              .header("Authorization", "ApiKey " + apiKey)
+              .method(method, HttpRequest.BodyPublishers.noBody())
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
     }
   }
 
