@@ -1,17 +1,18 @@
-# Code review against Lucene, Netty and the JDK
+# Code reviews against Lucene, Netty and the JDK
 
-A model that wrote none of the code read it for reference counts, publication between threads,
-interrupts, fsync, buffer ownership, unbounded memory, exceptions on event loops, and authorization.
-Netty's HTTP codec was checked against its 4.2.21 sources. Lucene's 10.6.0 source jar was not
-available, so `IOUtils.fsync` was checked against its bytecode, and other Lucene behavior was not
-checked against a source.
+Two models that wrote none of the code read it for wrong results, lost data, reference counts, publication
+between threads, interrupts, iterator contracts, fsync, buffer ownership, unbounded memory and authorization.
 
-Read: `transport`, `wal`, `rest.http`, `rest.security`, the route tables, the node runtime in `server`,
-most of `engine.store`, the writers of the tail segment, the segment caches, the request paths of
-`coordinator`, and the write path of `replication`. Not read: `consensus`, the allocator, replication
-streams and recovery, the readers of the tail segment, query compilation and most aggregations.
+| review | read | checked against |
+|---|---|---|
+| first | `transport`, `wal`, `rest.http`, `rest.security`, the route tables, the node runtime, most of `engine.store`, the segment caches, the request paths of `coordinator`, the write path of `replication` | Netty's 4.2.21 sources; the bytecode of Lucene's `IOUtils.fsync` |
+| second | `consensus`, `replication`, most of `master` and `coordinator.cluster`, the tail segment, query compilation, aggregations, the array search, sorting and fetching | 49 searches, chosen from suspicions, sent to OpenSearch 3.5 too |
 
-## Fixed
+Neither read the highlighters (except `fvh`), document parsing, mappings, most REST parsers, `bench` or `fault-tests`.
+Lucene's iterator contracts were not compared with its sources. The evidence for them is in tests: `CheckIndex`, and
+the comparison with an index that `IndexWriter` built (`ReferenceIndex`).
+
+## Fixed by the first review
 
 Each test failed before its fix, except the one for the connection limit, which was not run before.
 
@@ -29,6 +30,22 @@ Each test failed before its fix, except the one for the connection limit, which 
 | HTTP connections were unbounded | Clients could take the file descriptors of the WAL and the stores | `LimitsTest.closesConnectionsOverLimit` |
 | A failed start kept the directory lock and the loops | Affects nodes inside a JVM that continues, as in tests | `DataDirectoryTest.releasesDirectoryAfterFailedStart` |
 
+## Fixed by the second review
+
+Each test failed before its fix.
+
+| defect | effect | test |
+|---|---|---|
+| `lenient` caught the exceptions of pattern and fuzzy limits | A `query_string` over all fields, which is lenient by default, returned 0 hits and no failure for `/[a-z]{1,3000}/`; OpenSearch matches it. It is now a 400 | `ExactTermsAndLimitsTest.lenientQueryReportsAnExceededPatternLimit` |
+| A number in `date_range` or `missing` was always read as milliseconds | Wrong counts on a field with `epoch_second` or `yyyyMMdd` | `ExactTermsAndLimitsTest.numericDatesOfAnAggregationUseTheFormatOfTheField` |
+| A fraction was detected in the text of a double, which can have an exponent | `missing` values of 0.0001 and 12345678.5 were truncated on an integer field | `ExactTermsAndLimitsTest.fractionalMissingValueOfAnIntegerFieldIsNotTruncated` |
+| A log that pinned the WAL was rewritten whole, even if it only awaited a flush | During a force merge, all of a shard's unflushed writes were read into the heap and written as one record, repeatedly | `WalRetentionTest.largeLogThatAwaitsAFlushIsNotRewritten` |
+| A connection to a restarted node counted as proof that its earlier process lives (found by the fault check on real machines) | The dead process stayed online for up to 1.5 s, and received the only copy of a new shard | `FailureDetectionTest.restartedNodeIsMarkedOfflineBeforeItsNextProcessJoins` |
+
+Two fixes have no test of their own. An invalid decimal `format` in `docvalue_fields` threw the exception after which a
+searcher verifies all checksums. And the simulated runtime kept stopped processes; see
+[the simulated scale](simulated-scale.md).
+
 ## Suspected, and no defect found
 
 - Authorization: each route without an `Access` checks every index that it touches, or touches none. A
@@ -37,24 +54,40 @@ Each test failed before its fix, except the one for the connection limit, which 
 - A routing value of 3 MB, far over Lucene's term limit, is written, flushed and counted.
 - An expired tombstone cannot expose an older write: a merge keeps it while an older segment has the ID.
 - Reference counts of segments, snapshots and files, and publication in the tail's writers (by reading).
+- Raft's votes, snapshots, voter changes and log file; the tail's readers; the array search (all by reading).
+- A pending move to a node that is forgotten in the same batch: the supervisor drops that copy before the commit.
+- Date histograms at a midnight change of offset, `top_hits` on a sorted index, and `global` without matches equal
+  OpenSearch's.
 
 ## Left
 
-- `wulan.response.max_bytes` is for one request. Many concurrent large responses can exhaust the heap,
-  and highlights, stored fields and `_explanation` are not counted. The bound on rewritten bytes is for
-  one shard, so a bulk over many shards of one node multiplies it.
-- `pretty` and `filter_path` build a tree of the whole response, on an event loop unless the request
-  body was large.
+- A new shard whose only copy is assigned to a dead process, and whose node then returns with an old disk, needs
+  `accept_data_loss` although it was never written. Starting it again if its creation is unacknowledged is not safe:
+  a new master's acknowledged version can be lower than the true one.
+- The rewrite of a log whose store is closed or failed is not bounded in size. Without it, that log would pin the WAL.
+- A force merge delays its shard's flush, so a file copy from that primary starts only after the merge.
+- A diverged copy counts as a running recovery until an operator acts, and so takes a recovery slot on two nodes.
+- A retry of a mapping update has no request ID. After an election it can repeat over a concurrent change of the same
+  parameter.
 - The parsed size of a body of at most 64 KiB is not reserved.
-- An idle connection, or one with incomplete headers, has no timeout; only the count is bounded.
-- A request continues after its client disconnects, so a health wait with `timeout=-1` can poll forever.
-- A refused gzip body is inflated on the event loop, up to 256 MB and the rest of that read.
+- Differences from OpenSearch: `ids` inside `nested` matches nothing. `terms` on more than 1,024 IP addresses, and
+  `_id` among the `fields` of `multi_match` or `query_string`, are a 400. A `missing` value is rounded to a `float` or
+  `half_float` field's precision. A fractional number in a date range is truncated, where OpenSearch refuses it.
+  `hard_bounds` applies to keys that include the `offset`.
+
+The second to sixth items come from reading, and were not reproduced.
 
 ## Style
 
-Three unused methods were deleted and two were renamed. Of the 40 largest duplicate pairs, 32 match
-only by shape (option declarations and constructors). No pair was merged, and no file was split, for
-lack of time. The candidates: the task wrapper in `BatchingExecutor` and `ProcessRuntime`, the
-iterators in `TailDocValues`, the in-memory stores of the replication tests and the simulator, and
-`LocalCopy` (574 lines). `ShardSnapshot.createIdsQuery` and the two tail memory getters of
-`LuceneStoreProvider` are called only by tests. Many methods still have one-word names.
+- About 400 methods with one-word, non-verb or metaphorical names were renamed with a tool on javac's symbol table. The
+  call count of every method was equal before and after, so no call moved to another overload. `close` and `main` keep
+  the JDK's names.
+- Split: `ShardSupervisor` (`RoutingRequests`, `ShardDescriptions`) and `TokenFilters` (`Stemmers`, `SynonymRules`).
+  `LocalCopy`, the longest file at about 600 lines, was not: its store life cycle and roles share most fields.
+- Now written once: the conversion of a blocking task's exceptions, the decoding of geo points (five places), the
+  galloping search over postings, and decimal patterns (four places).
+- Not merged: the iterators of `TailDocValues`, which extend different Lucene classes; the scan loops of the geo filters,
+  which would need a virtual call for each document; and the in-memory stores of the replication tests and the
+  simulator, which would need a module of their own. Other repeated runs are signatures and option declarations.
+- Unused members were deleted. Six getters remain that only tests and the simulator call, because they show
+  memory accounting, the use of the array search, and durable positions.
