@@ -4,6 +4,7 @@ import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationResult.Stats;
 import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueSource;
+import wulan.engine.column.EncodedPoints;
 
 /** Computes {@code geo_bounds} and {@code geo_centroid}. */
 final class GeoStatsCollector extends MetricCollector<GeoStatsCollector.Coordinates> {
@@ -24,8 +25,8 @@ final class GeoStatsCollector extends MetricCollector<GeoStatsCollector.Coordina
 
   @Override
   void addValue(Coordinates state, long point) {
-    double longitude = GeoValues.decodeLongitude(point);
-    state.latitudes = state.latitudes.addValue(GeoValues.decodeLatitude(point));
+    double longitude = EncodedPoints.decodeLongitude(point);
+    state.latitudes = state.latitudes.addValue(EncodedPoints.decodeLatitude(point));
     if (longitude < 0) {
       state.westLongitudes = state.westLongitudes.addValue(longitude);
     } else {

@@ -24,6 +24,7 @@ import wulan.api.aggregation.GeoFunction;
 import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueFormat.Kind;
 import wulan.api.aggregation.ValueSource;
+import wulan.engine.column.EncodedPoints;
 import wulan.engine.column.NumericColumn;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
@@ -136,7 +137,7 @@ final class ValueReader {
             ? 0
             : readsPoints
                 ? convertNumber(
-                    GeoValues.encodePoint(
+                    EncodedPoints.encodePoint(
                         GeoPoint.parsePoint(TextNode.valueOf(missing.toString()))))
                 : parseValue(missing);
   }

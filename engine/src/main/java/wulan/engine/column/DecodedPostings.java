@@ -10,6 +10,7 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.tail.SortedDocs;
 
 /**
  * Postings of a sealed segment, decoded once. A frequent term is a bit set with the rank of each
@@ -164,7 +165,7 @@ final class DecodedPostings extends TermPostings {
     }
     int index = 0;
     for (int i = 0; i < count; i++) {
-      index = findIndex(positions, index, docFreq, 1, docs[i]);
+      index = SortedDocs.findIndex(positions, index, docFreq, 1, docs[i]);
       scores[i] =
           index < docFreq && positions[index] == docs[i]
               ? statistics.computeScore(weight, impacts[index])

@@ -1,7 +1,5 @@
 package wulan.engine.column;
 
-import org.apache.lucene.geo.GeoEncodingUtils;
-
 /**
  * Bounds on the haversine of the distance from one origin, without trigonometry. The haversine is
  * {@code sin²(a) + cos(lat1) cos(lat2) sin²(b)} for the half differences {@code a} and {@code b}.
@@ -9,7 +7,7 @@ import org.apache.lucene.geo.GeoEncodingUtils;
  * for nearby points they are within a percent of each other.
  */
 public final class DistanceBounds {
-  private static final double EARTH_RADIUS_METERS = 6_371_008.7714;
+  public static final double EARTH_RADIUS_METERS = 6_371_008.7714;
   private static final double HALF_RADIANS_PER_LATITUDE_UNIT = Math.PI / 0x1p33;
   private static final double HALF_RADIANS_PER_LONGITUDE_UNIT = Math.PI / 0x1p32;
 
@@ -36,14 +34,6 @@ public final class DistanceBounds {
   /** Returns a haversine below which Lucene finds every point within {@code meters}. */
   public static double computeInnerLimit(double meters) {
     return computeHaversine(meters) * (1 - RELATIVE_MARGIN) - ABSOLUTE_MARGIN;
-  }
-
-  public static double decodeLatitude(long point) {
-    return GeoEncodingUtils.decodeLatitude((int) (point >> 32));
-  }
-
-  public static double decodeLongitude(long point) {
-    return GeoEncodingUtils.decodeLongitude((int) point);
   }
 
   /** Returns a value that no encoded point within {@code meters} is below. */

@@ -3,6 +3,7 @@ package wulan.engine.column;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.tail.ArrayLeaf;
+import wulan.engine.store.tail.SortedDocs;
 
 /** Postings of the mutable tail segment, read in place: they change too often to be cached. */
 final class SharedPostings extends TermPostings {
@@ -61,7 +62,7 @@ final class SharedPostings extends TermPostings {
     int[] entries = postings.entries();
     int index = postings.start();
     for (int i = 0; i < count; i++) {
-      index = findIndex(entries, index, postings.end(), postings.stride(), docs[i]);
+      index = SortedDocs.findIndex(entries, index, postings.end(), postings.stride(), docs[i]);
       scores[i] =
           index < postings.end() && entries[index] == docs[i]
               ? statistics.computeScore(

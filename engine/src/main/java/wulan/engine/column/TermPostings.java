@@ -43,26 +43,6 @@ public abstract sealed class TermPostings permits DecodedPostings, SharedPosting
     }
   }
 
-  /**
-   * Returns the index of the first of the ascending {@code docs[start]}, {@code docs[start +
-   * stride]} and so on that is at least {@code doc}, or {@code end}. The cost is logarithmic in the
-   * distance.
-   */
-  public static int findIndex(int[] docs, int start, int end, int stride, int doc) {
-    int step = stride;
-    int low = start;
-    while (low + step <= end && docs[low + step - stride] < doc) {
-      low += step;
-      step *= 2;
-    }
-    for (step /= 2; step >= stride; step /= 2) {
-      if (low + step <= end && docs[low + step - stride] < doc) {
-        low += step;
-      }
-    }
-    return low;
-  }
-
   public abstract int getDocFreq();
 
   /** Returns at least the highest score of a posting. There is at least one. */

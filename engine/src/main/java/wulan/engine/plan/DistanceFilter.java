@@ -7,6 +7,7 @@ import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.DistanceBounds;
 import wulan.engine.column.DocBits;
 import wulan.engine.column.DocCursor;
+import wulan.engine.column.EncodedPoints;
 import wulan.engine.column.SortedColumn;
 
 /** Matches the points in a circle. Only those near its edge need Lucene's exact test. */
@@ -58,8 +59,8 @@ final class DistanceFilter extends ColumnFilter {
   private boolean isWithinCircle(long point) {
     double sortKey =
         SloppyMath.haversinSortKey(
-            DistanceBounds.decodeLatitude(point),
-            DistanceBounds.decodeLongitude(point),
+            EncodedPoints.decodeLatitude(point),
+            EncodedPoints.decodeLongitude(point),
             circle.latitude(),
             circle.longitude());
     // The sort key is twice the haversine.

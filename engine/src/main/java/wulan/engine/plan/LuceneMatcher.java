@@ -12,7 +12,7 @@ import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.DocBits;
-import wulan.engine.column.TermPostings;
+import wulan.engine.store.tail.SortedDocs;
 import wulan.runtime.WulanException;
 
 /** Any other clause: Lucene evaluates it, on the candidates only. */
@@ -113,7 +113,7 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
   void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
     int index = 0;
     for (int i = 0; i < count; i++) {
-      index = TermPostings.findIndex(matchedDocs, index, matchCount, 1, docs[i]);
+      index = SortedDocs.findIndex(matchedDocs, index, matchCount, 1, docs[i]);
       scores[i] =
           index < matchCount && matchedDocs[index] == docs[i] ? matchedScores[index] : NO_MATCH;
     }

@@ -12,7 +12,6 @@ import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongToDoubleFunction;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.document.LongField;
-import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
@@ -29,6 +28,7 @@ import wulan.api.query.ScoreFunction.Decay;
 import wulan.api.query.ScoreFunction.FieldValueFactor;
 import wulan.api.query.ScoreFunction.MultiValueMode;
 import wulan.api.query.ScoreFunction.RandomScore;
+import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
 import wulan.engine.query.CombinedScoreQuery.DocumentFunction;
 import wulan.engine.query.CombinedScoreQuery.SegmentFunction;
@@ -198,8 +198,8 @@ final class ScoreFunctions {
           SloppyMath.haversinMeters(
               origin.lat(),
               origin.lon(),
-              GeoEncodingUtils.decodeLatitude((int) (value >> 32)),
-              GeoEncodingUtils.decodeLongitude((int) value));
+              EncodedPoints.decodeLatitude(value),
+              EncodedPoints.decodeLongitude(value));
     }
     double origin = Double.parseDouble(json.asText());
     return value -> Math.abs(field.toDouble(value) - origin);

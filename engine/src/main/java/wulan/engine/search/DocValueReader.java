@@ -5,13 +5,13 @@ import java.text.DecimalFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
-import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DecimalFormats;
+import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
@@ -65,8 +65,6 @@ final class DocValueReader {
   }
 
   private static String formatPoint(long encoded) {
-    return GeoEncodingUtils.decodeLatitude((int) (encoded >> 32))
-        + ", "
-        + GeoEncodingUtils.decodeLongitude((int) encoded);
+    return EncodedPoints.decodeLatitude(encoded) + ", " + EncodedPoints.decodeLongitude(encoded);
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
-import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterNumericDocValues;
 import org.apache.lucene.index.LeafReader;
@@ -24,6 +23,8 @@ import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.SloppyMath;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
+import wulan.engine.column.DistanceBounds;
+import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
@@ -116,13 +117,12 @@ record NumericSortColumn(
 
   /** Reads encoded points; each origin is one variant. */
   record DistanceReducer(SortKey.GeoDistance key) implements Reducer {
-    private static final double EARTH_RADIUS_METERS = 6_371_008.7714;
 
     @Override
     public double toNumber(long docValue, int variant) {
       SortKey.Point origin = key.origins().get(variant);
-      double latitude = GeoEncodingUtils.decodeLatitude((int) (docValue >> 32));
-      double longitude = GeoEncodingUtils.decodeLongitude((int) docValue);
+      double latitude = EncodedPoints.decodeLatitude(docValue);
+      double longitude = EncodedPoints.decodeLongitude(docValue);
       if (!key.planar()) {
         return SloppyMath.haversinMeters(origin.latitude(), origin.longitude(), latitude, longitude)
             / key.metersPerUnit();
@@ -131,7 +131,7 @@ record NumericSortColumn(
           Math.toRadians(longitude - origin.longitude())
               * Math.cos(Math.toRadians((latitude + origin.latitude()) / 2));
       double y = Math.toRadians(latitude - origin.latitude());
-      return Math.sqrt(x * x + y * y) * EARTH_RADIUS_METERS / key.metersPerUnit();
+      return Math.sqrt(x * x + y * y) * DistanceBounds.EARTH_RADIUS_METERS / key.metersPerUnit();
     }
 
     @Override

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyIo {
 
-  static final CopyIo DEFAULT = new CopyIo(new MemoryGauge()::isMemoryScarce);
+  static final CopyIo DEFAULT = new CopyIo(new MemoryGauge()::isMemoryLow);
 
   private static final int BLOCK_BYTES = 4096;
   private static final @Nullable OpenOption DIRECT = findDirectOption();

@@ -12,17 +12,17 @@ final class MemoryGauge {
   private static final long SAMPLE_INTERVAL_NANOS = Nanos.ofSeconds(1);
 
   private long nextSampleNanos = System.nanoTime();
-  private boolean scarce;
+  private boolean low;
 
   /** Returns whether less than a tenth of the machine's or container's memory is free. */
-  synchronized boolean isMemoryScarce() {
+  synchronized boolean isMemoryLow() {
     long nowNanos = System.nanoTime();
     if (nowNanos - nextSampleNanos >= 0) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
-      scarce =
+      low =
           !(ManagementFactory.getOperatingSystemMXBean() instanceof OperatingSystemMXBean system)
               || system.getFreeMemorySize() < system.getTotalMemorySize() / 10;
     }
-    return scarce;
+    return low;
   }
 }

@@ -30,8 +30,8 @@ class DistanceBoundsTest {
           SloppyMath.haversinMeters(
               latitude,
               longitude,
-              DistanceBounds.decodeLatitude(point),
-              DistanceBounds.decodeLongitude(point));
+              EncodedPoints.decodeLatitude(point),
+              EncodedPoints.decodeLongitude(point));
       assertThat(bounds.computeLowerBound(point))
           .isLessThanOrEqualTo(DistanceBounds.computeOuterLimit(meters));
       assertThat(bounds.computeUpperBound(point))

@@ -25,28 +25,6 @@ final class TailPostings extends PostingsEnum {
     address = start - entryLength;
   }
 
-  /**
-   * Returns the address of the first entry in {@code [from, end)} at or past {@code doc}, or end.
-   */
-  static int findEntry(int[] pool, int from, int end, int entryLength, int doc) {
-    int low = from;
-    int step = entryLength;
-    while (low + step < end && pool[low + step - entryLength] < doc) {
-      low += step;
-      step *= 2;
-    }
-    int high = Math.min(low + step, end);
-    while (low < high) {
-      int middle = low + (((high - low) >>> 1) & -entryLength);
-      if (pool[middle] < doc) {
-        low = middle + entryLength;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
   @Override
   public int docID() {
     return doc;
@@ -59,7 +37,7 @@ final class TailPostings extends PostingsEnum {
 
   @Override
   public int advance(int target) {
-    return moveTo(findEntry(pool, address + entryLength, end, entryLength, target));
+    return moveTo(SortedDocs.findIndex(pool, address + entryLength, end, entryLength, target));
   }
 
   @Override

@@ -52,7 +52,7 @@ final class TailTerms extends Terms {
     int start = PostingLists.getAddress(list);
     int end = start + PostingLists.getEntryCount(list) * entryLength;
     if (pool[end - entryLength] >= docLimit) {
-      end = TailPostings.findEntry(pool, start, end, entryLength, docLimit);
+      end = SortedDocs.findIndex(pool, start, end, entryLength, docLimit);
     }
     return new ArrayLeaf.Postings(
         pool, start, end, entryLength, entryLength == 1 ? lists.findDocSet(termId) : null);

@@ -1,0 +1,26 @@
+package wulan.engine.store.tail;
+
+/** Searches arrays of ascending doc IDs. */
+public final class SortedDocs {
+  private SortedDocs() {}
+
+  /**
+   * Returns the index of the first of the ascending {@code docs[start]}, {@code docs[start +
+   * stride]} and so on that is at least {@code doc}, or {@code end}. The cost is logarithmic in the
+   * distance.
+   */
+  public static int findIndex(int[] docs, int start, int end, int stride, int doc) {
+    int step = stride;
+    int low = start;
+    while (low + step <= end && docs[low + step - stride] < doc) {
+      low += step;
+      step *= 2;
+    }
+    for (step /= 2; step >= stride; step /= 2) {
+      if (low + step <= end && docs[low + step - stride] < doc) {
+        low += step;
+      }
+    }
+    return low;
+  }
+}
