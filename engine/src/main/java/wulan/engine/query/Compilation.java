@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.apache.lucene.queries.function.FunctionScoreQuery;
+import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -88,7 +89,7 @@ final class Compilation {
   static Query fixPureNegative(Query query) {
     if (!(query instanceof BooleanQuery bool)
         || bool.clauses().isEmpty()
-        || bool.getClauses(Occur.MUST_NOT).size() < bool.clauses().size()) {
+        || !bool.clauses().stream().allMatch(BooleanClause::isProhibited)) {
       return query;
     }
     return new BooleanQuery.Builder().add(bool.clauses()).add(MATCH_ALL, Occur.FILTER).build();

@@ -108,7 +108,13 @@ final class BulkParser {
         lineEnd--;
       }
       if (lineStart < lineEnd) {
-
+        if (nextOffset > body.length) {
+          // As in OpenSearch, so that a truncated upload writes nothing.
+          throw WulanException.createIllegalArgument(
+              "The bulk request must be terminated by a newline [\\n], but line ["
+                  + lineNumber
+                  + "] has none");
+        }
         return true;
       }
     }
@@ -197,7 +203,11 @@ final class BulkParser {
 
   private WulanException createMalformedLine(String problem) {
     return WulanException.createIllegalArgument(
-        "Malformed action/metadata line [" + lineNumber + "], " + problem);
+        "Malformed action/metadata line ["
+            + lineNumber
+            + "], "
+            + problem
+            + "; each action and document must be one JSON object on a line that ends with [\\n]");
   }
 
   private static boolean hasByteOrderMark(byte[] bytes, int offset) {

@@ -89,6 +89,10 @@ final class MultiSearchHandler implements RestHandler {
   /** Parses each line; a blank line is an empty object, except at the start and the end. */
   private static List<JsonNode> parseLines(byte[] body) {
 
+    if (body.length > 0 && body[body.length - 1] != '\n') {
+      throw WulanException.createIllegalArgument(
+          "The msearch request must be terminated by a newline [\\n]");
+    }
     int length = body.length;
     while (length > 0 && Character.isWhitespace(body[length - 1])) {
       length--;
@@ -96,7 +100,7 @@ final class MultiSearchHandler implements RestHandler {
     List<JsonNode> lines = new ArrayList<>();
     for (int start = 0; start < length; ) {
       int end = start;
-      while (end < length && body[end] != '\n') {
+      while (body[end] != '\n') {
         end++;
       }
       JsonNode line = Json.parseRequest(body, start, end - start);
