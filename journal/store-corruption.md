@@ -23,3 +23,6 @@ telling replication, and Lucene's files were not verified when a store opened.
   search now verifies first.
 - Verifying all segments before rewriting a corrupt commit file. With both corrupt, the store closed
   while the only intact manifest was on its heap, and the shard stayed red.
+- Trusting the ID table between verifications. A model that checked the guarantees zeroed one 4 KiB
+  block of an open segment, and 344 of 20,000 gets answered "not found". Each table read now verifies its
+  128-byte block against a checksum on the heap (about 1 byte a document).

@@ -35,6 +35,7 @@ final class DiskSegment extends Segment {
   private final IndexInput input;
 
   private final SegmentLayout layout;
+  private final CheckedTables tables;
   private final long slotsOffset;
   private final long recordOffsetsOffset;
   private final long seqNosByDocOffset;
@@ -69,6 +70,9 @@ final class DiskSegment extends Segment {
       seqNosByDocOffset = recordOffsetsOffset + (long) Long.BYTES * layout.recordCount();
       docsByRecordOffset = seqNosByDocOffset + (long) Long.BYTES * layout.docCount();
       recordsByDocOffset = docsByRecordOffset + (long) Integer.BYTES * layout.recordCount();
+      tables =
+          new CheckedTables(
+              input, slotsOffset, recordsByDocOffset + (long) Integer.BYTES * layout.docCount());
       rootDocs = hasNestedDocs() ? readRootDocs() : null;
       reader =
           layout.docCount() == 0 || !(isNew || areLuceneFilesIntact())
@@ -170,10 +174,9 @@ final class DiskSegment extends Segment {
   @Override
   int findRecord(String id) throws IOException {
     int hash = layout.computeHash(id);
-    IndexInput slots = input.clone();
+
     for (int slot = layout.getFirstSlot(hash); ; slot = layout.getNextSlot(slot)) {
-      slots.seek(slotsOffset + (long) Long.BYTES * slot);
-      long entry = slots.readLong();
+      long entry = tables.readLong(slotsOffset + (long) Long.BYTES * slot);
       int record = (int) entry - 1;
       if (record == NONE
           || ((int) (entry >>> Integer.SIZE) == hash
@@ -190,8 +193,7 @@ final class DiskSegment extends Segment {
 
   private Operation readRecord(IndexInput cursor, int record, boolean includeSource)
       throws IOException {
-    cursor.seek(recordOffsetsOffset + (long) Long.BYTES * record);
-    cursor.seek(cursor.readLong());
+    cursor.seek(tables.readLong(recordOffsetsOffset + (long) Long.BYTES * record));
     try {
       return RecordFormat.readRecord(cursor, includeSource);
     } catch (CorruptRecordException | EOFException exception) {
@@ -204,17 +206,17 @@ final class DiskSegment extends Segment {
 
   @Override
   int getDoc(int record) throws IOException {
-    return seekTo(docsByRecordOffset + (long) Integer.BYTES * record).readInt();
+    return tables.readInt(docsByRecordOffset + (long) Integer.BYTES * record);
   }
 
   @Override
   int getRecord(int doc) throws IOException {
-    return seekTo(recordsByDocOffset + (long) Integer.BYTES * doc).readInt();
+    return tables.readInt(recordsByDocOffset + (long) Integer.BYTES * doc);
   }
 
   @Override
   long getSeqNo(int doc) throws IOException {
-    return seekTo(seqNosByDocOffset + (long) Long.BYTES * doc).readLong();
+    return tables.readLong(seqNosByDocOffset + (long) Long.BYTES * doc);
   }
 
   private IndexInput seekTo(long offset) throws IOException {

@@ -35,6 +35,7 @@ import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.PinnedCommit;
 import wulan.replication.ShardStore.StoreFile;
+import wulan.replication.StoredDocument;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;
@@ -188,6 +189,32 @@ class StoreFaultTest {
               mapping ->
                   mapping.contains(directory.getFileName().toString()) && mapping.contains(" rr "));
     }
+  }
+
+  @Test
+  void neverAnswersALookupFromACorruptTable() throws IOException {
+    Path root = createStore("tables", ID_COUNT);
+    Path segment = listFiles(findShard(root).getIndexPath()).getLast();
+    byte[] intact = Files.readAllBytes(segment);
+    int refusedCount = 0;
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      for (int offset = 0; offset + 512 < intact.length; offset += 512) {
+        byte[] content = intact.clone();
+        Arrays.fill(content, offset, offset + 512, (byte) 0);
+        Files.write(segment, content, StandardOpenOption.WRITE);
+        for (Operation operation : listLatestOperations(ID_COUNT - 1)) {
+          try {
+            assertThat(store.getDocument(operation.id(), false))
+                .extracting(StoredDocument::seqNo)
+                .isEqualTo(operation.seqNo());
+          } catch (CorruptDataException | CorruptRecordException _) {
+            refusedCount++;
+          }
+        }
+      }
+    }
+    assertThat(refusedCount).isGreaterThan(ID_COUNT);
   }
 
   @Test
