@@ -6,9 +6,9 @@ between threads, interrupts, iterator contracts, fsync, buffer ownership, unboun
 | review | read | checked against |
 |---|---|---|
 | first | `transport`, `wal`, `rest.http`, `rest.security`, the route tables, the node runtime, most of `engine.store`, the segment caches, the request paths of `coordinator`, the write path of `replication` | Netty's 4.2.21 sources; the bytecode of Lucene's `IOUtils.fsync` |
-| second | `consensus`, `replication`, most of `master` and `coordinator.cluster`, the tail segment, query compilation, aggregations, the array search, sorting and fetching | 49 searches, chosen from suspicions, sent to OpenSearch 3.5 too |
+| second | `consensus`, `replication`, most of `master` and `coordinator.cluster`, the tail segment, document parsing, mappings, query compilation, aggregations, the array search, sorting and fetching | 49 searches, chosen from suspicions, sent to OpenSearch 3.5 too |
 
-Neither read the highlighters (except `fvh`), document parsing, mappings, most REST parsers, `bench` or `fault-tests`.
+Neither read the highlighters (except `fvh`), most analyzers, most REST parsers, `bench` or `fault-tests`.
 Lucene's iterator contracts were not compared with its sources. The evidence for them is in tests: `CheckIndex`, and
 the comparison with an index that `IndexWriter` built (`ReferenceIndex`).
 
@@ -39,7 +39,7 @@ Each test failed before its fix.
 | `lenient` caught the exceptions of pattern and fuzzy limits | A `query_string` over all fields, which is lenient by default, returned 0 hits and no failure for `/[a-z]{1,3000}/`; OpenSearch matches it. It is now a 400 | `ExactTermsAndLimitsTest.lenientQueryReportsAnExceededPatternLimit` |
 | A number in `date_range` or `missing` was always read as milliseconds | Wrong counts on a field with `epoch_second` or `yyyyMMdd` | `ExactTermsAndLimitsTest.numericDatesOfAnAggregationUseTheFormatOfTheField` |
 | A fraction was detected in the text of a double, which can have an exponent | `missing` values of 0.0001 and 12345678.5 were truncated on an integer field | `ExactTermsAndLimitsTest.fractionalMissingValueOfAnIntegerFieldIsNotTruncated` |
-| A log that pinned the WAL was rewritten whole, even if it only awaited a flush | During a force merge, all of a shard's unflushed writes were read into the heap and written as one record, repeatedly | `WalRetentionTest.largeLogThatAwaitsAFlushIsNotRewritten` |
+| A log that pinned the WAL was rewritten whole, even if it only awaited a flush or the opening of its store | During a force merge or a restart, all of a shard's unflushed writes were read into the heap and written as one record, repeatedly | `WalRetentionTest` |
 | A connection to a restarted node counted as proof that its earlier process lives (found by the fault check on real machines) | The dead process stayed online for up to 1.5 s, and received the only copy of a new shard | `FailureDetectionTest.restartedNodeIsMarkedOfflineBeforeItsNextProcessJoins` |
 
 Two fixes have no test of their own. An invalid decimal `format` in `docvalue_fields` threw the exception after which a
@@ -64,7 +64,7 @@ searcher verifies all checksums. And the simulated runtime kept stopped processe
 - A new shard whose only copy is assigned to a dead process, and whose node then returns with an old disk, needs
   `accept_data_loss` although it was never written. Starting it again if its creation is unacknowledged is not safe:
   a new master's acknowledged version can be lower than the true one.
-- The rewrite of a log whose store is closed or failed is not bounded in size. Without it, that log would pin the WAL.
+- The rewrite of a log whose store has failed is not bounded in size. Without it, that log would pin the WAL.
 - A force merge delays its shard's flush, so a file copy from that primary starts only after the merge.
 - A diverged copy counts as a running recovery until an operator acts, and so takes a recovery slot on two nodes.
 - A retry of a mapping update has no request ID. After an election it can repeat over a concurrent change of the same

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
@@ -7,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.log.ShardLog;
+import wulan.replication.protocol.CopyStats;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
@@ -170,10 +173,11 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
       pinned = true;
       StoreDriver store = copy.getStore();
       boolean overdue = wal.getSegmentCount() > 2 * context.options.retainedSegmentCount();
-      if (store != null && log.getCommitPoint() > log.getFlushedSeqNo()) {
-        if (flushQuota-- > 0) {
-          store.requestFlush();
-        }
+      boolean flushable = store != null && log.getCommitPoint() > log.getFlushedSeqNo();
+      if (flushable && flushQuota-- > 0) {
+        requireNonNull(store).requestFlush();
+      }
+      if (flushable || copy.getPhase() == CopyStats.Phase.OPENING) {
         if (overdue) {
           // A rewrite holds the entries in memory and lengthens the WAL, so a large log waits for
           // its flush.

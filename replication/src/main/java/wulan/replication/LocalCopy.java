@@ -297,7 +297,7 @@ final class LocalCopy implements StoreDriver.Listener {
         .anyMatch(copy -> !copy.nodeId().equals(context.identity.id()));
   }
 
-  private CopyStats.Phase getPhase() {
+  CopyStats.Phase getPhase() {
     if (fileCopy != null) {
       return CopyStats.Phase.COPYING_FILES;
     } else if (failures.isFailing()

@@ -11,19 +11,16 @@ import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 
 class WalRetentionTest {
   private final ShardFixture fixture = new ShardFixture(1, 2);
   private final DataNode replica = fixture.nodes.get(1);
 
-  /** The replica lacks a mapping, which delays its flush as a force merge does. */
   @Test
   void largeLogThatAwaitsAFlushIsNotRewritten() throws IOException {
-    replica.link.receivesStates = false;
-    fixture.writeItems(
-        ShardFixture.createItem("a", new WriteItem.Index(ShardFixture.toBytes("{'price':1}"))));
-    fixture.rollOverWal();
+    writeWhileReplicaCannotFlush();
     fixture.runForMillis(5000);
 
     assertThat(measureLargestSegment(replica)).isLessThan(2L * DataNode.OPTIONS.segmentBytes());
@@ -56,6 +53,29 @@ class WalRetentionTest {
       fixture.runForMillis(300);
       assertThat(measureLargestSegment(replica)).isLessThan(2L * DataNode.OPTIONS.segmentBytes());
     }
+  }
+
+  @Test
+  void largeLogIsNotRewrittenWhileItsStoreOpens() throws IOException {
+    writeWhileReplicaCannotFlush();
+    replica.machine.killProcess();
+    replica.machine.setPoolStalled(NodeRuntime.Pool.BACKGROUND, true);
+    replica.startNode();
+    fixture.runForMillis(500);
+    replica.machine.setPoolStalled(NodeRuntime.Pool.BACKGROUND, false);
+
+    for (int i = 0; i < 100; i++) {
+      fixture.runForMillis(5);
+      assertThat(measureLargestSegment(replica)).isLessThan(2L * DataNode.OPTIONS.segmentBytes());
+    }
+  }
+
+  /** The replica lacks a mapping, which delays its flush as a force merge does. */
+  private void writeWhileReplicaCannotFlush() {
+    replica.link.receivesStates = false;
+    fixture.writeItems(
+        ShardFixture.createItem("a", new WriteItem.Index(ShardFixture.toBytes("{'price':1}"))));
+    fixture.rollOverWal();
   }
 
   private static long measureLargestSegment(DataNode node) throws IOException {
