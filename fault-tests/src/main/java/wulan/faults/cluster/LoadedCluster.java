@@ -132,7 +132,7 @@ public final class LoadedCluster implements AutoCloseable {
 
   /** Opens a session whose requests are not part of the history. */
   public HttpSession openSession(NodeProcess node) {
-    return new HttpSession(workload.getRecording(), node.http());
+    return HttpSession.createProbe(workload.getRecording(), node.http());
   }
 
   /** Returns the elected master as the first master knows it. */

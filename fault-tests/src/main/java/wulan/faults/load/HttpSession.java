@@ -36,16 +36,25 @@ public final class HttpSession {
   final Recording recording;
   private final String node;
   private long scheduledMicros;
+  private Semaphore permits;
 
   /** The latency of the first request counts from {@code scheduledMicros}. */
   HttpSession(Recording recording, String node, long scheduledMicros) {
     this.recording = recording;
     this.node = node;
+    this.permits = recording.getPermits(node);
     this.scheduledMicros = scheduledMicros;
   }
 
   public HttpSession(Recording recording, String node) {
     this(recording, node, Long.MAX_VALUE);
+  }
+
+  /** Returns a session for a test's own requests, which are sent even if the load's are stalled. */
+  public static HttpSession createProbe(Recording recording, String node) {
+    HttpSession session = new HttpSession(recording, node);
+    session.permits = new Semaphore(1);
+    return session;
   }
 
   public Response sendGet(String path) {
@@ -57,7 +66,6 @@ public final class HttpSession {
     int status = Call.NOT_SENT;
     String error = "the client's limit of requests in flight is reached";
     JsonNode json = MissingNode.getInstance();
-    Semaphore permits = recording.getPermits(node);
     if (permits.tryAcquire()) {
       // HttpRequest.timeout does not cover the body, during which a node may be paused.
       var future =
