@@ -82,6 +82,13 @@ public final class BenchCommand implements Callable<Integer> {
   int maxStepCount = 12;
 
   @Option(
+      names = "--max-step-factor",
+      paramLabel = "F",
+      description =
+          "The largest ratio of a step's rate to the highest rate that passed. Default: 2.")
+  double maxStepFactor = 2;
+
+  @Option(
       names = "--search-time",
       paramLabel = "TIME",
       converter = DurationConverter.class,
@@ -195,6 +202,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (warmupRate != null && !(findsMax && warmupRate > 0)) {
       throw new IllegalArgumentException(
           "--warmup-rate requires --find-max and must be positive, but was " + warmupRate);
+    }
+    if (!(maxStepFactor >= 1.1 && maxStepFactor <= 10)) {
+      throw new IllegalArgumentException(
+          "--max-step-factor must be from 1.1 to 10, but was " + maxStepFactor);
     }
     if (!(rate > 0) || maxStepCount < 1 || loadConcurrency < 1) {
       throw new IllegalArgumentException(
@@ -323,6 +334,7 @@ public final class BenchCommand implements Callable<Integer> {
     Instant searchStart = Instant.now();
     MaxRateSearch.findMaxRate(
         rate,
+        maxStepFactor,
         () ->
             steps.size() < maxStepCount
                 && (searchTime == null || Instant.now().isBefore(searchStart.plus(searchTime))),

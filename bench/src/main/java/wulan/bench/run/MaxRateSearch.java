@@ -11,7 +11,6 @@ import java.util.function.DoublePredicate;
  * noisy step nor a server that is still compiling its code limits the result.
  */
 public final class MaxRateSearch {
-  private static final double MAX_FACTOR = 2;
   private static final double MIN_FACTOR = 1.05;
 
   private MaxRateSearch() {}
@@ -19,18 +18,23 @@ public final class MaxRateSearch {
   /**
    * Returns the highest rate that passed {@code isWithinBounds}, or 0 if none did. Tests {@code
    * startRate}, and then further rates while {@code hasNextStep} returns true.
+   *
+   * @param maxFactor the upper bound of the factor, which starts at its square root
    */
   public static double findMaxRate(
-      double startRate, BooleanSupplier hasNextStep, DoublePredicate isWithinBounds) {
+      double startRate,
+      double maxFactor,
+      BooleanSupplier hasNextStep,
+      DoublePredicate isWithinBounds) {
     double highestPassedRate = 0;
-    double factor = Math.sqrt(MAX_FACTOR);
+    double factor = Math.sqrt(maxFactor);
     double rate = startRate;
     boolean previousStepPassed = false;
     do {
       boolean passed = isWithinBounds.test(rate);
       if (passed) {
         highestPassedRate = rate;
-        factor = previousStepPassed ? Math.min(factor * factor, MAX_FACTOR) : factor;
+        factor = previousStepPassed ? Math.min(factor * factor, maxFactor) : factor;
       } else if (highestPassedRate > 0) {
         factor = Math.max(Math.sqrt(factor), MIN_FACTOR);
       }

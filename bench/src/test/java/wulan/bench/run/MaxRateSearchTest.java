@@ -30,8 +30,15 @@ class MaxRateSearchTest {
     assertThat(findMaxRate(500, _ -> false)).isZero();
   }
 
+  @Test
+  void limitsStepsToMaxFactor() {
+    assertThat(
+            MaxRateSearch.findMaxRate(64, 2.25, () -> stepCount.getAndIncrement() < 4, _ -> true))
+        .isEqualTo(64 * 1.5 * 2.25 * 2.25);
+  }
+
   private double findMaxRate(double startRate, DoublePredicate isWithinBounds) {
     return MaxRateSearch.findMaxRate(
-        startRate, () -> stepCount.getAndIncrement() < 16, isWithinBounds);
+        startRate, 2, () -> stepCount.getAndIncrement() < 16, isWithinBounds);
   }
 }

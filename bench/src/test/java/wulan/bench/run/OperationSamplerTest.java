@@ -1,0 +1,42 @@
+package wulan.bench.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import wulan.bench.check.Model;
+import wulan.bench.workload.Dataset;
+import wulan.bench.workload.Partition;
+import wulan.bench.workload.Traffic;
+
+class OperationSamplerTest {
+  private static final int LISTING_COUNT = 20_000;
+  private static final Traffic TRAFFIC = Traffic.parseMix("1:0", 1, false);
+
+  @Test
+  void createsNewIdsInEightPercentOfWrites() {
+    assertThat(countNewIds(TRAFFIC, 1000)).isBetween(50L, 110L);
+  }
+
+  @Test
+  void createsNoNewIdsAtConstantSize() {
+    assertThat(countNewIds(TRAFFIC.excludeNewListings(), 1000)).isZero();
+  }
+
+  private static long countNewIds(Traffic traffic, int writeCount) {
+    Model model =
+        new Model(
+            new Dataset(1, "test-", 1, 1, LISTING_COUNT),
+            new Partition(LISTING_COUNT, 0, 1),
+            Benchmark.DEFAULT_VISIBILITY_BOUND);
+    OperationSampler sampler = new OperationSampler(model, traffic);
+    SplittableRandom random = new SplittableRandom(1);
+    return Stream.generate(() -> sampler.beginWrite(random))
+        .limit(writeCount)
+        .map(write -> write.listing().id())
+        .filter(id -> id >= LISTING_COUNT)
+        .distinct()
+        .count();
+  }
+}
