@@ -42,6 +42,7 @@ A wrong guess: I expected late repetitions to be harmless, because requests carr
 | A last copy with a corrupt store got a new term each second, and `accept_data_loss` did not help. | 1 in 300, then 1 in 3,200 | The copy is inactive, and the override discards the store. |
 | A corrupt WAL record that was read at run time made a last copy fail in a loop, or pinned the WAL. | 3 in 100,000 | It marks the log as damaged. |
 | A new empty copy counted as damaged because of an older corruption. | 2 in 100,000 | `CorruptRangeFile`. |
+| A committed write with `refresh` kept its bytes in the write budget while it waited out old leases, so a green shard answered 429. | 1 in 20,000 | Its sources are released at the commit. |
 
 Two failures were errors of the simulator. It checked the history while a delayed write was still in the network, and
 now waits for all messages. And it blamed a whole batch for removing an intact last copy, when one change had dropped

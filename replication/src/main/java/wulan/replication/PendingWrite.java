@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.RefreshPolicy;
@@ -14,10 +15,10 @@ final class PendingWrite {
   private static final int ITEM_OVERHEAD_BYTES = 300;
 
   final long requestId;
-  final WriteRequest.Shard request;
+  WriteRequest.Shard request;
   final RefreshPolicy refresh;
   final long deadlineNanos;
-  final long bytes;
+  long bytes;
 
   /** Counts the sources that the updates of all shards of the request return. */
   final ResponseBudget responseBudget;
@@ -41,6 +42,21 @@ final class PendingWrite {
     this.bytes = estimateBytes(request);
     this.knownResults = new WriteResult[request.items().size()];
     this.onOutcome = onOutcome;
+  }
+
+  /** Drops the items of a committed write, and returns by how much that lowers {@link #bytes}. */
+  long releaseItems() {
+    long sourceBytes = bytes - (long) ITEM_OVERHEAD_BYTES * knownResults.length;
+    bytes -= sourceBytes;
+    request =
+        new WriteRequest.Shard(
+            request.shardId(),
+            request.primaryTerm(),
+            request.attempt(),
+            request.retry(),
+            request.knownCommitPoint(),
+            List.of());
+    return sourceBytes;
   }
 
   void completeWrite(WriteResponse.Outcome outcome) {

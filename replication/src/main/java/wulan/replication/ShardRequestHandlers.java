@@ -344,13 +344,14 @@ final class ShardRequestHandlers {
       action.accept(inputs.getFirst(), outcome -> onOutcomes.accept(List.of(outcome)));
     } else {
       SortedMap<Integer, O> outcomes = new TreeMap<>();
-      for (int i = 0; i < inputs.size(); i++) {
+      int inputCount = inputs.size(); // The callbacks must not retain the inputs.
+      for (int i = 0; i < inputCount; i++) {
         int inputIndex = i;
         action.accept(
             inputs.get(i),
             outcome -> {
               outcomes.put(inputIndex, outcome);
-              if (outcomes.size() == inputs.size()) {
+              if (outcomes.size() == inputCount) {
                 onOutcomes.accept(List.copyOf(outcomes.values()));
               }
             });

@@ -362,6 +362,8 @@ final class WritePipeline {
       completeWrite(write, outcome);
       return;
     }
+    // The wait can take seconds, in which only the results take memory.
+    addInFlightBytes(-write.releaseItems());
     Runnable forceRefresh =
         () ->
             group.awaitRefresh(

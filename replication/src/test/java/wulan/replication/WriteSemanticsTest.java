@@ -192,6 +192,26 @@ final class WriteSemanticsTest {
     fixture.assertConverges(List.of(primary, replica));
   }
 
+  /** After a promotion, a refresh waits for the read leases of the previous term. */
+  @Test
+  void committedWriteThatAwaitsItsRefreshCausesNoRejection() {
+    primary.crashNode();
+    fixture.putDocument("a", "1");
+    WriteItem large =
+        createIndexItem("b", "x".repeat((int) DataNode.OPTIONS.maxInFlightBytes() / 2));
+    var refreshed =
+        fixture.startWrite(
+            replica,
+            fixture.createRequestId(),
+            RefreshPolicy.IMMEDIATE,
+            fixture.createAttempt(replica, 1, -1, large));
+    fixture.runForMillis(500);
+    assertThat(refreshed.done).isFalse();
+
+    assertThat(fixture.putDocument("c", "1").version()).isOne();
+    assertThat(fixture.awaitReply(refreshed)).isInstanceOf(WriteResponse.Completed.class);
+  }
+
   private static String describeResult(WriteResult result) {
     return switch (result) {
       case WriteResult.Success success -> success.kind() + " " + success.version();
