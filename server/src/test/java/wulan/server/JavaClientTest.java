@@ -84,6 +84,53 @@ class JavaClientTest {
     }
   }
 
+  @Test
+  void reindexesInBackgroundIntoIndexFromTemplate(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 2);
+        OpenSearchTransport transport =
+            ApacheHttpClient5TransportBuilder.builder(HttpHost.create(cluster.getUri(1)))
+                .setMapper(new JacksonJsonpMapper())
+                .build()) {
+      OpenSearchClient client = new OpenSearchClient(transport);
+      createIndex(client);
+      loadListings(client);
+      client.indices().refresh();
+      client
+          .indices()
+          .putIndexTemplate(
+              put ->
+                  put.name("copies")
+                      .indexPatterns("copy*")
+                      .template(
+                          template ->
+                              template.settings(
+                                  settings -> settings.numberOfShards(2).numberOfReplicas(0))));
+      assertThat(client.indices().getIndexTemplate().indexTemplates()).hasSize(1);
+
+      String taskId =
+          client
+              .reindex(
+                  reindex ->
+                      reindex
+                          .source(source -> source.index(INDEX))
+                          .dest(dest -> dest.index("copy"))
+                          .waitForCompletion(false))
+              .task();
+      assertThat(client.tasks().get(get -> get.taskId(taskId).waitForCompletion(true)).completed())
+          .isTrue();
+
+      assertThat(client.indices().close(close -> close.index("copy")).indices())
+          .containsOnlyKeys("copy");
+      assertThat(client.indices().open(open -> open.index("copy")).acknowledged()).isTrue();
+      client.indices().refresh();
+      var stats = client.indices().stats(request -> request.index("copy"));
+      assertThat(stats.shards().total()).isEqualTo(2);
+      assertThat(stats.all().primaries().docs().count())
+          .isEqualTo(client.count(count -> count.index(INDEX)).count())
+          .isPositive();
+    }
+  }
+
   private static void createIndex(OpenSearchClient client) throws IOException {
     assertThat(client.ping().value()).isTrue();
     assertThat(client.info().version().number()).isNotEmpty();

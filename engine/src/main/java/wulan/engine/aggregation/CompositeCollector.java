@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
@@ -28,6 +29,7 @@ final class CompositeCollector implements BucketCollector {
   private final AggregationType.Composite type;
   private final CollectorGroup children;
   private final List<ValueReader> readers = new ArrayList<>();
+  private final List<LongFunction<Object>> converters = new ArrayList<>();
   private final List<@Nullable Object> afterKey = new ArrayList<>();
   private final Map<Integer, NavigableMap<List<@Nullable Object>, Integer>> ordinalsByParent =
       new HashMap<>();
@@ -47,6 +49,7 @@ final class CompositeCollector implements BucketCollector {
             case Rounding.Numeric _ -> ValueReader.Usage.NUMBERS;
           };
       readers.add(new ValueReader(context, source.source(), "composite", usage));
+      converters.add(createConverter(source.rounding(), readers.getLast()));
       if (type.after() != null) {
         Object value = type.after().get(afterKey.size());
         afterKey.add(value == null ? null : parseAfterValue(source, readers.getLast(), value));
@@ -74,7 +77,7 @@ final class CompositeCollector implements BucketCollector {
         ValueReader reader = readers.get(i);
         Set<@Nullable Object> values = new HashSet<>(2);
         while (nextIndices[i] < valueCounts[i] && reader.entries[nextIndices[i]] == entry) {
-          values.add(convertValue(type.sources().get(i), reader, reader.values[nextIndices[i]++]));
+          values.add(converters.get(i).apply(reader.values[nextIndices[i]++]));
         }
         if (values.isEmpty() && type.sources().get(i).missingBucket()) {
           values.add(null);
@@ -142,11 +145,12 @@ final class CompositeCollector implements BucketCollector {
     return ordinalsByParent.computeIfAbsent(parent, _ -> new TreeMap<>(type::compareKeys));
   }
 
-  private static Object convertValue(CompositeSource source, ValueReader reader, long value) {
-    Rounding rounding = source.rounding();
-    return rounding == null
-        ? reader.toKey(value)
-        : (Object) rounding.getKey(reader.toDouble(value));
+  private LongFunction<Object> createConverter(@Nullable Rounding rounding, ValueReader reader) {
+    if (rounding == null) {
+      return reader::toKey;
+    }
+    RoundingCache keys = new RoundingCache(context, rounding);
+    return value -> keys.computeKey(reader.toDouble(value));
   }
 
   private static Object parseAfterValue(CompositeSource source, ValueReader reader, Object value) {

@@ -4,9 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
@@ -17,7 +14,7 @@ import wulan.runtime.WulanException;
 final class HistogramCollector implements BucketCollector {
   private final AggregationContext context;
   private final CollectorGroup children;
-  private final Rounding rounding;
+
   private final ValueReader reader;
   private final BucketTable table;
   private final double minBound;
@@ -25,17 +22,14 @@ final class HistogramCollector implements BucketCollector {
   private final double minKey;
   private final double maxKey;
 
-  /** For dates, the end of each bucket that has been seen, by key: calendars are slow. */
-  private final NavigableMap<Double, Double> endsByKey = new TreeMap<>();
-
-  private double lastKey = Double.NaN;
-  private double lastEnd = Double.NaN;
+  private final RoundingCache keys;
 
   HistogramCollector(
       AggregationContext context, AggregationType.Histogram type, CollectorGroup children) {
     this.context = context;
     this.children = children;
-    rounding = type.rounding();
+    Rounding rounding = type.rounding();
+    keys = new RoundingCache(context, rounding);
     boolean isDate = rounding instanceof Rounding.Date;
     reader =
         new ValueReader(
@@ -75,7 +69,7 @@ final class HistogramCollector implements BucketCollector {
     double previousKey = Double.NaN;
     for (int i = 0; i < valueCount; i++) {
       int entry = reader.entries[i];
-      double key = computeKey(reader.toDouble(reader.values[i]));
+      double key = keys.computeKey(reader.toDouble(reader.values[i]));
       boolean isRepeated = key == previousKey && reader.entries[i - 1] == entry;
       if (!isRepeated && key >= minKey && key <= maxKey) {
         children.addEntry(
@@ -99,23 +93,5 @@ final class HistogramCollector implements BucketCollector {
     buckets.sort(Comparator.comparingDouble(bucket -> (Double) bucket.key()));
     return new AggregationResult.HistogramBuckets(
         reader.format, buckets, children.buildResults(GAP_BUCKET), minBound, maxBound);
-  }
-
-  private double computeKey(double value) {
-    if (rounding instanceof Rounding.Numeric numeric) {
-      return numeric.getKey(value);
-    } else if (!(value >= lastKey && value < lastEnd)) {
-      Map.Entry<Double, Double> known = endsByKey.floorEntry(value);
-      if (known != null && value < known.getValue()) {
-        lastKey = known.getKey();
-        lastEnd = known.getValue();
-      } else {
-        context.reserveBytes(80);
-        lastKey = rounding.getKey(value);
-        lastEnd = rounding.getNextKey(lastKey);
-        endsByKey.put(lastKey, lastEnd);
-      }
-    }
-    return lastKey;
   }
 }

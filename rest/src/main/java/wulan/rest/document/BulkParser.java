@@ -14,8 +14,7 @@ import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 
 /**
- * Splits a bulk body into items. Byte order marks, carriage returns and blank lines are skipped,
- * and the last line needs no newline: a truncated line is not valid JSON.
+ * Splits a bulk body into items. Byte order marks, carriage returns and blank lines are skipped.
  *
  * <p>A malformed action line fails the whole request, because the lines after it can no longer be
  * paired. Any other defect fails only its own item. Single use.

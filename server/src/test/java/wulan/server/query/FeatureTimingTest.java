@@ -51,6 +51,12 @@ class FeatureTimingTest {
       filter with terms = {FILTER, 'aggs': {'a': {'filter': {'term': {'sold': false}}, 'aggs': {'b': {'terms': {'field': 'city'}}}}}}
       nested terms = {FILTER, 'aggs': {'a': {'nested': {'path': 'parts'}, 'aggs': {'b': {'terms': {'field': 'parts.name'}}}}}}
       cardinality of a unique field = {FILTER, 'aggs': {'a': {'cardinality': {'field': 'id'}}}}
+      percentiles = {FILTER, 'aggs': {'a': {'percentiles': {'field': 'price'}}}}
+      composite = {FILTER, 'aggs': {'a': {'composite': {'sources': [{'c': {'terms': {'field': 'city'}}}, {'d': {'date_histogram': {'field': 'posted', 'calendar_interval': 'month'}}}]}}}}
+      geotile_grid with geo_centroid = {FILTER, 'aggs': {'a': {'geotile_grid': {'field': 'location', 'precision': 10}, 'aggs': {'b': {'geo_centroid': {'field': 'location'}}}}}}
+      rescore = {'query': {'match': {'title': 'WORD bekas'}}, 'rescore': {'window_size': 50, 'query': {'rescore_query': {'match_phrase': {'body': 'WORD bekas'}}}}}
+      more_like_this = {'query': {'more_like_this': {'fields': ['title'], 'like': 'WORD bekas baru', 'min_term_freq': 1}}}
+      distance_feature = {'query': {'bool': {'must': {'match': {'title': 'WORD'}}, 'should': {'distance_feature': {'field': 'posted', 'origin': '2025-07-01', 'pivot': '7d'}}}}}
       terms with top_hits = {FILTER, 'aggs': {'a': {'terms': {'field': 'city'}, 'aggs': {'b': {'top_hits': {'size': 1, 'sort': {'price': 'asc'}}}}}}}
       """;
 
