@@ -40,6 +40,7 @@ Each test failed before its fix.
 | A number in `date_range` or `missing` was always read as milliseconds | Wrong counts on a field with `epoch_second` or `yyyyMMdd` | `ExactTermsAndLimitsTest.numericDatesOfAnAggregationUseTheFormatOfTheField` |
 | A fraction was detected in the text of a double, which can have an exponent | `missing` values of 0.0001 and 12345678.5 were truncated on an integer field | `ExactTermsAndLimitsTest.fractionalMissingValueOfAnIntegerFieldIsNotTruncated` |
 | A log that pinned the WAL was rewritten whole, even if it only awaited a flush or the opening of its store | During a force merge or a restart, all of a shard's unflushed writes were read into the heap and written as one record, repeatedly | `WalRetentionTest` |
+| A committed write kept its bytes in the write budget while it awaited its refresh (found by the simulator) | Other writes to a green shard got a 429 | `WriteSemanticsTest.committedWriteThatAwaitsItsRefreshCausesNoRejection` |
 | A connection to a restarted node counted as proof that its earlier process lives (found by the fault check on real machines) | The dead process stayed online for up to 1.5 s, and received the only copy of a new shard | `FailureDetectionTest.restartedNodeIsMarkedOfflineBeforeItsNextProcessJoins` |
 
 Two fixes have no test of their own. An invalid decimal `format` in `docvalue_fields` threw the exception after which a
