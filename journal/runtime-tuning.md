@@ -22,7 +22,7 @@ nothing.
 | C1 only | 2.05 | 3.09 | no, though compilation fell to 9 s |
 | compiler threads at the lowest priority | 1.87 | 1.84 | no: write p99 rose from 52 to 211 ms |
 | data loop polls every 1 ms | 1.84 | 1.75 | no |
-| data loop polls every 2 ms | 1.76 (`wide`: 2.01) | 1.65 (1.77) | behind `-Dwulan.data_loop.poll_interval_micros` |
+| data loop polls every 2 ms | 1.76 (`wide`: 2.01) | 1.65 (1.77) | under CPU pressure; see below |
 
 **Wrong guesses.** I expected the codec's 9% to vanish; most of it was cache misses on the objects, not
 dispatch. I expected polling at an interval to halve the data loop's time; it saved 15 to 18% of it,

@@ -21,6 +21,16 @@ I planned to cache covers for each routing version. A greedy cover takes one pas
 and has to react to load, preferences and failures anyway, so only the list of active copies is
 cached.
 
+The first greedy cover took shards in order and let load decide each pick. In a grid that mixes rows and
+columns, and any mix contains one whole set anyway. With three zones the columns are ragged, and some nodes
+were in nearly every cover. `ShardCover` continues from the neighbors of its last pick and prefers untouched
+groups, which is a two-coloring where one exists. In the placement model, that change alone took the hottest
+node from 41.5 to 27.4.
+
+Load then matters only in the first pick, so that pick is made at the most congested node. At 400 nodes a
+coordinator hears from a node about once a second, so it also tracks delay for each host. The gain of that
+part was not measured by itself.
+
 ## How many hits a node returns
 
 Documents are spread by hash, so a node's number of hits on the page is binomial. These counts are

@@ -21,11 +21,10 @@ final class SegmentCache {
     final Object value;
     final long byteCount;
 
-    /** False at first, so that a value that is needed only once leaves at the next sweep. */
-    boolean recentlyUsed;
+    /** The further sweeps that the entry survives unused. A cheap value starts with none. */
+    int remainingSweepCount;
 
-    Entry(int hash, byte[] key, Object value, long byteCount) {
-      this.hash = hash;
+    Entry(int hash, byte[] key, Object value, long byteCount, int remainingSweepCount) { this.remainingSweepCount = remainingSweepCount; this.hash = hash;
       this.key = key;
       this.value = value;
       this.byteCount = byteCount;
@@ -51,9 +50,7 @@ final class SegmentCache {
       if (entry == null) {
         return null;
       } else if (entry.hash == key.hash && Arrays.equals(entry.key, key.bytes)) {
-        if (!entry.recentlyUsed) {
-          entry.recentlyUsed = true;
-        }
+        if (entry.remainingSweepCount != key.getRetainedSweepCount()) { entry.remainingSweepCount = key.getRetainedSweepCount(); }
         return (T) entry.value;
       }
     }
@@ -71,20 +68,16 @@ final class SegmentCache {
             key.hash,
             key.bytes,
             value,
-            ENTRY_OVERHEAD_BYTES + key.bytes.length + key.computeByteCount(value));
+            ENTRY_OVERHEAD_BYTES + key.bytes.length + key.computeByteCount(value), key.getRetainedSweepCount() - 1);
     insertEntry(table, entry);
     usedBytes.addAndGet(entry.byteCount);
   }
 
-  /** Removes the entries that have not been used since the previous call. */
+  /** Removes the entries that have been unused for too many calls. */
   synchronized void evictUnused() {
     rebuildTable(
         table.length,
-        entry -> {
-          boolean used = entry.recentlyUsed;
-          entry.recentlyUsed = false;
-          return used;
-        });
+        entry -> entry.remainingSweepCount-- > 0);
   }
 
   synchronized void close() {

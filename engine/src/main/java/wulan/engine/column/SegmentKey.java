@@ -31,6 +31,11 @@ public abstract class SegmentKey<T> {
     this(kind, field, new BytesRef());
   }
 
+  /** Returns how many sweeps a value survives after a use. Loading a column takes up to 50 ms. */
+  int getRetainedSweepCount() {
+    return 20;
+  }
+
   /** Returns the value, which is immutable, and shared by all threads if it is cached. */
   protected abstract T loadValue(SearchSegment segment) throws IOException;
 

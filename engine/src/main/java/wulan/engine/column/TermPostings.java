@@ -37,8 +37,13 @@ public abstract sealed class TermPostings permits DecodedPostings, SharedPosting
           : new SharedPostings(postings, scored ? arrays.getNorms(term.field()) : null);
     }
 
+    /** Postings are many and quick to load, so they leave first. */
     @Override
-    protected long computeByteCount(TermPostings postings) {
+    int getRetainedSweepCount() {
+      return 1;
+    }
+
+    @Override protected long computeByteCount(TermPostings postings) {
       return ((DecodedPostings) postings).computeByteCount();
     }
   }
