@@ -67,6 +67,11 @@ A shard whose requests are all stalled now asks its other copies every 50 ms, an
 the master marks its node offline. After that change, freezing one of four data nodes for 6 s under
 500 searches a second gave a p99 of 27 ms and a maximum of 59 ms, with none partial (one run).
 
+That retry was itself a fault at full size. A cold node had been given the hottest group, fell behind, and
+ran out of its 2 GB heap within a minute. I have no heap dump. Two things in the code were unbounded: every
+stalled search in the cluster asked the refusing copy again every 50 ms, and requests that waited for a read
+lease counted toward no queue limit. The retry now backs off with the search's age, and lease waits are limited.
+
 ## Overload
 
 The first version only bounded each data node's queue. Past capacity that gave 499 partial responses

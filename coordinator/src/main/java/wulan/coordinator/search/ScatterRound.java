@@ -49,6 +49,8 @@ final class ScatterRound {
    */
   private static final long MAX_HEDGE_DELAY_NANOS = Nanos.ofSeconds(5);
 
+  private static final long MAX_RETRY_INTERVAL_NANOS = Nanos.ofSeconds(2);
+
   /** One node's reduced result for {@code shards}. */
   record Part(SearchPeer peer, List<SearchTargets.Shard> shards, ShardsResult result) {
     long estimateBytes() {
@@ -91,6 +93,7 @@ final class ScatterRound {
   private final Lane lane;
   private final SearchServices services;
   private final SearchTargets targets;
+  private final long startNanos;
   private final long deadlineNanos;
   private final long leaseRetryEndNanos;
   private final OperationFactory operationFactory;
@@ -104,6 +107,7 @@ final class ScatterRound {
   private @Nullable SearchPeer avoidedPeer;
   private Cancellable hedgeTimer = () -> {};
   private long maxDelayNanos;
+  private long nextRetryNanos;
   private int unfinishedCount;
   private boolean completed;
 
@@ -136,10 +140,10 @@ final class ScatterRound {
     this.targets = targets;
     this.budget = budget;
     this.deadlineNanos = deadlineNanos;
-    long nowNanos = lane.scheduler().getNanos();
+    this.startNanos = lane.scheduler().getNanos();
     // Ends before the deadline, so that the failure names the lease instead of the timeout.
     this.leaseRetryEndNanos =
-        nowNanos + Math.min(MAX_LEASE_RETRY_NANOS, (deadlineNanos - nowNanos) / 4 * 3);
+        startNanos + Math.min(MAX_LEASE_RETRY_NANOS, (deadlineNanos - startNanos) / 4 * 3);
     this.operationFactory = operationFactory;
     this.listener = listener;
   }
@@ -432,12 +436,19 @@ final class ScatterRound {
         }
       }
     }
+    // Backs off with age, because all stalled searches of a cluster repeat to the same few copies.
+    boolean retryDue = nowNanos >= nextRetryNanos;
+    if (retryDue) {
+      nextRetryNanos = nowNanos + Math.min((nowNanos - startNanos) / 4, MAX_RETRY_INTERVAL_NANOS);
+    }
     peersByStalledShard.forEach(
         (state, stalledPeers) -> {
           int status = state.lastFailure == null ? 0 : state.lastFailure.reason().status();
           // A copy that refused for now, as one does while it is promoted, may answer before the
           // stalled one.
-          if ((status == 503 && (!state.secondPass || mayAwaitLease(nowNanos))) || status == 429) {
+          if (retryDue
+              && ((status == 503 && (!state.secondPass || mayAwaitLease(nowNanos)))
+                  || status == 429)) {
             state.triedPeers.retainAll(stalledPeers);
           }
         });

@@ -53,6 +53,14 @@ public final class ShardSearchService {
 
   private static final int MAX_TASK_COUNT = 8;
 
+  /** The most shard searches that wait for a read lease; a further one is rejected. */
+  static final int MAX_LEASE_WAIT_COUNT = 10_000;
+
+  private static final Failure LEASE_WAIT_REJECTION =
+      WulanException.createRejection(
+              MAX_LEASE_WAIT_COUNT + " shard searches already wait for a read lease on this node")
+          .getFailure();
+
   private final Lane lane;
   private final Scheduler scheduler;
   private final ClusterView clusterView;
@@ -64,6 +72,7 @@ public final class ShardSearchService {
   private final ReaderContexts contexts;
   private final PendingFetches pendingFetches;
   private long meanRunNanos;
+  private int leaseWaitCount;
 
   /** {@code latencyListener} receives the nanoseconds from each search's arrival to its answer. */
   public ShardSearchService(
@@ -194,16 +203,23 @@ public final class ShardSearchService {
     }
 
     private void awaitLease(IndexShards index, ShardId shardId) {
+      if (leaseWaitCount >= MAX_LEASE_WAIT_COUNT) {
+        failures.put(index.firstOrdinal() + shardId.number(), LEASE_WAIT_REJECTION);
+        return;
+      }
+      leaseWaitCount++;
       pendingAcquireCount++;
       leases.awaitReadable(
           shardId,
           request.leaseWaitNanos(),
           Callback.createCallback(
               _ -> {
+                leaseWaitCount--;
                 acquireLatestShard(index, shardId, clusterView.getState().getIndex(index.index()));
                 completeAcquire();
               },
               failure -> {
+                leaseWaitCount--;
                 failures.put(index.firstOrdinal() + shardId.number(), failure.getFailure());
                 completeAcquire();
               }));

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -242,6 +243,45 @@ class SearchCoordinatorTest {
     SearchResponse response = searchAndCheck();
     assertThat(response.failures()).isEmpty();
     assertThat(response.tookMillis()).isLessThan(450);
+  }
+
+  @Test
+  void backsOffWhileOneCopyIsFrozenAndTheOtherRefuses() {
+    Node refusingNode = cluster.listHolders(0).getLast();
+    cluster.listHolders(0).getFirst().machine.setPaused(true);
+    refusingNode.unleasedShards.add(0);
+    cluster.simulation.scheduleEvent(Nanos.ofSeconds(3), refusingNode.unleasedShards::clear);
+
+    assertThat(searchAndCheck().failures()).isEmpty();
+    assertThat(refusingNode.leaseWaitCount).isBetween(5, 25);
+  }
+
+  @Test
+  void rejectsSearchesOnceTooManyWaitForReadLeases() {
+    List<Integer> statuses = new ArrayList<>();
+    for (Node node : cluster.nodes) {
+      IntStream.range(0, SHARD_COUNT).forEach(node.unleasedShards::add);
+      cluster.simulation.scheduleEvent(Nanos.ofSeconds(1), node.unleasedShards::clear);
+      for (int i = 0; i < SearchAdmission.MAX_LIMIT; i++) {
+        node.runtime
+            .getLane(Lane.Kind.DATA)
+            .scheduler()
+            .executeTask(
+                () ->
+                    node.coordinator.executeSearch(
+                        createRequest(0, 1, null),
+                        Callback.createCallback(
+                            _ -> statuses.add(200),
+                            failure -> statuses.add(failure.getFailure().status()))));
+      }
+    }
+
+    cluster.simulation.runFor(Nanos.ofMillis(900));
+    assertThat(statuses).isNotEmpty().containsOnly(429);
+
+    cluster.simulation.runFor(Nanos.ofSeconds(20));
+    assertThat(searchAndCheck().failures()).isEmpty();
+    assertAllReadersReleased();
   }
 
   @Test

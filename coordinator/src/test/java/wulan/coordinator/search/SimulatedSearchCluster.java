@@ -85,6 +85,7 @@ final class SimulatedSearchCluster {
     int readerReferenceCount;
     int searchCount;
     int fetchedCount;
+    int leaseWaitCount;
 
     Node(String name) {
       machine = simulation.addMachine(name);
@@ -180,6 +181,7 @@ final class SimulatedSearchCluster {
 
     @Override
     public void awaitReadable(ShardId shardId, long timeoutNanos, Callback<Unit> callback) {
+      leaseWaitCount++;
       runtime
           .getLane(Lane.Kind.DATA)
           .scheduler()

@@ -24,7 +24,9 @@ final class SegmentCache {
     /** The further sweeps that the entry survives unused. A cheap value starts with none. */
     int remainingSweepCount;
 
-    Entry(int hash, byte[] key, Object value, long byteCount, int remainingSweepCount) { this.remainingSweepCount = remainingSweepCount; this.hash = hash;
+    Entry(int hash, byte[] key, Object value, long byteCount, int remainingSweepCount) {
+      this.remainingSweepCount = remainingSweepCount;
+      this.hash = hash;
       this.key = key;
       this.value = value;
       this.byteCount = byteCount;
@@ -50,7 +52,9 @@ final class SegmentCache {
       if (entry == null) {
         return null;
       } else if (entry.hash == key.hash && Arrays.equals(entry.key, key.bytes)) {
-        if (entry.remainingSweepCount != key.getRetainedSweepCount()) { entry.remainingSweepCount = key.getRetainedSweepCount(); }
+        if (entry.remainingSweepCount != key.getRetainedSweepCount()) {
+          entry.remainingSweepCount = key.getRetainedSweepCount();
+        }
         return (T) entry.value;
       }
     }
@@ -68,16 +72,15 @@ final class SegmentCache {
             key.hash,
             key.bytes,
             value,
-            ENTRY_OVERHEAD_BYTES + key.bytes.length + key.computeByteCount(value), key.getRetainedSweepCount() - 1);
+            ENTRY_OVERHEAD_BYTES + key.bytes.length + key.computeByteCount(value),
+            key.getRetainedSweepCount() - 1);
     insertEntry(table, entry);
     usedBytes.addAndGet(entry.byteCount);
   }
 
   /** Removes the entries that have been unused for too many calls. */
   synchronized void evictUnused() {
-    rebuildTable(
-        table.length,
-        entry -> entry.remainingSweepCount-- > 0);
+    rebuildTable(table.length, entry -> entry.remainingSweepCount-- > 0);
   }
 
   synchronized void close() {

@@ -43,7 +43,8 @@ public abstract sealed class TermPostings permits DecodedPostings, SharedPosting
       return 1;
     }
 
-    @Override protected long computeByteCount(TermPostings postings) {
+    @Override
+    protected long computeByteCount(TermPostings postings) {
       return ((DecodedPostings) postings).computeByteCount();
     }
   }
