@@ -28,7 +28,9 @@ public final class ResultSizes {
                         .sum();
                 default -> 0;
               };
-      for (Bucket bucket : result.buckets()) {
+      List<Bucket> buckets = result.buckets();
+      for (int i = 0; i < buckets.size(); i++) {
+        Bucket bucket = buckets.get(i);
         byteCount +=
             estimateKeyBytes(bucket.key())
                 + (bucket.children().isEmpty() ? 0 : estimateBytes(bucket.children()));

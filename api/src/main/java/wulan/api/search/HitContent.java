@@ -25,7 +25,6 @@ public record HitContent(
   long estimateBytes() {
     return OVERHEAD_BYTES
         + (source == null ? 0 : source.length)
-        + id.length()
         + (extras == null ? 0 : Json.estimateBytes(extras));
   }
 }

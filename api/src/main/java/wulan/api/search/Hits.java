@@ -57,8 +57,8 @@ public record Hits(long totalCount, float maxScore, List<Hit> hits) {
   /** Estimates the heap that the fetched hits' content takes. */
   public long estimateContentBytes() {
     long byteCount = 0;
-    for (Hit hit : hits) {
-      byteCount += hit.estimateContentBytes();
+    for (int i = 0; i < hits.size(); i++) {
+      byteCount += hits.get(i).estimateContentBytes();
     }
     return byteCount;
   }
