@@ -8,7 +8,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,15 +52,21 @@ final class CopyIo {
   boolean writeRange(Path path, long offset, byte[] bytes, boolean cached) throws IOException {
     boolean aligned = offset % BLOCK_BYTES == 0 && bytes.length % BLOCK_BYTES == 0;
     if (DIRECT != null && !cached && aligned && isMemoryLow.getAsBoolean()) {
-      try {
+      try (Arena arena = Arena.ofConfined()) {
         writeFully(
-            path, offset, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT);
+            path,
+            offset,
+            allocateAligned(arena, bytes.length).put(0, bytes),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            DIRECT);
         return false;
       } catch (IOException | UnsupportedOperationException _) {
         // The file system has no direct I/O. Any other failure repeats below.
       }
     }
-    writeFully(path, offset, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    writeFully(
+        path, offset, ByteBuffer.wrap(bytes), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     return true;
   }
 
@@ -70,17 +75,27 @@ final class CopyIo {
       return null;
     }
     int start = (int) (offset % BLOCK_BYTES);
-    ByteBuffer buffer =
-        ByteBuffer.allocate(Math.ceilDiv(start + length, BLOCK_BYTES) * BLOCK_BYTES);
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, DIRECT)) {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, DIRECT);
+        Arena arena = Arena.ofConfined()) {
+      ByteBuffer buffer = allocateAligned(arena, start + length);
       readAtLeast(channel, buffer, offset - start, start + length);
+      byte[] bytes = new byte[length];
+      buffer.get(start, bytes);
+      return bytes;
     } catch (IOException | UnsupportedOperationException _) {
       // The file system has no direct I/O. Any other failure repeats in the caller.
       return null;
     }
-    return buffer.capacity() == length
-        ? buffer.array()
-        : Arrays.copyOfRange(buffer.array(), start, start + length);
+  }
+
+  /**
+   * Direct I/O must not be given a heap buffer: JDK 25 then leaks a temporary native buffer for
+   * each call. See journal/recovery-page-cache.md.
+   */
+  private static ByteBuffer allocateAligned(Arena arena, long minLength) {
+    return arena
+        .allocate(Math.ceilDiv(minLength, BLOCK_BYTES) * BLOCK_BYTES, BLOCK_BYTES)
+        .asByteBuffer();
   }
 
   private static boolean isCached(FileChannel channel, long offset, int length) throws IOException {
@@ -98,10 +113,10 @@ final class CopyIo {
     }
   }
 
-  private static void writeFully(Path path, long offset, byte[] bytes, OpenOption... options)
+  private static void writeFully(Path path, long offset, ByteBuffer buffer, OpenOption... options)
       throws IOException {
     try (FileChannel channel = FileChannel.open(path, options)) {
-      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+
       while (buffer.hasRemaining()) {
         channel.write(buffer, offset + buffer.position());
       }
