@@ -26,9 +26,9 @@ final class RateController {
   /** Differences below this are not worth slowing a recovery for. */
   private static final long NOISE_NANOS = 200_000;
 
-  private static final int BASELINE_WINDOW_COUNT = 32;
+  private static final int BASELINE_WINDOW_COUNT = 7;
 
-  /** The sorted latencies of the latest windows without recovery, or with it at the floor. */
+  /** The sorted latencies of the latest windows without recovery. */
   private final Deque<long[]> baselineWindows = new ArrayDeque<>();
 
   private long bytesPerSecond = INITIAL_BYTES_PER_SECOND;
@@ -40,15 +40,8 @@ final class RateController {
   /** Takes one window of searches, during which recovery moved {@code usedBytesPerSecond}. */
   void updateRate(long[] sortedNanos, long usedBytesPerSecond) {
     boolean measured = sortedNanos.length >= MIN_SAMPLE_COUNT;
-    // Latency at the floor is due to the load, as when this node inherits a lost one's searches.
-    if (measured
-        && (usedBytesPerSecond == 0
-            || baselineWindows.isEmpty()
-            || bytesPerSecond == MIN_BYTES_PER_SECOND)) {
-      baselineWindows.add(sortedNanos);
-      if (baselineWindows.size() > BASELINE_WINDOW_COUNT) {
-        baselineWindows.removeFirst();
-      }
+    if (usedBytesPerSecond == 0 || baselineWindows.isEmpty()) {
+      addToBaseline(sortedNanos);
     }
     if (usedBytesPerSecond == 0) {
       bytesPerSecond += (INITIAL_BYTES_PER_SECOND - bytesPerSecond) / 8;
@@ -59,6 +52,16 @@ final class RateController {
     long maxBytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, 2 * usedBytesPerSecond);
     bytesPerSecond =
         Math.clamp((long) (bytesPerSecond * factor), MIN_BYTES_PER_SECOND, maxBytesPerSecond);
+  }
+
+  /** Takes one window of searches that recovery has not slowed. */
+  void addToBaseline(long[] sortedNanos) {
+    if (sortedNanos.length >= MIN_SAMPLE_COUNT) {
+      baselineWindows.add(sortedNanos);
+    }
+    if (baselineWindows.size() > BASELINE_WINDOW_COUNT) {
+      baselineWindows.removeFirst();
+    }
   }
 
   /** Returns the baseline's share of slow searches minus that of {@code sortedNanos}. */

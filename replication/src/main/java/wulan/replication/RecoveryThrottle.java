@@ -17,6 +17,14 @@ final class RecoveryThrottle {
   private static final int TARGET_SAMPLE_COUNT = 100;
   private static final int MAX_SAMPLE_COUNT = 1024;
 
+  /**
+   * Copying pauses for {@link #PAUSE_MILLIS} of each period, to measure searches without it. The
+   * wall clock makes the nodes pause together; skew only blurs the measurement.
+   */
+  private static final long PAUSE_PERIOD_MILLIS = 3200;
+
+  private static final long PAUSE_MILLIS = 500;
+
   /** Unused time up to this long is made up for, so that late timers do not lower the rate. */
   private static final long MAX_BURST_NANOS = Nanos.ofMillis(10);
 
@@ -31,6 +39,8 @@ final class RecoveryThrottle {
   private long ceiling;
   private long nextPermitNanos;
   private boolean timerSet;
+  private boolean paused;
+  private boolean competesWithSearches;
   private long windowStartNanos;
   private long windowBytes;
   private long sentBytes;
@@ -78,24 +88,53 @@ final class RecoveryThrottle {
   }
 
   void handleTick() {
-    long nowNanos = scheduler.getNanos();
-    // A percentile of few searches is mostly noise, so a window stretches to collect more.
+    long elapsedNanos = scheduler.getNanos() - windowStartNanos;
     int count = sampleCount.get();
-    if (nowNanos - windowStartNanos
-        < (count > 0 && count < TARGET_SAMPLE_COUNT ? MAX_WINDOW_NANOS : WINDOW_NANOS)) {
+    boolean pauseDue =
+        mode.equals("feedback")
+            && competesWithSearches
+            && Math.floorMod(scheduler.getWallMillis(), PAUSE_PERIOD_MILLIS) < PAUSE_MILLIS;
+    if (paused != pauseDue) {
+      long[] latencies = closeWindow();
+      if (paused) {
+        controller.addToBaseline(latencies);
+      }
+      paused = pauseDue;
+      scheduleGrants();
       return;
     }
+    // A percentile of few searches is mostly noise, so a window stretches to collect more.
+    if (!paused
+        && elapsedNanos
+            >= (count > 0 && count < TARGET_SAMPLE_COUNT ? MAX_WINDOW_NANOS : WINDOW_NANOS)) {
+      long usedBytesPerSecond = windowBytes * 1000 / Nanos.toMillis(elapsedNanos);
+      competesWithSearches = usedBytesPerSecond > 0 && count >= TARGET_SAMPLE_COUNT;
+      long[] latencies = closeWindow();
+      if (!competesWithSearches
+          && controller.getBytesPerSecond() == RateController.MIN_BYTES_PER_SECOND) {
+        // A pause would see too few searches, so latency at the floor counts as due to the load.
+        controller.addToBaseline(latencies);
+      }
+      controller.updateRate(latencies, usedBytesPerSecond);
+    }
+  }
+
+  /** Starts a new window, and returns the sorted latencies of the previous one. */
+  private long[] closeWindow() {
     long[] latencies = new long[Math.min(MAX_SAMPLE_COUNT, sampleCount.getAndSet(0))];
     Arrays.setAll(latencies, samples::get);
     Arrays.sort(latencies);
-    controller.updateRate(
-        latencies, windowBytes * 1000 / Nanos.toMillis(nowNanos - windowStartNanos));
-    windowStartNanos = nowNanos;
+    windowStartNanos = scheduler.getNanos();
     windowBytes = 0;
+    return latencies;
   }
 
   private void awaitPermit(int bytes, Runnable action) {
     waitingPermits.add(new Permit(bytes, action));
+    scheduleGrants();
+  }
+
+  private void scheduleGrants() {
     if (!timerSet) {
       timerSet = true;
       scheduler.executeTask(this::grantPermits);
@@ -103,6 +142,10 @@ final class RecoveryThrottle {
   }
 
   private void grantPermits() {
+    if (paused) {
+      timerSet = false;
+      return;
+    }
     long nowNanos = scheduler.getNanos();
     long bytesPerSecond = getBytesPerSecond();
     while (!waitingPermits.isEmpty() && (bytesPerSecond == 0 || nextPermitNanos <= nowNanos)) {

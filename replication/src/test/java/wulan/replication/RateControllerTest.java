@@ -46,7 +46,7 @@ final class RateControllerTest {
 
   @Test
   void earlierOverloadDoesNotRaiseTheBaseline() {
-    for (int window = 0; window < 5; window++) {
+    for (int window = 0; window < 3; window++) {
       controller.updateRate(createWindow(500), 0);
     }
     long rate = controller.getBytesPerSecond();
@@ -58,6 +58,9 @@ final class RateControllerTest {
   void neverFallsBelowTheFloorAndAdaptsToAHigherLoad() {
     long lowestRate = Long.MAX_VALUE;
     for (int window = 0; window < 200; window++) {
+      if (window % 5 == 4) {
+        controller.addToBaseline(createWindow(2));
+      }
       controller.updateRate(createWindow(2), controller.getBytesPerSecond());
       lowestRate = Math.min(lowestRate, controller.getBytesPerSecond());
     }
