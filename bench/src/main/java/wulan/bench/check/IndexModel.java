@@ -23,7 +23,6 @@ import wulan.bench.workload.Write;
  * because the server may apply it at any time, so its listing is not written again.
  */
 public final class IndexModel {
-  private static final int MAX_SLOT_ATTEMPTS = 10_000;
 
   private record Acknowledgement(int slot, int revision, int timeMillis) {}
 
@@ -72,12 +71,14 @@ public final class IndexModel {
 
   /**
    * Starts the next write of the first listing at or after {@code preferredSlot} that has none
-   * pending. Creates a listing if there is no such listing nearby.
+   * pending, wrapping around at the last slot. Creates a listing if every listing has one pending.
    */
   public synchronized Write beginEdit(int preferredSlot, int nowSecond) {
     int slot = pendingSlots.nextClearBit(preferredSlot);
-    boolean isNearby = slot < slotCount && slot - preferredSlot < MAX_SLOT_ATTEMPTS;
-    return isNearby ? beginWrite(slot, nowSecond) : beginCreate(nowSecond);
+    if (slot >= slotCount) {
+      slot = pendingSlots.nextClearBit(0);
+    }
+    return slot < slotCount ? beginWrite(slot, nowSecond) : beginCreate(nowSecond);
   }
 
   /** Records that the pending write that produces {@code listing} is durable. */

@@ -152,8 +152,8 @@ class AnswerCheckerTest {
   void doesNotWriteListingWithPendingWrite() {
     assertThat(index.beginEdit(399, 5).listing().id()).isEqualTo(399);
     Write next = index.beginEdit(399, 5);
-    assertThat(next.listing().id()).isEqualTo(400);
-    assertThat(next.kind()).isEqualTo(OperationKind.CREATE);
+    assertThat(next.listing().id()).isZero();
+    assertThat(next.kind()).isNotEqualTo(OperationKind.CREATE);
   }
 
   @Test

@@ -16,12 +16,12 @@ class OperationSamplerTest {
 
   @Test
   void createsNewIdsInEightPercentOfWrites() {
-    assertThat(countNewIds(TRAFFIC, 1000)).isBetween(50L, 110L);
+    assertThat(countNewIds(TRAFFIC, 10_000)).isBetween(700L, 900L);
   }
 
   @Test
   void createsNoNewIdsAtConstantSize() {
-    assertThat(countNewIds(TRAFFIC.excludeNewListings(), 1000)).isZero();
+    assertThat(countNewIds(TRAFFIC.excludeNewListings(), 10_000)).isZero();
   }
 
   private static long countNewIds(Traffic traffic, int writeCount) {
