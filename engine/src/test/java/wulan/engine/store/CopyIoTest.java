@@ -47,7 +47,7 @@ class CopyIoTest {
     byte[] chunk = new byte[256 << 10];
     long startBytes = readAnonymousBytes();
     try (ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread::new)) {
-      for (int thread = 0; thread < 20; thread++) {
+      for (int thread = 0; thread < 40; thread++) {
         threads
             .submit(
                 () -> {
