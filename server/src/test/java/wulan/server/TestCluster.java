@@ -101,10 +101,6 @@ public final class TestCluster implements AutoCloseable {
     runningNodes.remove(index).close();
   }
 
-  public Node getNode(int index) {
-    return runningNodes.get(index);
-  }
-
   public Path getDataDirectory(int index) {
     return directory.resolve("node-" + index);
   }

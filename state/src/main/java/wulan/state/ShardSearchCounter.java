@@ -11,7 +11,7 @@ import wulan.state.admin.SearchLoadReport.Work;
 public final class ShardSearchCounter {
   private final Map<IndexUuid, Work> counts = new ConcurrentHashMap<>();
 
-  public void add(IndexUuid index, Work work) {
+  public void addSearches(IndexUuid index, Work work) {
     counts.merge(index, work, Work::addWork);
   }
 

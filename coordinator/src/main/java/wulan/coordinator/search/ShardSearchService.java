@@ -134,7 +134,7 @@ public final class ShardSearchService {
     for (Shard shard : shards) {
       documentCount += shard.reader().getDocumentCount();
     }
-    counter.add(index, new SearchLoadReport.Work(shards.size(), documentCount));
+    counter.addSearches(index, new SearchLoadReport.Work(shards.size(), documentCount));
   }
 
   private int chooseTaskCount(int shardCount) {

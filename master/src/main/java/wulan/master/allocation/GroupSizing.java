@@ -43,7 +43,7 @@ record GroupSizing(
   /** A group whose shards have grown is split at this factor above its largest size. */
   private static final double MAX_OVERSIZE = 1.5;
 
-  static GroupSizing compute(
+  static GroupSizing computeSizing(
       IndexMetadata index, Layout layout, int nodeCount, SearchLoads.@Nullable IndexLoad load) {
     double copyLoad =
         load == null || layout == Layout.SPREAD ? 0 : load.share() / index.getCopyCount();

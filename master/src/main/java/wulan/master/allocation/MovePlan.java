@@ -65,7 +65,7 @@ final class MovePlan {
             (uuid, index) ->
                 sizings.put(
                     uuid,
-                    GroupSizing.compute(
+                    GroupSizing.computeSizing(
                         index.metadata(), layout, nodes.size(), searchLoads.findLoad(uuid))));
     for (TrackedNode node : nodes) {
       loads.put(
