@@ -51,6 +51,11 @@ The first 32 KB of a reservation stay outside the pool, so a small request touch
 `filter_path` and `pretty` became token copies instead of trees, and large responses are rendered and
 compressed off the event loops.
 
+Under small searches and updates on 2,000 real listings, 28 of a warm node's 3,692 JFR samples (0.8%) were in the
+accounting and the connection timer. With 48 clients repeating large requests of seven kinds on three 512 MB
+nodes, no node stopped and every small search was answered. Large searches then reject each other: only 2 or 3 of
+52 MB completed in 8 s, because each takes its memory hit by hit. A queue for large requests was not tried.
+
 Updates have their own pool, so that slow readers cannot reject writes. A batch holds its reservation
 until the store has applied it. A pool of 20% of the heap still ran out of memory with 1 MB documents
 in 24 shards; 10% does not. The likely cause, not confirmed: G1 gives such an array two 1 MB regions.

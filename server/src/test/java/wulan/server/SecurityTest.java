@@ -112,6 +112,15 @@ class SecurityTest {
     assertThat(sendRequest(site, "GET", "/listings-a/_doc/1", null).status()).isEqualTo(200);
     assertThat(sendRequest(site, "GET", "/listings-a*/_search", null).status()).isEqualTo(200);
     assertThat(sendRequest(site, "PUT", "/drafts/_doc/1", "{}").status()).isEqualTo(201);
+    String deletion = "/_delete_by_query?q=a:b&wait_for_completion=false";
+    String ownTask =
+        sendRequest(site, "POST", "/drafts" + deletion, null).body().path("task").asText();
+    String otherTask =
+        sendRequest(adminCredential, "POST", "/payments" + deletion, null)
+            .body()
+            .path("task")
+            .asText();
+    assertThat(sendRequest(site, "GET", "/_tasks/" + ownTask, null).status()).isEqualTo(200);
     for (String refused :
         List.of(
             "PUT /listings-a/_doc/1 {}",
@@ -129,6 +138,12 @@ class SecurityTest {
             "GET /_ui/status",
             "GET /_ui/shards",
             "GET /_metrics",
+            "GET /_tasks/" + otherTask,
+            "POST /_tasks/" + otherTask + "/_cancel",
+            "POST /drafts/_close",
+            "GET /payments/_stats",
+            "PUT /_index_template/all {\"index_patterns\":[\"*\"]}",
+            "POST /listings-a/_search {\"query\":{\"more_like_this\":{\"like\":{\"_index\":\"payments\",\"_id\":\"1\"}}}}",
             "POST /listings-a/_mget {\"docs\":[{\"_index\":\"payments\",\"_id\":\"1\"}]}",
             "POST /_reindex {\"source\":{\"index\":\"payments\"},\"dest\":{\"index\":\"drafts\"}}",
             "POST /_aliases {\"actions\":[{\"add\":{\"index\":\"payments\",\"alias\":\"listings-p\"}}]}")) {
