@@ -3,8 +3,9 @@
 ## Problem
 
 Rebuilding a lost node should keep search p99 within 1.1 times its value, while moving twice the bytes
-of a fixed 40 MB/s limit. The setup and the final figures are in `docs/replication.md`: four machines
-with 2 cores, 24 s runs, rates for the whole cluster.
+of OpenSearch's default throttle. The final setup and figures are in `docs/replication.md`. The first two
+controllers ran on four half-busy machines with 2 cores, for 24 s after raising the replica count of an
+index that was not searched. Rates are for the whole cluster.
 
 ## First controller
 
@@ -24,7 +25,7 @@ the node does not include it. And the run followed an overload, which inflates a
 On one busy machine the same controller erred the other way: three recoveries of 820 MB took 19, 39 and
 6 s, against 14 s fixed and 1 to 3 s unthrottled, because it backed off for other processes' noise.
 
-## Second controller (chosen)
+## Second controller
 
 It also samples each request that the node sends as a coordinator, network included. The baseline is the
 median of 16 windows, the decrease follows the size of the slowdown, and chunks are 128 KB. The nodes
@@ -39,12 +40,51 @@ were restarted with a pretouched heap and a newer build, so no single change's g
 The fixed and unthrottled runs do not use the controller, so their improvement probably comes from the
 smaller chunks.
 
+## What a recovered byte costs
+
+Without searches, a 4-core node that sent and received 50 MB/s each way used about 1.4 cores, under half
+of that in the JVM. Over a quarter of the JVM's share was asking for the free memory, which parses cgroup
+files, once for each chunk. The changes were measured cumulatively on one busy machine: two nodes, 1 GB
+at 150 MiB/s through the page cache, two runs each, CPU of both nodes without JIT compilation.
+
+| change | CPU s/GB | of which on the data loop | young collections in 4 GB |
+|---|---|---|---|
+| start | 11.3, 11.4 | 4.2, 4.2 | 58 |
+| sample free memory once a second | 8.3, 7.5 | 4.6, 4.4 | 48 |
+| sockets and codec on their own thread | 8.4, 7.8 | 1.9, 1.8 | 44 |
+| 256 KiB chunks instead of 128 | 7.1, 6.6 | 1.2, 1.2 | 42 |
+| reuse the encode and receive buffers; own pool; sync every 1 MiB | 5.8, 5.9 | 1.0, 1.1 | 23 |
+
+I expected copies through the heap to dominate, but system calls and thread wake-ups did. The gains of the
+low thread priority and of warming a new copy are not known: the run without warming was lost to the leak
+in `recovery-page-cache.md`. No run compared the old and the new path under searches.
+
+## Third controller (chosen)
+
+The second one cut its rate by 15 to 50% for each slow window and raised it by 10% for each good one, so
+noise alone could hold it down. The third integrates the share of slow searches against the same share in
+the baseline, starts at 80 MiB/s, and has a floor of 16. Losing one of five nodes with 60 copies:
+
+| build | heap | throttle | MB/s | search p99 before / during / after recovery |
+|---|---|---|---|---|
+| no pauses, leaking | 4 GB | fixed 80 MiB/s | 155 | 27 / 63 / 57 ms |
+| no pauses, leaking | 4 GB | feedback | 36 | 27 / 61 ms |
+| no pauses, leaking | 8 GB | feedback | 43 | 26 / 38 ms |
+| pauses | 8 GB | feedback | 44, 42 | 36 / 47 and 37 / 45 ms |
+
+With the 4 GB heap, p99 stayed high after the recovery, and throttling bought nothing. A profile showed
+searches decoding whole columns again: 75 copies a node probably overflowed the segment caches. Hence the
+pauses, which keep the baseline current. In `RecoveryThrottleTest` they keep the rate higher while latency
+rises for another reason. On the machines they did not raise the rate. The ratio fell from 1.5 to 1.2 and
+1.3, but the leak was fixed in the same step and the baseline was higher, so that is not shown to be their gain.
+
 ## What is missed
 
-Both targets. Without recovery these nodes were already about half busy, over a third of that in the
-tunnel, so every recovered byte competes with searches for the same two cores. The limits stayed between
-the floor of 8 MB/s and about 50 MB/s. Feedback stays the default because it disturbs searches least; `fixed`
-or `none` restore redundancy sooner.
+All three targets. Here the tail is 1.2 to 1.3 times its value already at about 43 MB/s, and 2.3 to 3.2
+times at around twice OpenSearch's rate, so no controller can meet both. At 150 MB/s a node's CPU use
+doubled from about 1.1 to 2.2 of its 4 virtual cores. The copy threads took 0.22 of that; the rest was the
+tunnel, the kernel, JIT compilation and slower searches. Five nodes are also a harder case than 400: every
+survivor is a source and a target, and gains a quarter more data than its caches held.
 
-Not tried: pausing recovery for single windows to measure its effect directly, sending files without
-copies through the heap, and a separate thread for the recovery lane.
+Not tried: a floor of 48 MiB/s, so that the default is never slower than OpenSearch's; `sendfile`; and
+reading a search's hits from disk concurrently.
