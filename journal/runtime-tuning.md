@@ -32,3 +32,37 @@ because writes were already paced and most of the cost is for each request.
 steady-state cost, decides how a cold node behaves, and it is why every benchmark here warms up for
 minutes. A first comparison with a 60 s warm-up put OpenSearch at 150 operations/s with all cores busy
 compiling; that figure was thrown away.
+
+## Collector pauses
+
+The table above counts CPU time, and so I missed that pauses set the p99. With only `-Xmx`, G1 kept a 430 MB
+heap. A search that needs ten nodes met some node's pause about one time in five.
+
+Each row is one 8-core machine of a 40-node cluster at 8,500 operations/s, for about 100 s. The last five
+ran at the same time, on machines of different speed, so their CPU times cannot be compared within 10%.
+
+| 2 GB heap | pauses on the machine's 8 nodes | mean pause |
+|---|---|---|
+| G1, `-Xmx` only (five machines) | 297 to 538 | 37 to 117 ms |
+| G1, `-Xms` too | 31 | 69 ms |
+| the same, 15 ms pause goal and early tenuring | 356 | 37 ms |
+| generational Shenandoah | 71 | 0.15 ms |
+| Shenandoah | 67 | 0.6 ms |
+| ZGC | not logged | |
+
+The launcher now passes `-Xms`. A pause goal made things worse: the survivors are tails and cached postings, which
+must be copied whenever the collection comes. Shenandoah's control threads woke every millisecond and took 0.3 cores
+on an idle machine; a 25 ms interval removes that.
+
+G1 stays the default, and `docs/operations.md` gives the Shenandoah options for wide fan-out. On four nodes near
+saturation, Shenandoah had the lower p99 on one machine and did not hold 10,000 operations/s on another, where G1
+had. That second run coincided with a slowdown of its host, so it decides nothing. Some JDK builds also lack it.
+
+## Polling under CPU pressure
+
+A fixed poll interval delays every hop of an idle cluster, so it had been a switch. I considered turning it on
+with write pacing, but that would slow a scroll fivefold during steady writes. The interval now follows the share
+of time that the loop's thread waits in the kernel's run queue, from 0 at 4% to 3 ms at 16%. Where it engages, the
+thread was already waiting about that long. On the 40-node cluster at 8,500 operations/s, a machine's data loops
+were scheduled 5,000 to 6,400 times a second with it, and 4,400 to 13,300 times without. A direct comparison on a busy
+machine was lost in compilation and noise, so its own gain is known only from the fixed interval above.

@@ -40,3 +40,37 @@ been refused during the promotion was never repeated. Commit 9fc2aed fixed that.
 kill was slow throughout, though the election took 30 ms. The new master was rebalancing while copies were
 still being rebuilt, which is my guess at the cause; I did not isolate it. Nor did I find the cause of the
 5 s stall in the steady part: no node was marked offline and there was no election.
+
+## From 34,000 to 51,000 operations/s
+
+I began with a profile of the tenth-size cluster at a tenth of the peak, expecting to cut the cost of a message.
+The profile was flat, and the p99 came from other things.
+
+| cause | how it showed | change |
+|---|---|---|
+| collector pauses | 37 to 117 ms every 3 s on each node | `runtime-tuning.md` |
+| every copy flushed 300 s after its first write | p99 of 2.8 s for 10 s; very likely the stall that I could not explain above | a random age for each copy |
+| fan-out, and hot groups sharing a machine | half of the CPU time went to requests | `request-cost.md`; 15 to 5.4 on the real cluster, a minute after the moves began |
+| a new master undid the layout | probably the slow minute after its kill | it waits for measurements; 3.3x became 0.97x |
+| one accepted connection in each loop iteration | `independent-check.md` | up to 256 |
+
+On the tenth-size cluster at 8,500 operations/s, search p99 was 218 ms with everything but the merging of groups,
+and 75 ms a few minutes later with it (fan-out 10 to 7.3, and warmer JVMs). The other changes were not measured
+one by one.
+
+**My own regression.** I also made copies take turns to flush when the WAL is full. A copy that had to wait fell
+into the branch that rewrites its whole log, which stalled four nodes for 3 to 5 s. A profile found it half an
+hour later; `WalRetentionTest` now covers it.
+
+**Prediction.** The tenth-size cluster, run first this time, predicted that the peak would hold. It did not: CPU
+time for each machine was the same, about 5.8 cores, but the median latency was twice as high. With 50 machines the
+tunnel has a thread for each peer, and those threads waited 4 to 5 s for a core in every second, against 0.8 with
+five machines. And the slowest of 50 hosts is slower than the slowest of five: at 55,000 operations/s, 9% of the writes through
+one machine took over 100 ms, and about 1% through the others.
+
+**Tried without enough effect.** Lower priority for search, compiler and flush threads at the peak moved write p99 from
+about 220 to 165 ms and left search p99 at 230.
+
+**What to try next.** A write makes six network hops before its answer; a client that knew the primaries would
+save two. Shard searches are 22% of the JVMs' time, and most of that is cache misses in term lookups, repeated for
+each of 100 tiny shards. One term dictionary for a node's group would remove most of them.
