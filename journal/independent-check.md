@@ -69,7 +69,7 @@ Most failed requests were never sent, because their node was down or had 512 una
 
 The first schedule was wrong. It killed the data nodes 0.3 s apart, in which time three shards shrank to one in-sync
 copy, and it then rolled that disk back. P1 does not cover that, and the shards rightly stayed red. The schedule now
-freezes the masters during those kills, which keeps both copies in sync.
+freezes the masters during those kills, which keeps both copies in sync. A second model reviewed that change.
 
 ## Findings
 
@@ -80,6 +80,13 @@ freezes the masters during those kills, which keeps both copies in sync.
 | 3 | A new, empty index stayed red for good. | The master took a dead process for online because its successor accepted connections, and started the shard's only copy there. The successor had an old disk. | 37fc37a |
 | 4 | After one 4 KiB block of an open segment was zeroed, gets answered "not found" for 344 of 20,000 documents (one node, no load). | The ID table was verified only when the store opened. | 33fce70 |
 | 5 | On an overloaded machine, searches were partial, and said so, while a primary and its replica were separated. | They waited 3 s for a read lease, and the removal took 4 s. | c7041fa |
+
+After the fixes, the longest write wait for a frozen node was 1.6 s, and the zeroed block gave errors instead of
+wrong answers.
+
+Two limits remain inside the fault model, and `docs/guarantees.md` states them. Both come from reading, not from a run: a
+block of Lucene's files that changes under an open store can make searches wrong until it is next verified, and a
+wall-clock jump beyond `index.gc_deletes` expires tombstones early.
 
 ## Reviewed changes of tests
 
