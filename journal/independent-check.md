@@ -62,6 +62,9 @@ faults also met backlogs and 429s.
 | 764139c | A, first version | 622,736 | 84,060 | 0 | 69, 64, after `accept_data_loss` | no: see below |
 | dccdbe8 | A | 698,922 | 106,171 | 0 | 0, 0 | no: finding 3 |
 | f0adcdd | B | 639,886 | 29,151 | 0 | 0, 0 | yes |
+| a75ab46, after all fixes | A | 697,539 | 122,359 | 0 | 0, 0 | yes |
+
+Schedule B was not repeated on the last commit, for lack of machine time.
 
 Most failed requests were never sent, because their node was down or had 512 unanswered. Where the cluster stayed red,
 `accept_data_loss` ended that after the load, so that the final reads could run; otherwise the result would have been
@@ -82,7 +85,8 @@ freezes the masters during those kills, which keeps both copies in sync. A secon
 | 5 | On an overloaded machine, searches were partial, and said so, while a primary and its replica were separated. | They waited 3 s for a read lease, and the removal took 4 s. | c7041fa |
 
 After the fixes, the longest write wait for a frozen node was 1.6 s, and the zeroed block gave errors instead of
-wrong answers.
+wrong answers. A restarted node is still slow under this load: the longest write after two such restarts was 8 and
+12 s, against 30 and 34 s before. Cold JVMs on 2 cores are the likely cause; that was not profiled.
 
 Two limits remain inside the fault model, and `docs/guarantees.md` states them. Both come from reading, not from a run: a
 block of Lucene's files that changes under an open store can make searches wrong until it is next verified, and a
