@@ -1,29 +1,74 @@
 package wulan.state;
-
 import wulan.runtime.NodeId;
 
 /**
  * One copy of a shard on one node.
  *
  * @param allocationId unique among all copies that the shard has ever had
- * @param inSyncBootId the boot ID under which the copy entered the in-sync set, or 0 if it is not
- *     in the set. Negated while the last copy's store is failed: in sync, but not active
+ * @param inSyncBootId the stored form of {@link #getSyncState} (its sign) and {@link
+ *     #getInSyncBootId} (its magnitude). Only this class interprets it
  * @param replacedAllocationId the copy to retire once this one is in sync (a relocation), or 0
  */
 public record ShardCopy(
     long allocationId, NodeId nodeId, long inSyncBootId, long replacedAllocationId) {
+  /** A copy's membership in the in-sync set. */
+  public enum SyncState {
+    /** The copy can lack acknowledged writes. */
+    OUT_OF_SYNC,
+    /** The process {@link #getInSyncBootId} has stored every acknowledged write. */
+    IN_SYNC,
+    /** In sync, but inactive until the failed store of this last copy is open again. */
+    STORE_FAILED
+  }
+
+  public SyncState getSyncState() {
+    if (inSyncBootId == 0) {
+      return SyncState.OUT_OF_SYNC;
+    }
+    return inSyncBootId > 0 ? SyncState.IN_SYNC : SyncState.STORE_FAILED;
+  }
+
+  /** Returns the boot ID under which the copy entered the in-sync set, or 0 if it is not in it. */
+  public long getInSyncBootId() {
+    return Math.abs(inSyncBootId);
+  }
+
   public boolean isInSync() {
-    return inSyncBootId != 0;
+    return getSyncState() != SyncState.OUT_OF_SYNC;
   }
 
   /** Returns whether the copy has been in sync without a restart of the process {@code bootId}. */
   public boolean isInSyncSince(long bootId) {
-    return Math.abs(inSyncBootId) == bootId;
+    return getInSyncBootId() == bootId;
   }
 
-  /** Returns whether the copy is in sync, and its node is online and has not restarted since. */
+  /** Returns whether the copy is in sync in the process {@code bootId}, with a working store. */
+  public boolean isVerifiedIn(long bootId) {
+    return getSyncState() == SyncState.IN_SYNC && isInSyncSince(bootId);
+  }
+
+  /** Returns whether the copy is verified in the process that is online on its node. */
   public boolean isActive(ClusterState state) {
     NodeInfo node = state.getNode(nodeId);
-    return node != null && node.online() && node.identity().bootId() == inSyncBootId;
+    return node != null && node.online() && isVerifiedIn(node.identity().bootId());
+  }
+
+  /** Returns this copy as {@link SyncState#IN_SYNC} in the process {@code bootId}. */
+  public ShardCopy markInSync(long bootId) {
+    return new ShardCopy(allocationId, nodeId, bootId, replacedAllocationId);
+  }
+
+  public ShardCopy markOutOfSync() {
+    return new ShardCopy(allocationId, nodeId, 0, replacedAllocationId);
+  }
+
+  /** Returns this in-sync copy as {@link SyncState#STORE_FAILED}. */
+  public ShardCopy markStoreFailed() {
+    return new ShardCopy(allocationId, nodeId, -getInSyncBootId(), replacedAllocationId);
+  }
+
+  /** Returns this copy as one that replaces no other. */
+  public ShardCopy endRelocation() {
+    return new ShardCopy(allocationId, nodeId, inSyncBootId, 0);
   }
 }

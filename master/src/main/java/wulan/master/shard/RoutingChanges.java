@@ -9,21 +9,16 @@ import wulan.state.ShardRouting;
 final class RoutingChanges {
   private RoutingChanges() {}
 
-  /** Sets the in-sync boot ID of one copy; 0 removes it from the in-sync set. */
-  static ShardRouting setInSyncBootId(ShardRouting routing, long allocationId, long bootId) {
+  /** Replaces the copy that has the allocation ID of {@code updatedCopy}. */
+  static ShardRouting updateCopy(ShardRouting routing, ShardCopy updatedCopy) {
     return replaceCopies(
         routing,
         routing.copies().stream()
-            .map(
-                copy ->
-                    copy.allocationId() == allocationId
-                        ? new ShardCopy(
-                            allocationId, copy.nodeId(), bootId, copy.replacedAllocationId())
-                        : copy)
+            .map(copy -> copy.allocationId() == updatedCopy.allocationId() ? updatedCopy : copy)
             .toList());
   }
 
-  /** Drops one copy, and ends any relocation away from it. */
+/** Drops one copy, and ends any relocation away from it. */
   static ShardRouting dropCopy(ShardRouting routing, long allocationId) {
     return replaceCopies(
         routing,
@@ -32,7 +27,7 @@ final class RoutingChanges {
             .map(
                 copy ->
                     copy.replacedAllocationId() == allocationId
-                        ? new ShardCopy(copy.allocationId(), copy.nodeId(), copy.inSyncBootId(), 0)
+                        ? copy.endRelocation()
                         : copy)
             .toList());
   }

@@ -39,13 +39,13 @@ final class RoutingRequests {
             "shard {}: the copy on node {} leaves the in-sync set, because it holds up requests",
             ShardDescriptions.describeShard(state, request.shardId()),
             ShardDescriptions.describeNode(state, copy.nodeId()));
-        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
+        updated = RoutingChanges.updateCopy(updated, copy.markOutOfSync());
       }
     }
     for (ChangeInSyncRequest.Addition addition : request.additions()) {
       ShardCopy copy = routing.findAllocation(addition.allocationId());
       if (copy != null && isOnline(state, copy.nodeId(), addition.bootId())) {
-        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), addition.bootId());
+        updated = RoutingChanges.updateCopy(updated, copy.markInSync(addition.bootId()));
       }
     }
     builder.applyChange(new StateChange.PutShard(request.shardId(), updated));
@@ -112,7 +112,7 @@ final class RoutingRequests {
     if (routing == null
         || primary == null
         || routing.primaryTerm() != primaryTerm
-        || primary.inSyncBootId() != sender.bootId()) {
+        || !primary.isVerifiedIn(sender.bootId())) {
       throw new WulanException(
           409,
           "no_longer_primary_shard_exception",

@@ -154,7 +154,7 @@ public final class ShardSupervisor implements MasterComponent {
             "shard {}: node {} returned with an old disk, so its copy is stale",
             ShardDescriptions.describeShard(state, shardId),
             node.name());
-        updated = RoutingChanges.setInSyncBootId(updated, copy.allocationId(), 0);
+        updated = RoutingChanges.updateCopy(updated, copy.markOutOfSync());
       }
     }
     return updated;
@@ -203,7 +203,7 @@ public final class ShardSupervisor implements MasterComponent {
       NodeInfo node = state.getNode(copy.nodeId());
       if (node != null && node.online()) {
         updated =
-            RoutingChanges.setInSyncBootId(updated, copy.allocationId(), node.identity().bootId());
+            RoutingChanges.updateCopy(updated, copy.markInSync(node.identity().bootId()));
       }
     }
     ShardCopy primary = findSuccessor(state, updated, 0);
@@ -263,7 +263,7 @@ public final class ShardSupervisor implements MasterComponent {
           // A copy that entered the in-sync set in this boot has been repaired since the report.
           case DAMAGED ->
               copy.isInSync() && !copy.isActive(state)
-                  ? RoutingChanges.setInSyncBootId(routing, copy.allocationId(), 0)
+                  ? RoutingChanges.updateCopy(routing, copy.markOutOfSync())
                   : routing;
         };
     if (updated != routing) {
@@ -292,7 +292,7 @@ public final class ShardSupervisor implements MasterComponent {
       return RoutingChanges.dropCopy(routing, copy.allocationId());
     }
     return copy.isActive(state)
-        ? RoutingChanges.setInSyncBootId(routing, copy.allocationId(), -copy.inSyncBootId())
+        ? RoutingChanges.updateCopy(routing, copy.markStoreFailed())
         : routing;
   }
 }
