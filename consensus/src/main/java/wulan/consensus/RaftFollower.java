@@ -1,4 +1,6 @@
 package wulan.consensus;
+import java.util.List;
+import wulan.runtime.NodeAddress;
 
 import java.io.ByteArrayOutputStream;
 import wulan.runtime.Invariants;
@@ -12,6 +14,7 @@ final class RaftFollower {
   private final RaftLog log;
   private final NodeIdentity leader;
   private final RaftMessage.Header header;
+  private final List<NodeAddress> masters;
   private final ByteArrayOutputStream snapshotBytes = new ByteArrayOutputStream();
   private LogPosition snapshotPosition = LogPosition.START;
 
@@ -22,7 +25,8 @@ final class RaftFollower {
   private long latestStamp;
 
   RaftFollower(
-      Network network, RaftStorage storage, NodeIdentity leader, RaftMessage.Header header) {
+      Network network, RaftStorage storage, NodeIdentity leader, RaftMessage.Header header, List<NodeAddress> masters) {
+this.masters = masters;
     this.network = network;
     this.storage = storage;
     this.leader = leader;
@@ -89,8 +93,7 @@ final class RaftFollower {
             header,
             latestStamp,
             nextIndex,
-            Math.min(matchedIndex, storage.getDurableIndex()),
-            snapshotBytes.size()));
+            Math.min(matchedIndex, storage.getDurableIndex()), snapshotBytes.size(), masters));
   }
 
   /** Skips back over the whole term that conflicts at {@code conflictIndex}. */

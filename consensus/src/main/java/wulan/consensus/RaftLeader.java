@@ -1,4 +1,7 @@
 package wulan.consensus;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,11 +22,15 @@ import wulan.runtime.NodeIdentity;
 
 /** The leader's side of log replication, for one term. Control loop only. */
 final class RaftLeader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftLeader.class);
   private static final int MAX_MESSAGE_BYTES = 512 * 1024;
 
   /** The process at one address: a voter, or a listed master that is to become one. */
   private static final class Peer {
     @Nullable NodeIdentity identity;
+    /** The process's own list of masters; empty until it has replied. */
+    List<NodeAddress> masters = List.of();
+
     long nextIndex;
     long durableIndex;
     long repliedStamp;
@@ -74,10 +81,14 @@ final class RaftLeader {
   /** Appends {@code data}, with the next voter change if one is due, and replicates it. */
   void appendEntry(byte[] data) {
     long index = log.getLastIndex() + 1;
+    Configuration change = index == 1 ? null : planVoterChange();
+    if (change != null) {
+      LOGGER.info("changing the voters from {} to {}", getConfiguration().voters(), change.voters());
+    }
     // The first entry carries the initial configuration to voters that have not derived it.
     storage.putEntry(
         new LogEntry(
-            header.term(), index, index == 1 ? getConfiguration() : planVoterChange(), data));
+            header.term(), index, index == 1 ? getConfiguration() : change, data));
     sendHeartbeats();
   }
 
@@ -98,6 +109,15 @@ final class RaftLeader {
         sender.equals(peer.identity)
             ? Math.max(peer.durableIndex, reply.durableIndex())
             : reply.durableIndex();
+    if (!sender.equals(peer.identity) && !reply.masters().equals(List.copyOf(masters))) {
+      LOGGER.warn(
+          "master {} lists the masters {}, but this one lists {}; a voter is removed only when"
+              + " most voters' lists lack it",
+          sender.address(),
+          reply.masters(),
+          masters);
+    }
+    peer.masters = reply.masters();
     peer.identity = sender;
     peer.repliedStamp = reply.stamp();
     peer.nextIndex = Math.min(reply.nextIndex(), log.getLastIndex() + 1);
@@ -166,11 +186,17 @@ final class RaftLeader {
       }
     }
     for (Member voter : configuration.listOtherVoters(localMember.id())) {
-      if (allListedAreVoters && !masters.contains(voter.address())) {
+      if (allListedAreVoters && isUnlistedByQuorum(voter.address())) {
         return configuration.withoutVoter(voter.id());
       }
     }
     return null;
+  }
+
+  /** Returns whether the lists of most voters, this one's among them, lack {@code address}. */
+  private boolean isUnlistedByQuorum(NodeAddress address) {
+    return !masters.contains(address)
+        && computeQuorumValue(1, peer -> peer.masters.contains(address) ? 0 : 1) == 1;
   }
 
   private @Nullable Member findCaughtUpMember(NodeAddress address) {

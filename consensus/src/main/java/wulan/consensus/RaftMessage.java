@@ -1,4 +1,5 @@
 package wulan.consensus;
+import wulan.runtime.NodeAddress;
 
 import java.util.List;
 import wulan.runtime.Message;
@@ -31,9 +32,10 @@ sealed interface RaftMessage extends Message {
    * @param nextIndex the entry that the leader should send next
    * @param durableIndex the end of the prefix that matches the leader's log and is durable
    * @param snapshotOffset how many bytes of the snapshot in transfer have arrived
+   * @param masters the sender's list of masters
    */
   record AppendReply(
-      Header header, long stamp, long nextIndex, long durableIndex, int snapshotOffset)
+      Header header, long stamp, long nextIndex, long durableIndex, int snapshotOffset, List<NodeAddress> masters)
       implements RaftMessage {}
 
   /** Tells a voter to campaign at once, because the leader has stepped down in its favor. */

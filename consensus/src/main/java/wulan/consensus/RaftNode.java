@@ -392,7 +392,7 @@ public final class RaftNode {
     RaftFollower current = follower;
     if (current == null) {
       LOGGER.info("following master {} in term {}", sender.address(), header.term());
-      current = new RaftFollower(lane.network(), storage, sender, header);
+      current = new RaftFollower(lane.network(), storage, sender, header, List.copyOf(masters));
       follower = current;
     }
     campaign = null;

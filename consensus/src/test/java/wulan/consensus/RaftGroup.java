@@ -46,12 +46,17 @@ final class RaftGroup {
     }
 
     void startVoter() {
+      startVoter(voters);
+    }
+
+    /** Starts a process whose list of masters has the addresses of {@code listedVoters}. */
+    void startVoter(List<Voter> listedVoters) {
       runtime = machine.startProcess();
       appliedIndex = 0;
       leaderTerm = 0;
       try {
         MarkStore.registerHandlers(runtime);
-        raft = new RaftNode(runtime, voters.stream().map(Voter::getAddress).toList(), this);
+        raft = new RaftNode(runtime, listedVoters.stream().map(Voter::getAddress).toList(), this);
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }
