@@ -1,10 +1,10 @@
 package wulan.consensus;
-import java.util.List;
-import wulan.runtime.NodeAddress;
 
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import wulan.runtime.Invariants;
 import wulan.runtime.Network;
+import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 
 /** The follower's side of log replication, for one leader and term. Control loop only. */
@@ -25,8 +25,12 @@ final class RaftFollower {
   private long latestStamp;
 
   RaftFollower(
-      Network network, RaftStorage storage, NodeIdentity leader, RaftMessage.Header header, List<NodeAddress> masters) {
-this.masters = masters;
+      Network network,
+      RaftStorage storage,
+      NodeIdentity leader,
+      RaftMessage.Header header,
+      List<NodeAddress> masters) {
+    this.masters = masters;
     this.network = network;
     this.storage = storage;
     this.leader = leader;
@@ -93,7 +97,9 @@ this.masters = masters;
             header,
             latestStamp,
             nextIndex,
-            Math.min(matchedIndex, storage.getDurableIndex()), snapshotBytes.size(), masters));
+            Math.min(matchedIndex, storage.getDurableIndex()),
+            snapshotBytes.size(),
+            masters));
   }
 
   /** Skips back over the whole term that conflicts at {@code conflictIndex}. */

@@ -1,12 +1,10 @@
 package wulan.consensus;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -15,6 +13,8 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
@@ -28,6 +28,7 @@ final class RaftLeader {
   /** The process at one address: a voter, or a listed master that is to become one. */
   private static final class Peer {
     @Nullable NodeIdentity identity;
+
     /** The process's own list of masters; empty until it has replied. */
     List<NodeAddress> masters = List.of();
 
@@ -83,12 +84,12 @@ final class RaftLeader {
     long index = log.getLastIndex() + 1;
     Configuration change = index == 1 ? null : planVoterChange();
     if (change != null) {
-      LOGGER.info("changing the voters from {} to {}", getConfiguration().voters(), change.voters());
+      LOGGER.info(
+          "changing the voters from {} to {}", getConfiguration().voters(), change.voters());
     }
     // The first entry carries the initial configuration to voters that have not derived it.
     storage.putEntry(
-        new LogEntry(
-            header.term(), index, index == 1 ? getConfiguration() : change, data));
+        new LogEntry(header.term(), index, index == 1 ? getConfiguration() : change, data));
     sendHeartbeats();
   }
 

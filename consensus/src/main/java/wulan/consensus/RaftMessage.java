@@ -1,8 +1,8 @@
 package wulan.consensus;
-import wulan.runtime.NodeAddress;
 
 import java.util.List;
 import wulan.runtime.Message;
+import wulan.runtime.NodeAddress;
 
 /** The messages of elections and log replication. */
 sealed interface RaftMessage extends Message {
@@ -35,7 +35,12 @@ sealed interface RaftMessage extends Message {
    * @param masters the sender's list of masters
    */
   record AppendReply(
-      Header header, long stamp, long nextIndex, long durableIndex, int snapshotOffset, List<NodeAddress> masters)
+      Header header,
+      long stamp,
+      long nextIndex,
+      long durableIndex,
+      int snapshotOffset,
+      List<NodeAddress> masters)
       implements RaftMessage {}
 
   /** Tells a voter to campaign at once, because the leader has stepped down in its favor. */

@@ -1,10 +1,12 @@
 package wulan.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Comparator;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class MasterListTest {
   @ParameterizedTest
@@ -38,7 +40,8 @@ class MasterListTest {
     group.runSeconds(10);
 
     assertThat(group.awaitLeader().raft.getStatus().voters())
-        .containsExactlyInAnyOrderElementsOf(remaining.stream().map(RaftGroup.Voter::getId).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            remaining.stream().map(RaftGroup.Voter::getId).toList());
   }
 
   private static void restartVoter(

@@ -13,6 +13,7 @@ import wulan.rest.cluster.HealthHandler;
 import wulan.rest.cluster.InfoHandler;
 import wulan.rest.cluster.NodesInfoHandler;
 import wulan.rest.cluster.PutClusterSettingsHandler;
+import wulan.rest.cluster.ReadinessHandler;
 import wulan.rest.cluster.RerouteHandler;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
@@ -45,6 +46,7 @@ public final class AdminRoutes {
       String luceneVersion,
       long maxBodyBytes) {
     NodeStats.registerHandler(context);
+    router.registerRoute("GET,HEAD", null, new ReadinessHandler(context), ReadinessHandler.PATH);
     router.registerRoute("GET,HEAD", null, new InfoHandler(context, nodeName, luceneVersion), "/");
     router.registerRoute(
         "GET",

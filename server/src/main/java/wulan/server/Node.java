@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.rest.cluster.ReadinessHandler;
 import wulan.rest.http.ActiveRequests;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.HttpServer;
@@ -68,7 +69,9 @@ public final class Node implements Closeable {
                 NodeOptions.isLoopback(options.getHttpBindAddress()), _ -> Authorizer.UNRESTRICTED)
             : new OriginGuard(
                 false,
-                new CredentialGuard(security.readAdminSecretHash(), assembly.getClusterView()));
+                ReadinessHandler.exemptProbe(
+                    new CredentialGuard(
+                        security.readAdminSecretHash(), assembly.getClusterView())));
     ActiveRequests activeRequests = new ActiveRequests();
     HttpServer httpServer =
         new HttpServer(

@@ -154,8 +154,7 @@ final class NodeAssembly implements Closeable {
     ClusterView view = clusterService.getClusterView();
     MasterClient masterClient = clusterService.getMasterClient();
     AdminContext adminContext =
-        new AdminContext(
-            runtime, view, masterClient, () -> clusterService.getStats().masterAddress() != null);
+        new AdminContext(runtime, view, masterClient, clusterService::getStats);
     SearchCoordinator searches = services.getSearchCoordinator();
     DocumentRoutes.registerRoutes(
         router, runtime, view, services.getDocumentCoordinator(), searches);

@@ -101,6 +101,17 @@ public final class TestCluster implements AutoCloseable {
     runningNodes.remove(index).close();
   }
 
+  /** Stops a node as SIGTERM does. */
+  public void stopNodeGracefully(int index) throws IOException {
+    runningNodes.get(index).stopGracefully();
+    stopNode(index);
+  }
+
+  /** Returns the options with which the node starts next, which the caller can change. */
+  NodeOptions getOptions(int index) {
+    return options.get(index);
+  }
+
   public Path getDataDirectory(int index) {
     return directory.resolve("node-" + index);
   }

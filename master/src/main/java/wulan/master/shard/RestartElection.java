@@ -1,4 +1,5 @@
 package wulan.master.shard;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -75,7 +76,10 @@ final class RestartElection {
     for (Candidate candidate : present) {
       if (LOG_ORDER.compare(candidate.report, best) == 0) {
         verified =
-            RoutingChanges.updateCopy(verified, requireNonNull(routing.findAllocation(candidate.report.allocationId())).markInSync(candidate.bootId));
+            RoutingChanges.updateCopy(
+                verified,
+                requireNonNull(routing.findAllocation(candidate.report.allocationId()))
+                    .markInSync(candidate.bootId));
       }
     }
     return RoutingChanges.promoteCopy(verified, best.allocationId());

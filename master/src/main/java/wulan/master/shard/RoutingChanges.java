@@ -18,17 +18,13 @@ final class RoutingChanges {
             .toList());
   }
 
-/** Drops one copy, and ends any relocation away from it. */
+  /** Drops one copy, and ends any relocation away from it. */
   static ShardRouting dropCopy(ShardRouting routing, long allocationId) {
     return replaceCopies(
         routing,
         routing.copies().stream()
             .filter(copy -> copy.allocationId() != allocationId)
-            .map(
-                copy ->
-                    copy.replacedAllocationId() == allocationId
-                        ? copy.endRelocation()
-                        : copy)
+            .map(copy -> copy.replacedAllocationId() == allocationId ? copy.endRelocation() : copy)
             .toList());
   }
 

@@ -202,8 +202,7 @@ public final class ShardSupervisor implements MasterComponent {
     for (ShardCopy copy : routing.copies()) {
       NodeInfo node = state.getNode(copy.nodeId());
       if (node != null && node.online()) {
-        updated =
-            RoutingChanges.updateCopy(updated, copy.markInSync(node.identity().bootId()));
+        updated = RoutingChanges.updateCopy(updated, copy.markInSync(node.identity().bootId()));
       }
     }
     ShardCopy primary = findSuccessor(state, updated, 0);

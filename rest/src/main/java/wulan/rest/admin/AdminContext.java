@@ -8,10 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import wulan.coordinator.cluster.ClusterStats;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
@@ -38,9 +39,11 @@ public record AdminContext(
     NodeRuntime runtime,
     ClusterView clusterView,
     MasterClient masterClient,
-    BooleanSupplier masterReachable) {
+    Supplier<ClusterStats> clusterStats) {
   public static final String CLUSTER_NAME = "wulan";
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+
+  private static final long MASTER_POLL_NANOS = Nanos.ofMillis(25);
 
   /** A longer wait checks at this interval whether its client is still connected. */
   private static final long CANCELLATION_CHECK_NANOS = Nanos.ofSeconds(60);
@@ -114,19 +117,71 @@ public record AdminContext(
     return getLane().scheduler();
   }
 
+  /** Returns whether an elected master answers this node's heartbeats. */
+  public boolean hasMaster() {
+    return clusterStats.get().masterAddress() != null;
+  }
+
+  /** Returns whether this node has joined and knows that its state is current. */
+  public boolean hasStateLease() {
+    return clusterStats.get().leaseValid();
+  }
+
+  /**
+   * Calls back once this node has both a master and a state lease, inline if it already does. Fails
+   * with a 503 {@code cluster_manager_not_discovered_exception} after {@code timeoutNanos}.
+   */
+  public void awaitMaster(RestRequest request, long timeoutNanos, Callback<ClusterState> callback) {
+    if (hasMaster() && hasStateLease()) {
+      callback.onSuccess(clusterView.getState());
+    } else if (request.isCancelled()) {
+      callback.onFailure(RestRequest.createCancellation());
+    } else if (timeoutNanos <= 0) {
+      callback.onFailure(
+          new WulanException(503, "cluster_manager_not_discovered_exception", describeIsolation()));
+    } else {
+      long deadlineNanos = getScheduler().getNanos() + timeoutNanos;
+      getScheduler()
+          .scheduleTask(
+              Math.min(MASTER_POLL_NANOS, timeoutNanos),
+              () -> awaitMaster(request, deadlineNanos - getScheduler().getNanos(), callback));
+    }
+  }
+
+  /** Says why this node lacks a master or a state lease. */
+  public String describeIsolation() {
+    if (hasStateLease()) {
+      return "no master is elected or reachable; this node still serves its healthy shards";
+    }
+    return clusterView.getState().version() == 0
+        ? "this node has not joined a cluster"
+        : "neither a master nor most data nodes confirm this node's cluster state";
+  }
+
+  /** Returns {@code health}, as red if this node's state can be outdated or is empty. */
+  public Health qualifyHealth(Health health) {
+    return hasStateLease() ? health : health.addHealth(Health.UNAVAILABLE);
+  }
+
   /** Runs {@code action} under the state lease, or at once with {@code local=true}. */
   public RestHandler.Action prepareAction(RestRequest request, StateAction action) {
+    return prepareAction(request, false, action);
+  }
+
+  /** As {@link #prepareAction(RestRequest, StateAction)}, and optionally waits for a master too. */
+  public RestHandler.Action prepareAction(
+      RestRequest request, boolean masterRequired, StateAction action) {
     boolean local = request.getMethod().matches("GET|HEAD") && request.getBoolean("local", false);
     long timeoutNanos = parseMasterTimeout(request);
     return callback -> {
+      Callback<ClusterState> start =
+          continueWith(callback, state -> action.executeAction(state, callback));
       if (local) {
         action.executeAction(clusterView.getState(), callback);
+      } else if (masterRequired) {
+        awaitMaster(request, timeoutNanos, start);
       } else {
-        awaitUnlessCancelled(
-            request,
-            timeoutNanos,
-            clusterView::awaitLease,
-            continueWith(callback, state -> action.executeAction(state, callback)));
+        awaitUnlessCancelled(request, timeoutNanos, clusterView::awaitLease, start);
       }
     };
   }

@@ -22,6 +22,9 @@ public record Health(
     int delayedCount) {
   public static final Health EMPTY = new Health(Status.GREEN, 0, 0, 0, 0, 0, 0);
 
+  /** Red, without any copy. */
+  public static final Health UNAVAILABLE = new Health(Status.RED, 0, 0, 0, 0, 0, 0);
+
   /** From best to worst. */
   public enum Status {
     GREEN,

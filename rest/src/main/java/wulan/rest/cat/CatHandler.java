@@ -53,6 +53,7 @@ final class CatHandler<R> implements RestHandler {
     Action action =
         context.prepareAction(
             request,
+            table.isMasterRequired(),
             (state, callback) ->
                 loader.loadRows(
                     state,

@@ -17,4 +17,9 @@ interface CatTable<R> {
   List<CatColumn<R>> listColumns(RestRequest request);
 
   RowLoader<R> prepareRows(RestRequest request);
+
+  /** Returns whether the table is a 503 without a master, unless {@code local} is set. */
+  default boolean isMasterRequired() {
+    return false;
+  }
 }

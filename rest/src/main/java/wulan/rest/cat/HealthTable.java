@@ -34,7 +34,7 @@ record HealthTable(AdminContext context) implements CatTable<HealthTable.Row> {
             defineFigure(
                 "discovered_cluster_manager,dcm,dm,discovered_master",
                 "whether a master is known",
-                _ -> context.masterReachable().getAsBoolean()),
+                _ -> context.hasMaster()),
             defineFigure(
                 "shards,sh,shards.total,shardsTotal",
                 "active copies",
@@ -67,7 +67,15 @@ record HealthTable(AdminContext context) implements CatTable<HealthTable.Row> {
   public RowLoader<Row> prepareRows(RestRequest request) {
     return (state, _, callback) ->
         callback.onSuccess(
-            List.of(new Row(state, Health.ofIndices(state, state.indices().values()))));
+            List.of(
+                new Row(
+                    state,
+                    context.qualifyHealth(Health.ofIndices(state, state.indices().values())))));
+  }
+
+  @Override
+  public boolean isMasterRequired() {
+    return true;
   }
 
   private static CatColumn<Row> defineFigure(

@@ -20,7 +20,7 @@ record MasterTable(AdminContext context) implements CatTable<NodeInfo> {
   @Override
   public RowLoader<NodeInfo> prepareRows(RestRequest request) {
     return (state, _, callback) -> {
-      if (context.masterReachable().getAsBoolean()) {
+      if (context.hasMaster()) {
         callback.onSuccess(
             state.nodes().values().stream()
                 .filter(node -> node.getId().equals(state.masterId()))

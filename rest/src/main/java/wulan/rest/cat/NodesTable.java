@@ -139,8 +139,7 @@ record NodesTable(AdminContext context) implements CatTable<NodesTable.Row> {
                               node ->
                                   new Row(
                                       node,
-                                      node.getId().equals(state.masterId())
-                                          && context.masterReachable().getAsBoolean(),
+                                      node.getId().equals(state.masterId()) && context.hasMaster(),
                                       stats.get(node.getId())))
                           .toList())));
     };

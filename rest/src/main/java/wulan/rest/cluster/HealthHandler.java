@@ -38,7 +38,8 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       IndexOptions options,
       HealthCondition condition,
       String level,
-      boolean human) {}
+      boolean human,
+      boolean local) {}
 
   @Override
   public Action prepareAction(RestRequest request) {
@@ -54,26 +55,24 @@ public record HealthHandler(AdminContext context) implements RestHandler {
             IndexParameters.parseOptions(request, IndexOptions.LENIENT),
             HealthCondition.parseCondition(request),
             level,
-            request.getBoolean("human", false));
+            request.getBoolean("human", false),
+            request.getBoolean("local", false));
     request.getBoolean("ensure_node_weighed_in", false); // No node has a routing weight of 0.
 
     long timeoutNanos = AdminContext.parseTimeout(request);
-    // An explicit timeout also bounds the wait for the state lease.
-    long leaseTimeoutNanos =
-        request.getString("timeout") != null
-            ? timeoutNanos
-            : AdminContext.parseMasterTimeout(request);
-    AdminContext.parseMasterTimeout(request);
-    boolean local = request.getBoolean("local", false);
+    // An explicit timeout also bounds the wait for a master.
+    long masterTimeoutNanos =
+        Math.min(
+            AdminContext.parseMasterTimeout(request),
+            request.getString("timeout") == null ? Long.MAX_VALUE : timeoutNanos);
     return callback -> {
       long deadlineNanos = context.getScheduler().getNanos() + timeoutNanos;
       Callback<ClusterState> start =
           AdminContext.continueWith(callback, _ -> pollHealth(query, -1, deadlineNanos, callback));
-      if (local) {
+      if (query.local()) {
         start.onSuccess(context.clusterView().getState());
       } else {
-        AdminContext.awaitUnlessCancelled(
-            request, leaseTimeoutNanos, context.clusterView()::awaitLease, start);
+        context.awaitMaster(request, masterTimeoutNanos, start);
       }
     };
   }
@@ -85,14 +84,23 @@ public record HealthHandler(AdminContext context) implements RestHandler {
     }
     ClusterState state = context.clusterView().getState();
     long remainingNanos = deadlineNanos - context.getScheduler().getNanos();
-    if (state.version() != checkedVersion || remainingNanos <= 0) {
+    if (!query.local() && !(context.hasMaster() && context.hasStateLease())) {
+      context.awaitMaster(
+          query.request(),
+          remainingNanos,
+          AdminContext.continueWith(callback, _ -> pollHealth(query, -1, deadlineNanos, callback)));
+      return;
+    }
+    // Without a lease the status is red, which can change while the version stays.
+    long version = context.hasStateLease() ? state.version() : 0;
+    if (version != checkedVersion || remainingNanos <= 0) {
       List<IndexState> indices =
           IndexResolver.resolveIndices(state, query.expression(), query.options());
       boolean indexMissing = query.expression().stream().anyMatch(name -> isMissing(state, name));
       Health health =
-          Health.ofIndices(state, indices)
-              .addHealth(
-                  indexMissing ? new Health(Health.Status.RED, 0, 0, 0, 0, 0, 0) : Health.EMPTY);
+          context
+              .qualifyHealth(Health.ofIndices(state, indices))
+              .addHealth(indexMissing ? Health.UNAVAILABLE : Health.EMPTY);
       boolean met =
           !indexMissing && query.condition().isMet(health, Nodes.listOnlineNodes(state).size());
       if (met || remainingNanos <= 0) {
@@ -104,7 +112,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
     }
     Callback<Unit> nextPoll =
         AdminContext.continueWith(
-            callback, _ -> pollHealth(query, state.version(), deadlineNanos, callback));
+            callback, _ -> pollHealth(query, version, deadlineNanos, callback));
     context
         .getScheduler()
         .scheduleTask(
@@ -127,8 +135,8 @@ public record HealthHandler(AdminContext context) implements RestHandler {
         .put("timed_out", timedOut)
         .put("number_of_nodes", Nodes.listOnlineNodes(state).size())
         .put("number_of_data_nodes", Nodes.listOnlineDataNodes(state).size())
-        .put("discovered_master", context.masterReachable().getAsBoolean())
-        .put("discovered_cluster_manager", context.masterReachable().getAsBoolean())
+        .put("discovered_master", context.hasMaster())
+        .put("discovered_cluster_manager", context.hasMaster())
         .put("active_primary_shards", health.activePrimaryCount());
     renderCounts(json, health)
         .put("delayed_unassigned_shards", health.delayedCount())
@@ -142,7 +150,9 @@ public record HealthHandler(AdminContext context) implements RestHandler {
               "active_shards_percent",
               String.format(Locale.ROOT, "%.1f%%", health.getActivePercent()));
     }
-    if (health.status() == Health.Status.RED) {
+    if (!context.hasStateLease()) {
+      json.putArray("waiting_for").addObject().put("reason", context.describeIsolation());
+    } else if (health.status() == Health.Status.RED) {
       explainUnavailableShards(json.putArray("waiting_for"), state, indices);
     }
     if (!level.equals("cluster")) {
@@ -169,15 +179,14 @@ public record HealthHandler(AdminContext context) implements RestHandler {
                         ShardDescriptions.explainMissingPrimary(state, copy.getShardId())));
   }
 
-  private static void renderIndex(
-      ObjectNode json, ClusterState state, IndexState index, String level) {
-    Health health = Health.ofIndices(state, List.of(index));
+  private void renderIndex(ObjectNode json, ClusterState state, IndexState index, String level) {
+    Health health = context.qualifyHealth(Health.ofIndices(state, List.of(index)));
     renderCounts(json, health)
         .put("number_of_shards", index.metadata().shardCount())
         .put("number_of_replicas", index.metadata().replicaCount())
         .put("active_primary_shards", health.activePrimaryCount());
     for (int number = 0; level.equals("shards") && number < index.shards().size(); number++) {
-      Health shardHealth = Health.ofShard(state, index, number);
+      Health shardHealth = context.qualifyHealth(Health.ofShard(state, index, number));
       renderCounts(
               json.withObjectProperty("shards").putObject(Integer.toString(number)), shardHealth)
           .put("primary_active", shardHealth.activePrimaryCount() > 0);

@@ -118,7 +118,8 @@ final class StatusCollector {
               new StatusReport(
                   map,
                   context.runtime().getIdentity().id(),
-                  context.masterReachable().getAsBoolean(),
+                  context.hasMaster(),
+                  context.qualifyHealth(map.health()),
                   versions,
                   copyStats);
           executor.submitTask(() -> Json.toBytes(report.renderJson()), callback);

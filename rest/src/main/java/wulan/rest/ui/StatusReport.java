@@ -19,12 +19,13 @@ record StatusReport(
     ShardMap map,
     NodeId localNodeId,
     boolean masterReachable,
+    Health health,
     Map<NodeId, StatusCollector.AppliedVersion> versions,
     Map<NodeId, CopyStatsResponse> copyStats) {
 
   ObjectNode renderJson() {
     ClusterState state = map.state();
-    Health health = map.health();
+
     ObjectNode json =
         Json.createObject()
             .put("localNode", findNodeName(localNodeId))
