@@ -1,0 +1,135 @@
+package wulan.engine.store.file;
+
+import java.io.Closeable;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.OutputStreamIndexOutput;
+
+/**
+ * Writes a {@link BlockFile} from start to end. Closing it before {@link #finishFile} deletes the
+ * file. One thread.
+ */
+public final class BlockFileWriter implements Closeable {
+  private static final int BUFFER_BYTES = 32 << 10;
+
+  /**
+   * A larger file outlives the page cache's writeback delay anyway. Syncing it in steps keeps that
+   * writeback, or the next commit, from delaying the WAL's fsync by the whole file at once.
+   */
+  private static final long FIRST_SYNC_BYTES = 48 << 20;
+
+  private static final long SYNC_INTERVAL_BYTES = 8 << 20;
+
+  private final StoreDirectory directory;
+  private final String name;
+  private final IndexOutput output;
+  private final List<SectionEntry> sections = new ArrayList<>();
+  private boolean finished;
+
+  public BlockFileWriter(StoreDirectory directory, String name, FileFormat format)
+      throws IOException {
+    this.directory = directory;
+    this.name = name;
+    output =
+        new OutputStreamIndexOutput(
+            name, name, new SyncingStream(directory.createFile(name)), BUFFER_BYTES);
+    format.writeHeader(output);
+  }
+
+  /** Starts a section, whose file pointer starts at 0. Close it before anything else is written. */
+  public IndexOutput createSection(String sectionName) {
+    return new OutputStreamIndexOutput(name, name, new SectionStream(sectionName), BUFFER_BYTES);
+  }
+
+  /**
+   * Returns the output for frames, which lie between sections. They have their own checksums and
+   * are not cached. Its file pointer is the offset in the file. The caller does not close it.
+   */
+  public IndexOutput getFrameOutput() {
+    return output;
+  }
+
+  /** Completes the file, without making it durable. {@code metadata} is read when it is opened. */
+  public void finishFile(byte[] metadata) throws IOException {
+    ByteBuffersDataOutput contents = new ByteBuffersDataOutput();
+    contents.writeVInt(metadata.length);
+    contents.writeBytes(metadata);
+    contents.writeVInt(sections.size());
+    for (SectionEntry section : sections) {
+      section.writeEntry(contents);
+    }
+    byte[] bytes = contents.toArrayCopy();
+    output.writeBytes(bytes, bytes.length);
+    output.writeInt(bytes.length);
+    output.writeInt(ReadableFile.computeChecksum(bytes, 0, bytes.length));
+    CodecUtil.writeFooter(output);
+    output.close();
+    finished = true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!finished) {
+      try (Closeable _ = () -> directory.deleteFile(name)) {
+        output.close();
+      }
+    }
+  }
+
+  private final class SectionStream extends OutputStream {
+    private final String sectionName;
+    private final long startOffset = output.getFilePointer();
+    private final BlockChecksums checksums = new BlockChecksums();
+    private boolean closed;
+
+    SectionStream(String sectionName) {
+      this.sectionName = sectionName;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      checksums.appendBytes(bytes, offset, length);
+      output.writeBytes(bytes, offset, length);
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        sections.add(checksums.createEntry(sectionName, startOffset));
+      }
+    }
+  }
+
+  private final class SyncingStream extends FilterOutputStream {
+    private long bytesUntilSync = FIRST_SYNC_BYTES;
+
+    SyncingStream(OutputStream file) {
+      super(file);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      // The JDK keeps, for each thread, a native buffer as large as its largest write.
+      for (int start = 0; start < length; start += Math.min(BUFFER_BYTES, length - start)) {
+        out.write(bytes, offset + start, Math.min(BUFFER_BYTES, length - start));
+      }
+      bytesUntilSync -= length;
+      if (bytesUntilSync <= 0) {
+        bytesUntilSync = SYNC_INTERVAL_BYTES;
+        directory.syncFile(name);
+      }
+    }
+  }
+}

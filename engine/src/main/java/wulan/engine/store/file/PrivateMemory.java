@@ -1,0 +1,78 @@
+package wulan.engine.store.file;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import org.apache.lucene.util.Constants;
+
+/**
+ * Anonymous virtual memory, whose pages use physical memory only once they are written. An {@link
+ * Arena} would write all of them when it allocates.
+ */
+@SuppressWarnings("restricted")
+final class PrivateMemory {
+  private static final int PROT_READ_WRITE = 0x3;
+  private static final int MAP_PRIVATE_ANONYMOUS = Constants.LINUX ? 0x22 : 0x1002;
+  private static final int MADV_DONTNEED = 4;
+  private static final long MAP_FAILED = -1;
+
+  private static final MethodHandle MMAP =
+      linkFunction(
+          "mmap",
+          FunctionDescriptor.of(
+              JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+  private static final MethodHandle MUNMAP =
+      linkFunction("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle MADVISE =
+      linkFunction("madvise", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
+
+  private PrivateMemory() {}
+
+  /**
+   * Returns {@code length} zero bytes at a page boundary. Once no slice of them is reachable, they
+   * are unmapped and {@code releaseListener} runs.
+   */
+  static MemorySegment reserveMemory(long length, Runnable releaseListener) throws IOException {
+    long mappedLength = Math.max(1, length);
+    long address =
+        (long) callFunction(MMAP, 0L, mappedLength, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+    if (address == MAP_FAILED) {
+      throw new IOException("cannot reserve " + length + " bytes of virtual memory");
+    }
+    return MemorySegment.ofAddress(address)
+        .reinterpret(
+            length,
+            Arena.ofAuto(),
+            _ -> {
+              callFunction(MUNMAP, address, mappedLength);
+              releaseListener.run();
+            });
+  }
+
+  /** Frees the physical pages of a result of {@link #reserveMemory} that nobody reads any more. */
+  static void discardPages(MemorySegment memory) {
+    callFunction(MADVISE, memory, memory.byteSize(), MADV_DONTNEED);
+  }
+
+  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+
+  private static Object callFunction(MethodHandle function, Object... arguments) {
+    try {
+      return function.invokeWithArguments(arguments);
+    } catch (RuntimeException | Error failure) {
+      throw failure;
+    } catch (Throwable failure) {
+      throw new IllegalStateException("a native function has thrown a checked exception", failure);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package wulan.engine.store.file;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.util.zip.CRC32C;
+import wulan.runtime.CorruptDataException;
+
+/**
+ * An open file that is read with positional reads and never mapped, so that a read error is an
+ * exception at the read. The caller verifies the bytes. Thread-safe, but an interrupt closes it.
+ */
+public final class ReadableFile implements Closeable {
+  /** The JDK keeps, for each thread, a native buffer as large as its largest read into an array. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  private final StoreDirectory directory;
+  private final String name;
+  private final FileChannel channel;
+
+  /** Throws {@link CorruptDataException} if the file is missing. */
+  public ReadableFile(StoreDirectory directory, String name) throws IOException {
+    this.directory = directory;
+    this.name = name;
+    try {
+      channel = FileChannel.open(directory.getPath().resolve(name));
+    } catch (NoSuchFileException _) {
+      throw new CorruptDataException(this + " is missing");
+    }
+  }
+
+  public static int computeChecksum(byte[] bytes, int offset, int length) {
+    return computeChecksum(ByteBuffer.wrap(bytes, offset, length));
+  }
+
+  /** Returns the CRC32C of the remaining bytes of {@code bytes}, and consumes them. */
+  static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public long readLength() throws IOException {
+    return channel.size();
+  }
+
+  /** Like {@link #readFully}, into a new array. */
+  public byte[] readBytes(long offset, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    for (int start = 0; start < length; start += Math.min(MAX_READ_BYTES, length - start)) {
+      readFully(
+          ByteBuffer.wrap(bytes, start, Math.min(MAX_READ_BYTES, length - start)), offset + start);
+    }
+    return bytes;
+  }
+
+  /**
+   * Fills {@code target} from {@code offset}. A read error or the end of the file is a {@link
+   * CorruptDataException}.
+   */
+  public void readFully(ByteBuffer target, long offset) throws IOException {
+    for (long position = offset; target.hasRemaining(); ) {
+      int count;
+      try {
+        count = directory.readFile(name, channel, target, position);
+      } catch (ClosedChannelException exception) {
+        throw new IOException(this + " is closed", exception);
+      } catch (IOException exception) {
+        throw new CorruptDataException(
+            "cannot read offset %d of %s: %s".formatted(position, this, exception.getMessage()));
+      }
+      if (count < 0) {
+        throw new CorruptDataException("%s ends before offset %d".formatted(this, position));
+      }
+      position += count;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  @Override
+  public String toString() {
+    return directory.getPath().resolve(name).toString();
+  }
+}

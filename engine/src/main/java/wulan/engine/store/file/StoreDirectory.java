@@ -1,0 +1,78 @@
+package wulan.engine.store.file;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * The file system calls of one store. Tests override them to inject power losses, read errors and
+ * full disks. Thread-safe.
+ */
+public class StoreDirectory {
+  private final Path path;
+
+  public StoreDirectory(Path path) {
+    this.path = path;
+  }
+
+  /**
+   * Makes the names in the directory {@code path} durable. Lucene's {@code IOUtils.fsync} ignores a
+   * failure for a directory, after which a commit that is not durable would release its WAL.
+   */
+  public static void syncDirectory(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  public final Path getPath() {
+    return path;
+  }
+
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> paths = Files.list(path)) {
+      return paths.map(file -> String.valueOf(file.getFileName())).sorted().toList();
+    }
+  }
+
+  /** Creates the file {@code name}, which must not exist, and returns an unbuffered stream. */
+  public OutputStream createFile(String name) throws IOException {
+    return Files.newOutputStream(path.resolve(name), StandardOpenOption.CREATE_NEW);
+  }
+
+  /** Reads from {@code channel}, which is open on the file {@code name}; returns -1 at its end. */
+  public int readFile(String name, FileChannel channel, ByteBuffer target, long offset)
+      throws IOException {
+    return channel.read(target, offset);
+  }
+
+  public void syncFile(String name) throws IOException {
+    IOUtils.fsync(path.resolve(name), false);
+  }
+
+  /** Makes every creation and rename so far durable. */
+  public void syncNames() throws IOException {
+    syncDirectory(path);
+  }
+
+  public void renameFile(String sourceName, String targetName) throws IOException {
+    Files.move(path.resolve(sourceName), path.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Deletes the file or subdirectory {@code name}, if it exists. */
+  public void deleteFile(String name) throws IOException {
+    IOUtils.rm(path.resolve(name));
+  }
+
+  public long getUsableBytes() {
+    return path.toFile().getUsableSpace();
+  }
+}

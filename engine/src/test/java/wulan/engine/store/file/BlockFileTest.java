@@ -1,0 +1,157 @@
+package wulan.engine.store.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.runtime.CorruptDataException;
+
+class BlockFileTest {
+  private static final FileFormat FORMAT = new FileFormat("Test", 1);
+  private static final int BLOCK_BYTES = Section.BLOCK_BYTES;
+
+  @TempDir Path path;
+
+  private final List<IOException> failures = new ArrayList<>();
+  private BlockCache cache = new BlockCache(1 << 30);
+
+  @Test
+  void readsEverySectionAcrossBlockBoundariesAndLoadsOnlyTheRequestedBlocks() throws IOException {
+    byte[][] contents = writeFile(0, 1, BLOCK_BYTES, 3 * BLOCK_BYTES + 5);
+    try (BlockFile file = openFile(new StoreDirectory(path))) {
+      IndexInput input = file.getSection("3").openInput();
+      input.seek(BLOCK_BYTES - 3);
+      assertThat(input.readLong())
+          .isEqualTo(
+              ByteBuffer.wrap(contents[3]).order(ByteOrder.LITTLE_ENDIAN).getLong(BLOCK_BYTES - 3));
+      assertThat(cache.getHeldBytes()).isEqualTo(2L * BLOCK_BYTES);
+      for (int index = 0; index < contents.length; index++) {
+        assertThat(readRange(file.getSection("" + index), 0, contents[index].length))
+            .isEqualTo(contents[index]);
+      }
+    }
+    assertThat(cache.getHeldBytes()).isZero();
+  }
+
+  @Test
+  void keepsALoadedBlockIntactAndRefusesOneThatIsCorruptOnItsFirstRead() throws IOException {
+    byte[] content = writeFile(2 * BLOCK_BYTES)[0];
+    try (BlockFile file = openFile(new StoreDirectory(path))) {
+      Section section = file.getSection("0");
+      readRange(section, 0, 1);
+      Files.write(path.resolve("file"), new byte[BLOCK_BYTES + 4096], StandardOpenOption.WRITE);
+
+      assertThat(readRange(section, 0, BLOCK_BYTES)).isEqualTo(Arrays.copyOf(content, BLOCK_BYTES));
+      assertThat(failures).isEmpty();
+      assertThatThrownBy(() -> readRange(section, BLOCK_BYTES - 1, 2))
+          .isInstanceOf(UncheckedIOException.class)
+          .hasCauseInstanceOf(CorruptDataException.class);
+      assertThat(failures).hasSize(1);
+      assertThatThrownBy(file::verifySections).hasMessageContaining("offset 13 ");
+    }
+  }
+
+  @Test
+  void reportsAReadErrorAsCorruption() throws IOException {
+    writeFile(2 * BLOCK_BYTES);
+    StoreDirectory failing =
+        new StoreDirectory(path) {
+          @Override
+          public int readFile(String name, FileChannel channel, ByteBuffer target, long offset)
+              throws IOException {
+            if (offset < BLOCK_BYTES) {
+              throw new IOException("Input/output error");
+            }
+            return super.readFile(name, channel, target, offset);
+          }
+        };
+    try (BlockFile file = openFile(failing)) {
+      assertThatThrownBy(() -> file.getSection("0").openInput().readByte())
+          .isInstanceOf(CorruptDataException.class)
+          .hasMessageContaining("Input/output error");
+      assertThat(failures).hasSize(1);
+    }
+  }
+
+  @Test
+  void refusesACorruptTableOfContents() throws IOException {
+    writeFile(100);
+    byte[] intact = Files.readAllBytes(path.resolve("file"));
+    for (int offset = FORMAT.getHeaderLength() + 100; offset < intact.length - 16; offset++) {
+      byte[] corrupt = intact.clone();
+      corrupt[offset] ^= 4;
+      Files.write(path.resolve("file"), corrupt);
+      try (ReadableFile file = new ReadableFile(new StoreDirectory(path), "file")) {
+        assertThatThrownBy(() -> BlockFile.readContents(file))
+            .isInstanceOf(CorruptDataException.class);
+      }
+    }
+  }
+
+  @Test
+  void staysWithinTheCapacityAndKeepsEvictedMemoryValidForItsReaders() throws IOException {
+    int sectionLength = 16 * BLOCK_BYTES;
+    cache = new BlockCache(16L * sectionLength);
+    byte[][] contents = writeFile(IntStream.generate(() -> sectionLength).limit(48).toArray());
+    try (BlockFile file = openFile(new StoreDirectory(path))) {
+      MemorySegment retained = file.getSection("0").loadRange(0, sectionLength);
+      IntStream.range(0, 4 * contents.length)
+          .parallel()
+          .map(step -> step % contents.length)
+          .forEach(
+              index ->
+                  assertThat(readRange(file.getSection("" + index), 0, sectionLength))
+                      .isEqualTo(contents[index]));
+      for (int index = 1; index < contents.length; index++) {
+        readRange(file.getSection("" + index), 0, sectionLength);
+      }
+
+      assertThat(cache.getLoadedBytes()).isGreaterThan(64L * sectionLength);
+      assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(20L * sectionLength);
+      assertThat(retained.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(contents[0]);
+    }
+  }
+
+  private static byte[] readRange(Section section, long offset, long length) {
+    return section.loadRange(offset, length).asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  /** Writes sections of random bytes, named by their indexes, and returns their contents. */
+  private byte[][] writeFile(int... lengths) throws IOException {
+    byte[][] contents = new byte[lengths.length][];
+    try (BlockFileWriter writer = new BlockFileWriter(new StoreDirectory(path), "file", FORMAT)) {
+      for (int index = 0; index < lengths.length; index++) {
+        contents[index] = new byte[lengths[index]];
+        new Random(index).nextBytes(contents[index]);
+        try (IndexOutput section = writer.createSection("" + index)) {
+          section.writeBytes(contents[index], lengths[index]);
+        }
+      }
+      writer.finishFile(new byte[] {7});
+    }
+    return contents;
+  }
+
+  private BlockFile openFile(StoreDirectory directory) throws IOException {
+    ReadableFile file = new ReadableFile(directory, "file");
+    return new BlockFile(file, BlockFile.readContents(file).sections(), cache, failures::add);
+  }
+}
