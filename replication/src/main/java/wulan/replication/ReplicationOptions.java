@@ -8,11 +8,12 @@ import wulan.wal.WriteAheadLog;
  * @param retainedSegmentCount the WAL segments kept, from which a returning copy catches up
  * @param maxInFlightBytes the size of unanswered writes above which new ones get a 429
  * @param maxBacklogBytes the size of operations not yet in a store above which writes wait
+ * @param maxUncommittedBytes the size of a store's applied operations above which it is committed
  */
 public record ReplicationOptions(
-    int segmentBytes, int retainedSegmentCount, long maxInFlightBytes, long maxBacklogBytes) {
+    int segmentBytes, int retainedSegmentCount, long maxInFlightBytes, long maxBacklogBytes, long maxUncommittedBytes) {
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20);
+      new ReplicationOptions(WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20, 128 << 20);
 
   /** Returns the defaults with the memory limits scaled to a heap of {@code heapBytes}. */
   public static ReplicationOptions createForHeap(long heapBytes) {
@@ -20,6 +21,7 @@ public record ReplicationOptions(
         DEFAULT.segmentBytes,
         DEFAULT.retainedSegmentCount,
         heapBytes / 5,
-        Math.min(DEFAULT.maxBacklogBytes, heapBytes / 12));
+        Math.min(DEFAULT.maxBacklogBytes, heapBytes / 12),
+        DEFAULT.maxUncommittedBytes);
   }
 }

@@ -78,6 +78,14 @@ public final class ReplicationService {
     context.throttle.recordSearchLatency(nanos);
   }
 
+  /**
+   * Stops acknowledging new operations, before a clean shutdown, and returns the WAL position
+   * before which all acknowledged ones lie. Data loop only.
+   */
+  public long sealLog() {
+    return wal.freezeLog();
+  }
+
   /** Returns metrics that are at most a second old. Thread-safe. */
   public ReplicationStats getStats() {
     return stats;

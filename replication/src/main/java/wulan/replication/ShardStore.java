@@ -10,8 +10,17 @@ import wulan.state.IndexMetadata;
  * The searchable data of one shard copy. It receives only committed operations and is never rolled
  * back. Every method blocks, so it runs in a {@code BlockingExecutor}. {@link #applyOperations} and
  * {@link #refreshReader} are called one at a time; so are {@link #commitStore} and {@link
- * #forceMerge}, which can overlap the former; all other methods are thread-safe. An {@link
- * IOException} fails the copy, unless it is a {@link CorruptRecordException}.
+ * #forceMerge}, which can overlap the former; all other methods are thread-safe.
+ *
+ * <p>The type of an exception decides what happens to the copy:
+ *
+ * <ul>
+ *   <li>{@link StoreRefusedException}: the store is intact, and only the request fails.
+ *   <li>{@link CorruptRecordException}: one document is unreadable, and only the request fails.
+ *   <li>{@link wulan.runtime.CorruptDataException}: stored bytes are wrong or unreadable. The copy
+ *       fails, and is rebuilt from another one. No other failure discards files.
+ *   <li>Any other {@link IOException} is transient. The copy fails, and its store is opened again.
+ * </ul>
  */
 public interface ShardStore extends Closeable {
   /**
@@ -36,12 +45,40 @@ public interface ShardStore extends Closeable {
   /** Live top-level documents, deleted documents not yet merged away, and bytes on disk. */
   record Stats(long documentCount, long deletedCount, long sizeBytes) {}
 
+  /** A failure or a corruption that the store has found. */
+  record Fault(String description, Kind kind) {
+    /** The consequence of a fault for the store and its files. */
+    public enum Kind {
+      /** The store has closed itself, but its last commit is intact. */
+      TRANSIENT,
+      /** The store has closed itself, because stored bytes are wrong or unreadable. */
+      CORRUPT,
+      /** Some documents are unreadable. Every response that the store does give is correct. */
+      CORRUPT_RECORDS
+    }
+  }
+
   /**
-   * A failure or a corruption that the store has found.
-   *
-   * @param fatal false if the store still answers correctly whatever it does not refuse
+   * The changes of a store after one sequence number: the latest version or the tombstone of each
+   * ID that has been written since. Later writes and merges do not affect it. One thread at a time
+   * uses it.
    */
-  record Fault(String description, boolean fatal) {}
+  interface OperationReader extends Closeable {
+    /** Returns the sequence number that the store had applied when the reader was opened. */
+    long getLastSeqNo();
+
+    /**
+     * Returns the next operations in ascending order of sequence number, or an empty list after the
+     * last one. The list ends with the operation that makes it reach {@code maxBytes}.
+     */
+    List<Operation> readOperations(int maxBytes) throws IOException;
+  }
+
+  /** Keeps tombstones in a store, so that {@link #openOperations} can supply them. */
+  interface RetentionLease {
+    /** Ends the lease. Never blocks, and does nothing after the first call or on a closed store. */
+    void releaseLease();
+  }
 
   /** Returns the document or its tombstone as of all applied operations, refreshed or not. */
   @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException;
@@ -55,15 +92,40 @@ public interface ShardStore extends Closeable {
   /** Makes every applied operation visible to searches that start after this returns. */
   void refreshReader() throws IOException;
 
-  /**
-   * Returns whether the store holds so much in memory that it should be committed. Never blocks.
-   */
-  boolean isCommitDue();
-
   /** Makes durable at least every operation applied before this call, without refreshing. */
   Commit commitStore(byte[] metadata) throws IOException;
 
   Commit getLastCommit();
+
+  /**
+   * Opens the changes after {@code afterSeqNo}, up to the last applied operation. A copy that has
+   * applied exactly {@code afterSeqNo} in the same history equals this store after receiving them.
+   *
+   * @throws StoreRefusedException if a tombstone above {@code afterSeqNo} has been dropped, without
+   *     which that copy would keep a deleted document. The highest sequence number of a dropped
+   *     tombstone is part of every commit.
+   */
+  OperationReader openOperations(long afterSeqNo) throws IOException;
+
+  /**
+   * Prevents the merges that start from now on from dropping a tombstone above {@code afterSeqNo},
+   * until the lease is released or the store is closed. Never blocks.
+   */
+  RetentionLease acquireRetentionLease(long afterSeqNo);
+
+  /**
+   * Applies the next operations of another copy's {@link OperationReader}, which was opened at this
+   * store's applied sequence number. That number does not advance, and no commit contains these
+   * operations, until {@link #commitCatchUp}. Closing the store instead discards them. The caller
+   * invokes no other method that writes in between.
+   */
+  void applyCatchUp(IndexMetadata index, List<Operation> operations) throws IOException;
+
+  /**
+   * Completes a catch-up: advances the applied sequence number to {@code seqNo}, the reader's last
+   * one, commits, and makes the result visible to searches.
+   */
+  Commit commitCatchUp(long seqNo, byte[] metadata) throws IOException;
 
   /** First rewrites the files that are known to fail their checksums. */
   PinnedCommit pinLastCommit() throws IOException;

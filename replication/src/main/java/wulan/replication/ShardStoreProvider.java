@@ -3,6 +3,7 @@ package wulan.replication;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;
 
@@ -22,6 +23,9 @@ public interface ShardStoreProvider {
     void installCommit(List<ShardStore.StoreFile> files) throws IOException;
   }
 
+  /** The last commit of a closed store, and the bytes that its files occupy. */
+  record StoreSummary(ShardStore.Commit commit, long sizeBytes) {}
+
   /** Returns the shards that have files on disk, in ascending order. */
   List<ShardId> listShards() throws IOException;
 
@@ -31,7 +35,20 @@ public interface ShardStoreProvider {
    */
   ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException;
 
+  /**
+   * Describes a closed store without opening it, or returns null if it has no commit. Throws {@link
+   * wulan.runtime.CorruptDataException} if the commit is unreadable.
+   */
+  @Nullable StoreSummary describeStore(ShardId shardId) throws IOException;
+
   FileReceiver openFileReceiver(ShardId shardId) throws IOException;
+
+  /**
+   * Deletes what file receivers have stored but not installed, except for {@code retainedFiles}.
+   * The shard has no open receiver, but its store can be open.
+   */
+  void deleteReceivedFiles(ShardId shardId, List<ShardStore.StoreFile> retainedFiles)
+      throws IOException;
 
   /** Durably deletes the files of a closed store. */
   void deleteStore(ShardId shardId) throws IOException;

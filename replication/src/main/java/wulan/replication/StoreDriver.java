@@ -40,7 +40,6 @@ final class StoreDriver {
   private static final long MAX_APPLY_DELAY_NANOS = Nanos.ofSeconds(1);
   private static final long MAX_DEFERRED_BYTES = 128 << 10;
   private static final int MAX_SHARED_TASK_OPERATIONS = 32;
-  private static final long MAX_UNFLUSHED_BYTES = 128 << 20;
   private static final long MIN_UNFLUSHED_NANOS = Nanos.ofSeconds(180);
   private static final long MAX_UNFLUSHED_NANOS = Nanos.ofSeconds(600);
 
@@ -238,7 +237,7 @@ final class StoreDriver {
    */
   void checkFaults() {
     ShardStore.Fault fault = store.findFault();
-    if (fault != null && (fault.fatal() || listener.hasActivePeer())) {
+    if (fault != null && (fault.kind() != ShardStore.Fault.Kind.CORRUPT_RECORDS || listener.hasActivePeer())) {
       reportFailure(new WulanException(500, WulanException.IO_FAILURE, fault.description()));
     }
   }
@@ -405,7 +404,7 @@ final class StoreDriver {
     }
     unflushedBytes += progress.bytes;
     log.evictThrough(appliedSeqNo);
-    if (!maintaining && (unflushedBytes > MAX_UNFLUSHED_BYTES || store.isCommitDue())) {
+    if (!maintaining && unflushedBytes > context.options.maxUncommittedBytes()) {
       flushTarget = Math.max(flushTarget, appliedSeqNo);
     }
     listener.onStoreProgress();

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.replication.testing.StoreModel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import wulan.replication.testing.FlatDocumentProcessor;
@@ -15,10 +16,14 @@ import wulan.state.StateChange;
 
 /** A simulated machine that runs the replication service. */
 final class DataNode {
-  static final ReplicationOptions OPTIONS = new ReplicationOptions(64 << 10, 4, 4 << 20, 4 << 20);
+  static final ReplicationOptions OPTIONS = new ReplicationOptions(64 << 10, 4, 4 << 20, 4 << 20, 128 << 20);
 
   final SimulatedMachine machine;
   private final ScriptedMaster master;
+
+  /** Takes effect at the next start. */
+  StoreModel storeModel = StoreModel.FREE;
+
   NodeRuntime runtime;
   ScriptedMasterLink link;
   MemoryStoreProvider stores;
@@ -39,7 +44,7 @@ final class DataNode {
     runtime = machine.startProcess();
     link = new ScriptedMasterLink(master, runtime);
     try {
-      stores = new MemoryStoreProvider(runtime.getDisk());
+      stores = new MemoryStoreProvider(machine, storeModel);
       service =
           new ReplicationService(runtime, link, link, stores, new FlatDocumentProcessor(), OPTIONS);
     } catch (IOException exception) {

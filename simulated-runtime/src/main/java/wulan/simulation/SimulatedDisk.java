@@ -19,11 +19,13 @@ public final class SimulatedDisk {
     }
   }
 
+  private static final Disk.Usage UNLIMITED_USAGE = new Disk.Usage(1L << 40, 1L << 39);
+
   private final Directory root = new Directory();
   private int operationsUntilPowerLoss = -1;
   private boolean full;
   private boolean nextSyncFails;
-  private final Disk.Usage usage = new Disk.Usage(1L << 40, 1L << 39);
+  private long capacityBytes = UNLIMITED_USAGE.totalBytes();
 
   public Disk getRoot() {
     return root;
@@ -32,6 +34,16 @@ public final class SimulatedDisk {
   /** While the disk is full, a write that would grow a file fails. */
   public void setFull(boolean newFull) {
     full = newFull;
+  }
+
+  /** Limits the total size of the files. A write that would exceed {@code bytes} fails. */
+  public void setCapacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  /** Returns the total size of the files. */
+  public long getUsedBytes() {
+    return root.sumFileBytes();
   }
 
   /** Fails the next file sync. Its blocks stay readable, but no later sync makes them durable. */
@@ -73,8 +85,13 @@ public final class SimulatedDisk {
     }
   }
 
-  boolean isFull() {
-    return full;
+  Disk.Usage computeUsage() {
+    if (full) {
+      return new Disk.Usage(capacityBytes, 0);
+    }
+    return capacityBytes == UNLIMITED_USAGE.totalBytes()
+        ? UNLIMITED_USAGE
+        : new Disk.Usage(capacityBytes, Math.max(0, capacityBytes - getUsedBytes()));
   }
 
   boolean takeSyncFailure() {
@@ -133,7 +150,12 @@ public final class SimulatedDisk {
 
     @Override
     public Usage getUsage() {
-      return full ? new Usage(usage.totalBytes(), 0) : usage;
+      return computeUsage();
+    }
+
+    private long sumFileBytes() {
+      return files.values().stream().mapToLong(SimulatedFile::getSize).sum()
+          + subdirectories.values().stream().mapToLong(Directory::sumFileBytes).sum();
     }
 
     private void beginChange() {

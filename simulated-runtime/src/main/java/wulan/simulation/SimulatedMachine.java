@@ -28,6 +28,7 @@ public final class SimulatedMachine {
   private boolean poweredOff;
   private double clockRate = 1;
   private long wallOffsetMillis;
+  private long extraTaskNanos;
 
   SimulatedMachine(Simulation simulation, NodeAddress address) {
     this.simulation = simulation;
@@ -72,6 +73,11 @@ public final class SimulatedMachine {
     } else if (stalledTasks.containsKey(pool)) {
       stalledTasks.remove(pool).forEach(task -> simulation.scheduleEvent(0, task));
     }
+  }
+
+  /** Delays the result of the pool task that calls this, as if its work had taken {@code nanos}. */
+  public void prolongCurrentTask(long nanos) {
+    extraTaskNanos += nanos;
   }
 
   /** Holds or releases the event loop of {@code lane}, while the process's other loops run. */
@@ -139,6 +145,13 @@ public final class SimulatedMachine {
 
   @Nullable SimulatedProcess getProcess() {
     return process;
+  }
+
+  /** Returns and clears the time that {@link #prolongCurrentTask} has added. */
+  long takeExtraTaskNanos() {
+    long nanos = extraTaskNanos;
+    extraTaskNanos = 0;
+    return nanos;
   }
 
   boolean isPoweredOff() {

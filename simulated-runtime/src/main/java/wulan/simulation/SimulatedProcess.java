@@ -164,7 +164,7 @@ final class SimulatedProcess implements NodeRuntime {
     } catch (IOException | UncheckedIOException | WulanException failure) {
       completion = () -> callback.onFailure(WulanException.convertException(failure));
     }
-    callbackLoop.scheduleTask(drawTaskDelay(pool), completion);
+    callbackLoop.scheduleTask(drawTaskDelay(pool) + machine.takeExtraTaskNanos(), completion);
   }
 
   /** Mostly a fraction of a millisecond, and one time in fifty 20 times that. */

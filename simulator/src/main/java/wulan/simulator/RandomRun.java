@@ -1,5 +1,6 @@
 package wulan.simulator;
 
+import wulan.replication.testing.StoreModel;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -126,8 +127,11 @@ final class RandomRun {
             4096 << random.nextInt(1, 5),
             random.nextInt(2, 6),
             tightLimits ? 24_000 : 1 << 20,
-            tightLimits ? 8_000 : 1 << 20),
-        random.nextBoolean() ? random.nextInt(1, 20) : 1_000,
+            tightLimits ? 8_000 : 1 << 20,
+            random.nextBoolean() ? random.nextInt(5_000) : 1 << 20),
+        random.nextInt(4) == 0
+            ? new StoreModel(random.nextInt(600_000), random.nextInt(200_000, 5_000_000))
+            : StoreModel.FREE,
         random.nextBoolean() ? random.nextInt(2, 30) : 1_000);
   }
 }

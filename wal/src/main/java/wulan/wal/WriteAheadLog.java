@@ -64,6 +64,7 @@ public final class WriteAheadLog {
   private boolean sealDue;
   private long lastSealNanos;
   private long firstRetainedSegment;
+  private boolean frozen;
   private boolean recycling;
   private boolean recyclingRequested;
   private long syncCount;
@@ -151,6 +152,15 @@ public final class WriteAheadLog {
    * Returns the position before which all is durable: at first, the end found on disk. Thread-safe.
    */
   public long getDurablePosition() {
+    return durablePosition;
+  }
+
+  /**
+   * Stops reporting records as durable, before a clean shutdown, and returns the final durable
+   * position. Nothing after that position is ever acknowledged by this process.
+   */
+  public long freezeLog() {
+    frozen = true;
     return durablePosition;
   }
 
@@ -274,8 +284,11 @@ public final class WriteAheadLog {
   }
 
   private void completeGroup(Group group) {
-    writingGroup = null;
     syncStartNanos = 0;
+    if (frozen) {
+      return;
+    }
+    writingGroup = null;
     syncCount++;
     durablePosition = group.getEndPosition();
     if (Positions.getOffset(group.position) == 0) {

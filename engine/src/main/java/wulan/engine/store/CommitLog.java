@@ -81,13 +81,9 @@ final class CommitLog {
   /** Reads the last commit, or writes the first one into a directory without data. */
   Manifest recoverManifest() throws IOException {
     List<String> names = List.of(directory.listAll());
-    for (String name : names) {
-      if (name.matches(FILE_PREFIX + "\\d{1,18}")) {
-        generation = Math.max(generation, Long.parseLong(name.substring(FILE_PREFIX.length())));
-      }
-    }
+    generation = findGeneration(names);
     if (generation > 0) {
-      Manifest manifest = readManifest(FILE_PREFIX + generation);
+      Manifest manifest = readManifest(directory, generation);
       // The process can have died between the rename and the fsync of the directory.
       directory.syncMetaData();
       adoptCommit(manifest);
@@ -165,8 +161,26 @@ final class CommitLog {
     previousNames.forEach(files::releaseFile);
   }
 
-  private Manifest readManifest(String name) throws IOException {
-    try (IndexInput input = directory.openInput(name, IOContext.READONCE)) {
+  /** Returns the last commit in {@code directory}, or null, and changes no file. */
+  static @Nullable Commit readLastCommit(Directory directory) throws IOException {
+    long lastGeneration = findGeneration(List.of(directory.listAll()));
+    if (lastGeneration == 0) {
+      return null;
+    }
+    Manifest manifest = readManifest(directory, lastGeneration);
+    return new Commit(manifest.seqNo(), manifest.metadata());
+  }
+
+  private static long findGeneration(List<String> names) {
+    return names.stream()
+        .filter(name -> name.matches(FILE_PREFIX + "\\d{1,18}"))
+        .mapToLong(name -> Long.parseLong(name.substring(FILE_PREFIX.length())))
+        .max()
+        .orElse(0);
+  }
+
+  private static Manifest readManifest(Directory directory, long generation) throws IOException {
+    try (IndexInput input = directory.openInput(FILE_PREFIX + generation, IOContext.READONCE)) {
       CodecUtil.checksumEntireFile(input);
       CodecUtil.checkHeader(input, FORMAT_NAME, FORMAT_VERSION, FORMAT_VERSION);
       byte[] bytes =

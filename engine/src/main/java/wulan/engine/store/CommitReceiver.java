@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IOUtils;
 import wulan.replication.ShardStore.StoreFile;
 import wulan.replication.ShardStoreProvider;
@@ -129,8 +130,26 @@ final class CommitReceiver implements ShardStoreProvider.FileReceiver {
     if (!FILE_NAME.matcher(file.name()).matches()) {
       throw new IOException("invalid store file name [" + file.name() + "]");
     }
-    return directory
-        .getIncomingPath()
-        .resolve(file.name() + "." + file.length() + "." + Long.toHexString(file.checksum()));
+    return directory.getIncomingPath().resolve(formatIncomingName(file));
+  }
+
+  /** Deletes the incoming files of {@code directory}, except for {@code retainedFiles}. */
+  static void deleteReceivedFiles(ShardDirectory directory, List<StoreFile> retainedFiles)
+      throws IOException {
+    IOUtils.rm(directory.getStagingPath());
+    if (!Files.exists(directory.getIncomingPath())) {
+      return;
+    }
+    List<String> retainedNames =
+        retainedFiles.stream().map(CommitReceiver::formatIncomingName).toList();
+    for (String name : FSDirectory.listAll(directory.getIncomingPath())) {
+      if (!retainedNames.contains(name)) {
+        Files.delete(directory.getIncomingPath().resolve(name));
+      }
+    }
+  }
+
+  private static String formatIncomingName(StoreFile file) {
+    return file.name() + "." + file.length() + "." + Long.toHexString(file.checksum());
   }
 }

@@ -20,6 +20,7 @@ import wulan.engine.store.MergePlanner.Range;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
+import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
@@ -166,10 +167,29 @@ final class LuceneShardStore implements ShardStore {
     state.refreshSnapshot();
   }
 
-  /** Never, because the store flushes its tail by itself. */
+  /** This format does not record which tombstones it has dropped, so copies recover from files. */
   @Override
-  public boolean isCommitDue() {
-    return false;
+  public OperationReader openOperations(long afterSeqNo) throws IOException {
+    throw createCatchUpRefusal();
+  }
+
+  @Override
+  public RetentionLease acquireRetentionLease(long afterSeqNo) {
+    return () -> {};
+  }
+
+  @Override
+  public void applyCatchUp(IndexMetadata index, List<Operation> operations) throws IOException {
+    throw createCatchUpRefusal();
+  }
+
+  @Override
+  public Commit commitCatchUp(long seqNo, byte[] metadata) throws IOException {
+    throw createCatchUpRefusal();
+  }
+
+  private static StoreRefusedException createCatchUpRefusal() {
+    return new StoreRefusedException("store format 1 does not support catch-up by operations");
   }
 
   @Override

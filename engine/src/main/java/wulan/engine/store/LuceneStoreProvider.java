@@ -130,10 +130,42 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
       openListener.accept(shardId, index);
       return store;
     } catch (IOException exception) {
-      throw StoreState.isCorruption(exception)
-          ? new CorruptDataException("the store of shard " + shardId + " is corrupt: " + exception)
-          : exception;
+      throw classifyFailure(shardId, exception);
     }
+  }
+
+  @Override
+  public @Nullable StoreSummary describeStore(ShardId shardId) throws IOException {
+    ShardDirectory shardDirectory = resolveClosedShard(shardId);
+    Path path =
+        Files.exists(shardDirectory.getInstalledPath())
+            ? shardDirectory.getInstalledPath()
+            : shardDirectory.getIndexPath();
+    if (!Files.exists(path)) {
+      return null;
+    }
+    try (Directory files = new StoreDirectory(path)) {
+      long sizeBytes = 0;
+      for (String name : files.listAll()) {
+        sizeBytes += files.fileLength(name);
+      }
+      ShardStore.Commit commit = CommitLog.readLastCommit(files);
+      return commit == null ? null : new StoreSummary(commit, sizeBytes);
+    } catch (IOException exception) {
+      throw classifyFailure(shardId, exception);
+    }
+  }
+
+  private static IOException classifyFailure(ShardId shardId, IOException exception) {
+    return StoreState.isCorruption(exception)
+        ? new CorruptDataException("the store of shard " + shardId + " is corrupt: " + exception)
+        : exception;
+  }
+
+  @Override
+  public void deleteReceivedFiles(ShardId shardId, List<ShardStore.StoreFile> retainedFiles)
+      throws IOException {
+    CommitReceiver.deleteReceivedFiles(resolveShard(shardId), retainedFiles);
   }
 
   @Override
@@ -158,6 +190,10 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   private ShardDirectory resolveClosedShard(ShardId shardId) {
     Invariants.checkInvariant(
         !openStores.containsKey(shardId), "the store of shard %s is open", shardId);
+    return resolveShard(shardId);
+  }
+
+  private ShardDirectory resolveShard(ShardId shardId) {
     String indexName = HexFormat.of().toHexDigits(shardId.index().value());
     return new ShardDirectory(directory.resolve(indexName + "-" + shardId.number()));
   }

@@ -16,6 +16,7 @@ import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.StoreState.Checkpoint;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.StoreRefusedException;
 
 /**
  * Flushes a store's tail and merges its segments while operations are applied. One flush and one
@@ -194,7 +195,7 @@ final class SegmentCompactor {
     long requiredBytes = 2 * inputs.stream().mapToLong(MergePlanner::estimateLiveBytes).sum();
     long usableBytes = files.getUsableBytes();
     if (usableBytes < requiredBytes) {
-      throw new IOException(
+      throw new StoreRefusedException(
           "a merge in %s needs %d bytes, but %d are free"
               .formatted(files.getPath(), requiredBytes, usableBytes));
     }

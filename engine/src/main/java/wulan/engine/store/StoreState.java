@@ -232,12 +232,12 @@ final class StoreState {
   ShardStore.@Nullable Fault findFault() {
     Exception cause = failure;
     if (cause != null) {
-      return new ShardStore.Fault(cause.toString(), true);
+      return new ShardStore.Fault(cause.toString(), cause instanceof IOException exception && isCorruption(exception) ? ShardStore.Fault.Kind.CORRUPT : ShardStore.Fault.Kind.TRANSIENT);
     }
     for (Segment segment : segments.getSegments()) {
       String damage = segment instanceof DiskSegment file ? file.getDamage() : null;
       if (damage != null) {
-        return new ShardStore.Fault(damage, false);
+        return new ShardStore.Fault(damage, ShardStore.Fault.Kind.CORRUPT_RECORDS);
       }
     }
     return null;

@@ -125,7 +125,7 @@ class StoreFaultTest {
           .isInstanceOf(CorruptRecordException.class);
       assertThatThrownBy(() -> store.forceMerge(1)).isInstanceOf(CorruptRecordException.class);
       assertThatThrownBy(store::pinLastCommit).hasMessageContaining("document [id42]");
-      assertThat(store.findFault().fatal()).isFalse();
+      assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
     }
   }
 
@@ -137,7 +137,7 @@ class StoreFaultTest {
       ShardStore store = provider.openStore(SHARD_ID, index);
       applyOperations(store, 100, 200);
       store.commitStore(new byte[0]);
-      assertThat(store.findFault().fatal()).isFalse();
+      assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
     }
     assertThat(verifyStore(root)).isEqualTo(199);
   }
@@ -161,7 +161,7 @@ class StoreFaultTest {
       } else {
         assertThatThrownBy(() -> store.forceMerge(1)).hasMessageContaining("checksum");
       }
-      assertThat(store.findFault().fatal()).isTrue();
+      assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT);
       assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
     }
     assertThat(verifyStore(root)).isEqualTo(ID_COUNT + 29);

@@ -1,126 +1,293 @@
 package wulan.replication.testing;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
-import wulan.replication.ShardStore.Commit;
+import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
-import wulan.runtime.RecordFile;
+import wulan.runtime.Invariants;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
 import wulan.runtime.codec.RecordCodec;
 import wulan.state.IndexMetadata;
+import wulan.state.IndexSettings;
 
-/** A store that keeps its documents in a map, and commits them as one file. */
+/**
+ * A shard store that keeps its documents in memory and each commit in one file. It throws if its
+ * caller breaks the contract of {@link ShardStore}.
+ */
 public final class MemoryStore implements ShardStore {
-  /** The content of a commit. */
-  record Content(long seqNo, byte[] metadata, SortedMap<String, StoredDocument> documents) {}
+  /**
+   * The content of a commit.
+   *
+   * @param documents the latest operation of each ID, tombstones included
+   * @param droppedSeqNo the highest sequence number of a dropped tombstone, or -1
+   * @param paddingName identifies the padding file, which two copies share only after a file copy
+   */
+  record Content(
+      Commit commit,
+      SortedMap<String, Operation> documents,
+      long droppedSeqNo,
+      String paddingName) {}
 
-  private final RecordFile<Content> file;
-  private final SortedMap<String, StoredDocument> documents;
-  private SortedMap<String, StoredDocument> searchableDocuments;
-  private Content lastCommit;
-  private long appliedSeqNo;
-  private boolean closed;
-  private boolean failing;
-
-  MemoryStore(RecordFile<Content> file) throws IOException {
-    this.file = file;
-    Content stored = file.readRecord();
-    lastCommit = stored != null ? stored : new Content(-1, new byte[0], new TreeMap<>());
-    documents = new TreeMap<>(lastCommit.documents);
-    searchableDocuments = lastCommit.documents;
-    appliedSeqNo = lastCommit.seqNo;
+  /** A fault that a test injects into the operations of a store. */
+  @FunctionalInterface
+  public interface InjectedFailure {
+    void throwFailure() throws IOException;
   }
 
-  /** Returns what a search would see, tombstones included. */
+  private static final int CONTENT_FILE_COUNT = 3;
+
+  private final MemoryStoreProvider provider;
+  private final ShardId shardId;
+  private final SortedMap<String, Operation> documents;
+  private final List<Long> leasedSeqNos = new ArrayList<>();
+  private IndexMetadata index;
+  private Content committed;
+  private SortedMap<String, Operation> visibleDocuments;
+  private long appliedSeqNo;
+  private long droppedSeqNo;
+
+  /** The last operation of the unfinished catch-up, or -1. */
+  private long catchUpSeqNo = -1;
+
+  private int openReaderCount;
+  private InjectedFailure failure = () -> {};
+  private @Nullable Fault fault;
+  private boolean writesFail;
+  private boolean closed;
+
+  MemoryStore(MemoryStoreProvider provider, ShardId shardId, IndexMetadata index, Content content) {
+    this.provider = provider;
+    this.shardId = shardId;
+    this.index = index;
+    committed = content;
+    documents = new TreeMap<>(content.documents);
+    visibleDocuments = content.documents;
+    appliedSeqNo = content.commit.seqNo();
+    droppedSeqNo = content.droppedSeqNo;
+  }
+
+  static Content createEmptyContent(String paddingName) {
+    return new Content(new Commit(-1, new byte[0]), Collections.emptySortedMap(), -1, paddingName);
+  }
+
+  /** Returns the live documents as of the last refresh, in ID order. */
+  public List<Operation> getVisibleDocuments() {
+    return visibleDocuments.values().stream().filter(operation -> !operation.isDelete()).toList();
+  }
+
+  /** Returns the documents as of the last refresh, tombstones included. */
   public SortedMap<String, StoredDocument> getSearchableDocuments() {
-    return searchableDocuments;
+    return toDocuments(visibleDocuments);
   }
 
   public SortedMap<String, StoredDocument> getAppliedDocuments() {
-    return documents;
+    return toDocuments(documents);
   }
 
-  /** Makes every later write fail, until the store is opened again. */
+  /** Returns the number of retention leases, pinned commits and operation readers that are open. */
+  public int countRetainedResources() {
+    return leasedSeqNos.size() + openReaderCount;
+  }
+
+  /** Makes every later write fail with a transient error, until the store is opened again. */
   public void startFailing() {
-    failing = true;
+    writesFail = true;
   }
 
-  boolean isClosed() {
-    return closed;
+  /** Runs {@code newFailure} before every later operation, until the store is opened again. */
+  public void startFailing(InjectedFailure newFailure) {
+    failure = newFailure;
+  }
+
+  /** Makes {@link #findFault} return {@code newFault}, as if a search or a merge had found it. */
+  public void setFault(Fault newFault) {
+    fault = newFault;
   }
 
   @Override
-  public StoredDocument getDocument(String id, boolean includeSource) {
-    assertThat(closed).as("closed").isFalse();
-    return documents.get(id);
+  public @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException {
+    beginOperation();
+    Operation operation = documents.get(id);
+    return operation == null ? null : toDocument(operation, includeSource);
   }
 
   @Override
-  public void applyOperations(IndexMetadata index, List<Operation> operations) throws IOException {
-    checkWritable();
+  public void applyOperations(IndexMetadata newIndex, List<Operation> operations)
+      throws IOException {
     for (Operation operation : operations) {
-      assertThat(operation.seqNo()).isEqualTo(++appliedSeqNo);
-      assertThat(operation.mappingVersion()).isLessThanOrEqualTo(index.mapping().version());
-      documents.put(
-          operation.id(),
-          new StoredDocument(
-              operation.primaryTerm(),
-              operation.seqNo(),
-              operation.version(),
-              operation.isDelete(),
-              operation.routing(),
-              operation.source()));
+      beginWrite();
+      Invariants.checkInvariant(
+          operation.seqNo() == appliedSeqNo + 1,
+          "shard %s applies seqNo %s after %s",
+          shardId,
+          operation.seqNo(),
+          appliedSeqNo);
+      putOperation(newIndex, operation);
+      appliedSeqNo++;
     }
   }
 
   @Override
-  public void refreshReader() {
-    searchableDocuments = new TreeMap<>(documents);
-  }
-
-  @Override
-  public boolean isCommitDue() {
-    return false;
+  public void refreshReader() throws IOException {
+    beginWrite();
+    visibleDocuments = new TreeMap<>(documents);
   }
 
   @Override
   public Commit commitStore(byte[] metadata) throws IOException {
-    checkWritable();
-    Content content = new Content(appliedSeqNo, metadata, new TreeMap<>(documents));
-    file.writeRecord(content);
-    lastCommit = content;
-    return getLastCommit();
+    beginWrite();
+    return writeCommit(metadata);
   }
 
   @Override
   public Commit getLastCommit() {
-    return new Commit(lastCommit.seqNo, lastCommit.metadata);
+    return committed.commit;
   }
 
   @Override
-  public PinnedCommit pinLastCommit() {
+  public OperationReader openOperations(long afterSeqNo) throws IOException {
+    beginOperation();
+    if (droppedSeqNo > afterSeqNo) {
+      throw new StoreRefusedException(
+          "the tombstone at seqNo %d, above %d, has been dropped"
+              .formatted(droppedSeqNo, afterSeqNo));
+    }
+    long lastSeqNo = appliedSeqNo;
+    Deque<Operation> remaining =
+        documents.values().stream()
+            .filter(operation -> operation.seqNo() > afterSeqNo)
+            .sorted(Comparator.comparingLong(Operation::seqNo))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    openReaderCount++;
+    return new OperationReader() {
+      @Override
+      public long getLastSeqNo() {
+        return lastSeqNo;
+      }
 
-    byte[] bytes = RecordCodec.getCodec(Content.class).encodeValue(lastCommit);
+      @Override
+      public List<Operation> readOperations(int maxBytes) throws IOException {
+        beginOperation();
+        List<Operation> batch = new ArrayList<>();
+        long bytes = 0;
+        while (bytes < maxBytes && !remaining.isEmpty()) {
+          batch.add(remaining.remove());
+          bytes += RecordCodec.getCodec(Operation.class).encodeValue(batch.getLast()).length;
+        }
+        provider.chargeRead(bytes);
+        return batch;
+      }
+
+      @Override
+      public void close() {
+        openReaderCount--;
+      }
+    };
+  }
+
+  @Override
+  public RetentionLease acquireRetentionLease(long afterSeqNo) {
+    leasedSeqNos.add(afterSeqNo);
+    return new RetentionLease() {
+      private boolean released;
+
+      @Override
+      public void releaseLease() {
+        if (!released) {
+          released = true;
+          leasedSeqNos.remove(Long.valueOf(afterSeqNo));
+        }
+      }
+    };
+  }
+
+  @Override
+  public void applyCatchUp(IndexMetadata newIndex, List<Operation> operations) throws IOException {
+    for (Operation operation : operations) {
+      beginOperation();
+      long previousSeqNo = Math.max(appliedSeqNo, catchUpSeqNo);
+      Invariants.checkInvariant(
+          operation.seqNo() > previousSeqNo,
+          "shard %s catches up with seqNo %s after %s",
+          shardId,
+          operation.seqNo(),
+          previousSeqNo);
+      putOperation(newIndex, operation);
+      catchUpSeqNo = operation.seqNo();
+    }
+  }
+
+  @Override
+  public Commit commitCatchUp(long seqNo, byte[] metadata) throws IOException {
+    beginOperation();
+    Invariants.checkInvariant(
+        seqNo == Math.max(appliedSeqNo, catchUpSeqNo),
+        "shard %s completes a catch-up at seqNo %s, but has received only %s",
+        shardId,
+        seqNo,
+        catchUpSeqNo);
+    catchUpSeqNo = -1;
+    appliedSeqNo = seqNo;
+    visibleDocuments = new TreeMap<>(documents);
+    return writeCommit(metadata);
+  }
+
+  /** Offers the padding file, and the encoded commit as several files. */
+  @Override
+  public PinnedCommit pinLastCommit() throws IOException {
+    beginOperation();
+    byte[] bytes = RecordCodec.getCodec(Content.class).encodeValue(committed);
+    SortedMap<String, byte[]> files = new TreeMap<>();
+    for (int i = 0; i < CONTENT_FILE_COUNT; i++) {
+      files.put(
+          MemoryFileReceiver.CONTENT_PREFIX + i,
+          Arrays.copyOfRange(
+              bytes,
+              bytes.length * i / CONTENT_FILE_COUNT,
+              bytes.length * (i + 1) / CONTENT_FILE_COUNT));
+    }
+    int paddingBytes = provider.getPaddingBytes(committed);
+    if (paddingBytes > 0) {
+      files.put(committed.paddingName, new byte[paddingBytes]);
+    }
+    openReaderCount++;
     return new PinnedCommit() {
-
       @Override
       public List<StoreFile> listFiles() {
-        return List.of(new StoreFile("content", bytes.length, Arrays.hashCode(bytes)));
+        return files.entrySet().stream()
+            .map(file -> MemoryFileReceiver.describeFile(file.getKey(), file.getValue()))
+            .toList();
       }
 
       @Override
-      public byte[] readFile(String name, long offset, int length) {
-        return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
+      public byte[] readFile(String name, long offset, int length) throws IOException {
+        if (!files.containsKey(name)) {
+          throw new NoSuchFileException(name + " of shard " + shardId + " is not pinned");
+        }
+        failure.throwFailure();
+        provider.chargeRead(length);
+        return Arrays.copyOfRange(files.get(name), (int) offset, (int) offset + length);
       }
 
       @Override
-      public void close() {}
+      public void close() {
+        openReaderCount -= files.isEmpty() ? 0 : 1;
+        files.clear();
+      }
     };
   }
 
@@ -129,30 +296,95 @@ public final class MemoryStore implements ShardStore {
   public void verifyFile(String name) {}
 
   @Override
-  public Fault findFault() {
-    return null;
+  public @Nullable Fault findFault() {
+    return fault;
+  }
+
+  /** Drops the expired tombstones that no lease retains. It needs the store's size in free space. */
+  @Override
+  public void forceMerge(int maxSegmentCount) throws IOException {
+    beginWrite();
+    provider.checkFreeSpace(provider.getPaddingBytes(committed));
+    long expiryMillis =
+        documents.values().stream().mapToLong(Operation::wallMillis).max().orElse(0)
+            - Nanos.toMillis(IndexSettings.TOMBSTONE_RETENTION.getValue(index.settings()));
+    long maxSeqNo = leasedSeqNos.stream().min(Long::compare).orElse(Long.MAX_VALUE);
+    for (Operation operation : List.copyOf(documents.values())) {
+      if (operation.isDelete()
+          && operation.wallMillis() < expiryMillis
+          && operation.seqNo() <= maxSeqNo) {
+        documents.remove(operation.id());
+        droppedSeqNo = Math.max(droppedSeqNo, operation.seqNo());
+      }
+    }
   }
 
   @Override
-  public void forceMerge(int maxSegmentCount) {}
-
-  @Override
   public Stats getStats() {
-    return new Stats(
-        searchableDocuments.values().stream().filter(document -> !document.deleted()).count(),
-        0,
-        0);
+    return new Stats(getVisibleDocuments().size(), 0, provider.getPaddingBytes(committed));
   }
 
   @Override
   public void close() {
-    closed = true;
+    if (!closed) {
+      closed = true;
+      provider.removeStore(shardId);
+    }
   }
 
-  private void checkWritable() throws IOException {
-    assertThat(closed).as("closed").isFalse();
-    if (failing) {
+  private static SortedMap<String, StoredDocument> toDocuments(
+      SortedMap<String, Operation> operations) {
+    SortedMap<String, StoredDocument> converted = new TreeMap<>();
+    operations.forEach((id, operation) -> converted.put(id, toDocument(operation, true)));
+    return converted;
+  }
+
+  private static StoredDocument toDocument(Operation operation, boolean includeSource) {
+    return new StoredDocument(
+        operation.primaryTerm(),
+        operation.seqNo(),
+        operation.version(),
+        operation.isDelete(),
+        operation.routing(),
+        includeSource ? operation.source() : null);
+  }
+
+  private void putOperation(IndexMetadata newIndex, Operation operation) {
+    Invariants.checkInvariant(
+        newIndex.mapping().version() >= operation.mappingVersion(),
+        "%s is applied with mapping version %s",
+        operation,
+        newIndex.mapping().version());
+    index = newIndex;
+    provider.onOperationApplied(shardId, newIndex, operation);
+    documents.put(operation.id(), operation);
+  }
+
+  private Commit writeCommit(byte[] metadata) throws IOException {
+    Content content =
+        new Content(
+            new Commit(appliedSeqNo, metadata),
+            new TreeMap<>(documents),
+            droppedSeqNo,
+            committed.paddingName);
+    provider.writeContent(shardId, content);
+    committed = content;
+    return content.commit;
+  }
+
+  private void beginWrite() throws IOException {
+    Invariants.checkInvariant(
+        catchUpSeqNo < 0, "the store of shard %s is written during a catch-up", shardId);
+    if (writesFail) {
       throw new IOException("injected store failure");
     }
+    beginOperation();
+  }
+
+  private void beginOperation() throws IOException {
+    Invariants.checkInvariant(
+        !closed, "the store of shard %s is used after it was closed", shardId);
+    failure.throwFailure();
+    provider.throwInjectedFailure();
   }
 }

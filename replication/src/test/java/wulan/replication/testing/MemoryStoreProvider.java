@@ -1,109 +1,201 @@
 package wulan.replication.testing;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.StoreFile;
 import wulan.replication.ShardStoreProvider;
-import wulan.runtime.CorruptDataException;
+import wulan.replication.StoreRefusedException;
+import wulan.replication.testing.MemoryStore.Content;
 import wulan.runtime.Disk;
+import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Invariants;
+import wulan.runtime.Nanos;
 import wulan.runtime.RecordFile;
 import wulan.runtime.ShardId;
-import wulan.runtime.codec.RecordCodec;
+import wulan.simulation.SimulatedMachine;
 import wulan.state.IndexMetadata;
 
 /**
- * The {@link MemoryStore}s of one process, with a file for each in the directory {@code stores}.
+ * The {@link MemoryStore}s of one simulated process. Their files are on the machine's disk, whose
+ * capacity limits them. A file name starts with the shard ID.
  */
-public final class MemoryStoreProvider implements ShardStoreProvider {
-  private final Disk disk;
-  private final Map<ShardId, MemoryStore> stores = new TreeMap<>();
-  private final Map<StoreFile, ByteArrayOutputStream> receivedFiles = new HashMap<>();
+public class MemoryStoreProvider implements ShardStoreProvider {
+  /** The subdirectory of the node's disk that has one file for each committed store. */
+  public static final String DIRECTORY_NAME = "stores";
 
-  public MemoryStoreProvider(Disk dataDirectory) throws IOException {
-    disk = dataDirectory.openDirectory("stores");
+  private static final int FORMAT_VERSION = 1;
+
+  private final SimulatedMachine machine;
+  private final StoreModel model;
+  private final Disk commits;
+  private final Disk padding;
+  private final Disk incoming;
+  private final Map<ShardId, MemoryStore> openStores = new TreeMap<>();
+  private int operationsUntilFailure = -1;
+
+  public MemoryStoreProvider(SimulatedMachine machine, StoreModel model) throws IOException {
+    this.machine = machine;
+    this.model = model;
+    Disk root = machine.getDisk().getRoot();
+    commits = root.openDirectory(DIRECTORY_NAME);
+    padding = root.openDirectory("padding");
+    incoming = root.openDirectory("incoming");
   }
 
   /** Returns the open store of a shard, or null. */
-  public MemoryStore findStore(ShardId shardId) {
-    MemoryStore store = stores.get(shardId);
-    return store == null || store.isClosed() ? null : store;
+  public @Nullable MemoryStore findStore(ShardId shardId) {
+    return openStores.get(shardId);
+  }
+
+  /** Makes one store operation fail with an I/O error, after {@code operationCount} others. */
+  public void failOperationAfter(int operationCount) {
+    operationsUntilFailure = operationCount;
+  }
+
+  /** Returns the names of the files that have been received but not installed. */
+  public List<String> listReceivedFiles() throws IOException {
+    return incoming.listFiles();
   }
 
   @Override
   public List<ShardId> listShards() throws IOException {
-    return disk.listFiles().stream()
-        .filter(name -> !name.endsWith(".tmp"))
-        .map(name -> name.split("-"))
+    return Stream.concat(
+            commits.listFiles().stream().filter(name -> !name.contains(".")),
+            incoming.listFiles().stream())
+        .map(name -> name.split("[-.]"))
         .map(
             parts ->
                 new ShardId(
                     new IndexUuid(Long.parseLong(parts[0], 16)), Integer.parseInt(parts[1])))
+        .distinct()
         .sorted()
         .toList();
   }
 
   @Override
   public ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException {
-    assertThat(findStore(shardId)).isNull();
-    MemoryStore store = new MemoryStore(getFile(shardId));
-    stores.put(shardId, store);
+    checkClosed(shardId);
+    throwInjectedFailure();
+    Content content =
+        Objects.requireNonNullElse(
+            getCommitFile(shardId).readRecord(),
+            MemoryStore.createEmptyContent("padding-" + machine.getAddress().host()));
+    MemoryStore store = new MemoryStore(this, shardId, index, content);
+    openStores.put(shardId, store);
     return store;
   }
 
   @Override
+  public @Nullable StoreSummary describeStore(ShardId shardId) throws IOException {
+    checkClosed(shardId);
+    throwInjectedFailure();
+    Content content = getCommitFile(shardId).readRecord();
+    return content == null ? null : new StoreSummary(content.commit(), getPaddingBytes(content));
+  }
+
+  @Override
   public FileReceiver openFileReceiver(ShardId shardId) {
-    assertThat(findStore(shardId)).isNull();
-    return new FileReceiver() {
-      @Override
-      public long getReceivedLength(StoreFile file) {
-        return getBuffer(file).size();
-      }
+    checkClosed(shardId);
+    return new MemoryFileReceiver(this, shardId, incoming);
+  }
 
-      @Override
-      public void writeChunk(StoreFile file, long offset, byte[] chunk) throws IOException {
-        ByteArrayOutputStream buffer = getBuffer(file);
-        assertThat(offset).isEqualTo(buffer.size());
-        buffer.write(chunk);
-        if (buffer.size() == file.length()
-            && Arrays.hashCode(buffer.toByteArray()) != file.checksum()) {
-          buffer.reset();
-          throw new CorruptDataException("file " + file.name() + " fails its checksum");
-        }
-      }
-
-      @Override
-      public void installCommit(List<StoreFile> files) throws IOException {
-        byte[] bytes = getBuffer(files.getFirst()).toByteArray();
-        getFile(shardId)
-            .writeRecord(RecordCodec.getCodec(MemoryStore.Content.class).decodeValue(bytes));
-      }
-
-      @Override
-      public void close() {}
-    };
+  @Override
+  public void deleteReceivedFiles(ShardId shardId, List<StoreFile> retainedFiles)
+      throws IOException {
+    deleteFiles(
+        incoming,
+        shardId,
+        retainedFiles.stream()
+            .map(file -> MemoryFileReceiver.formatIncomingName(shardId, file))
+            .toList());
   }
 
   @Override
   public void deleteStore(ShardId shardId) throws IOException {
-    assertThat(findStore(shardId)).isNull();
-    disk.deleteFile(shardId.toString());
-    disk.syncDirectory();
+    checkClosed(shardId);
+    throwInjectedFailure();
+    deleteReceivedFiles(shardId, List.of());
+    deleteFiles(padding, shardId, List.of());
+    commits.deleteFile(shardId.toString());
+    commits.syncDirectory();
   }
 
-  private ByteArrayOutputStream getBuffer(StoreFile file) {
-    return receivedFiles.computeIfAbsent(file, _ -> new ByteArrayOutputStream());
+  /** Called for every operation that a store applies, for a subclass that checks them. */
+  protected void onOperationApplied(ShardId shardId, IndexMetadata index, Operation operation) {}
+
+  /** Makes {@code content} the last commit, and replaces the padding file if it names another. */
+  void writeContent(ShardId shardId, Content content) throws IOException {
+    int paddingBytes = getPaddingBytes(content);
+    if (paddingBytes > 0 && !hasPadding(shardId, content.paddingName())) {
+      deleteFiles(padding, shardId, List.of());
+      try (DiskFile file = padding.openFile(shardId + "." + content.paddingName())) {
+        file.writeBytes(0, ByteBuffer.allocate(paddingBytes));
+        file.syncFile();
+      }
+      padding.syncDirectory();
+    }
+    getCommitFile(shardId).writeRecord(content);
   }
 
-  private RecordFile<MemoryStore.Content> getFile(ShardId shardId) {
-    return new RecordFile<>(disk, shardId.toString(), 1, MemoryStore.Content.class);
+  boolean hasPadding(ShardId shardId, String paddingName) throws IOException {
+    return padding.listFiles().contains(shardId + "." + paddingName);
+  }
+
+  int getPaddingBytes(Content content) {
+    return content.commit().seqNo() < 0 ? 0 : model.paddingBytes();
+  }
+
+  /** Delays the result of the running pool task by the time that reading {@code bytes} takes. */
+  void chargeRead(long bytes) {
+    if (model.readBytesPerSecond() > 0) {
+      machine.prolongCurrentTask(Nanos.ofSeconds(bytes) / model.readBytesPerSecond());
+    }
+  }
+
+  void checkFreeSpace(long requiredBytes) throws IOException {
+    long freeBytes = commits.getUsage().freeBytes();
+    if (freeBytes < requiredBytes) {
+      throw new StoreRefusedException(
+          "the merge needs %d bytes, but %d are free".formatted(requiredBytes, freeBytes));
+    }
+  }
+
+  void removeStore(ShardId shardId) {
+    openStores.remove(shardId);
+  }
+
+  /** Counts one operation, and throws if {@link #failOperationAfter} has selected it. */
+  public void throwInjectedFailure() throws IOException {
+    if (operationsUntilFailure >= 0 && operationsUntilFailure-- == 0) {
+      throw new IOException("injected failure of a store operation");
+    }
+  }
+
+  void checkClosed(ShardId shardId) {
+    Invariants.checkInvariant(
+        !openStores.containsKey(shardId), "the store of shard %s is still open", shardId);
+  }
+
+  private RecordFile<Content> getCommitFile(ShardId shardId) {
+    return new RecordFile<>(commits, shardId.toString(), FORMAT_VERSION, Content.class);
+  }
+
+  private static void deleteFiles(Disk directory, ShardId shardId, List<String> retainedNames)
+      throws IOException {
+    for (String name : directory.listFiles()) {
+      if (name.startsWith(shardId + ".") && !retainedNames.contains(name)) {
+        directory.deleteFile(name);
+        directory.syncDirectory();
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package wulan.simulator.cluster;
 
+import wulan.replication.testing.StoreModel;
 import wulan.master.service.MasterService;
 import wulan.replication.ReplicationOptions;
 
@@ -7,7 +8,6 @@ import wulan.replication.ReplicationOptions;
  * The nodes of a simulated cluster and their limits.
  *
  * @param dataNodeCount the data nodes, including the masters if {@code mastersHoldData}
- * @param commitThreshold the number of uncommitted operations at which a store asks for a commit
  */
 public record ClusterShape(
     int masterCount,
@@ -15,7 +15,7 @@ public record ClusterShape(
     boolean mastersHoldData,
     int zoneCount,
     ReplicationOptions replication,
-    int commitThreshold,
+    StoreModel storeModel,
     int entriesPerSnapshot) {
   /**
    * Returns three dedicated masters and {@code dataNodeCount} data nodes with small WAL segments.
@@ -26,8 +26,8 @@ public record ClusterShape(
         dataNodeCount,
         false,
         zoneCount,
-        new ReplicationOptions(16 << 10, 4, 1 << 20, 1 << 20),
-        100,
+        new ReplicationOptions(16 << 10, 4, 1 << 20, 1 << 20, 24_000),
+        StoreModel.FREE,
         MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT);
   }
 }

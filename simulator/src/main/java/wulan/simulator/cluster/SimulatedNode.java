@@ -123,7 +123,7 @@ public final class SimulatedNode {
     ClusterShape shape = cluster.getShape();
     ClusterObserver observer = cluster.getObserver();
     MemoryEngine engine =
-        new MemoryEngine(runtime.getDisk(), shape.commitThreshold(), observer::onOperationApplied);
+        new MemoryEngine(machine, shape.storeModel(), observer::onOperationApplied);
     MemorySearcher searcher = new MemorySearcher(engine);
     NodeServices services =
         new NodeServices(
