@@ -11,9 +11,14 @@ import wulan.wal.WriteAheadLog;
  * @param maxUncommittedBytes the size of a store's applied operations above which it is committed
  */
 public record ReplicationOptions(
-    int segmentBytes, int retainedSegmentCount, long maxInFlightBytes, long maxBacklogBytes, long maxUncommittedBytes) {
+    int segmentBytes,
+    int retainedSegmentCount,
+    long maxInFlightBytes,
+    long maxBacklogBytes,
+    long maxUncommittedBytes) {
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20, 128 << 20);
+      new ReplicationOptions(
+          WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20, 128 << 20);
 
   /** Returns the defaults with the memory limits scaled to a heap of {@code heapBytes}. */
   public static ReplicationOptions createForHeap(long heapBytes) {

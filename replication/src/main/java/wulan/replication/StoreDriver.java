@@ -237,7 +237,8 @@ final class StoreDriver {
    */
   void checkFaults() {
     ShardStore.Fault fault = store.findFault();
-    if (fault != null && (fault.kind() != ShardStore.Fault.Kind.CORRUPT_RECORDS || listener.hasActivePeer())) {
+    if (fault != null
+        && (fault.kind() != ShardStore.Fault.Kind.CORRUPT_RECORDS || listener.hasActivePeer())) {
       reportFailure(new WulanException(500, WulanException.IO_FAILURE, fault.description()));
     }
   }

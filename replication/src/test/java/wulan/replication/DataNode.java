@@ -1,11 +1,11 @@
 package wulan.replication;
 
-import wulan.replication.testing.StoreModel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import wulan.replication.testing.FlatDocumentProcessor;
 import wulan.replication.testing.MemoryStore;
 import wulan.replication.testing.MemoryStoreProvider;
+import wulan.replication.testing.StoreModel;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
@@ -16,7 +16,8 @@ import wulan.state.StateChange;
 
 /** A simulated machine that runs the replication service. */
 final class DataNode {
-  static final ReplicationOptions OPTIONS = new ReplicationOptions(64 << 10, 4, 4 << 20, 4 << 20, 128 << 20);
+  static final ReplicationOptions OPTIONS =
+      new ReplicationOptions(64 << 10, 4, 4 << 20, 4 << 20, 128 << 20);
 
   final SimulatedMachine machine;
   private final ScriptedMaster master;

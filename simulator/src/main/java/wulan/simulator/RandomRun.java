@@ -1,6 +1,5 @@
 package wulan.simulator;
 
-import wulan.replication.testing.StoreModel;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.replication.ReplicationOptions;
+import wulan.replication.testing.StoreModel;
 import wulan.runtime.Nanos;
 import wulan.simulation.Simulation;
 import wulan.simulator.client.RandomWorkload;

@@ -2,6 +2,7 @@ package wulan.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,6 +48,19 @@ class WriteAheadLogTest {
     long position = log.appendRecord(record, 0);
     simulation.runUntil(() -> log.getDurablePosition() > position, TIMEOUT_NANOS);
     return position;
+  }
+
+  @Test
+  void frozenLogReportsNothingMoreAsDurable() throws IOException {
+    WriteAheadLog log = openLog();
+    long firstPosition = appendDurably(log, new byte[1]);
+    log.appendRecord(new byte[2], 0);
+    log.awaitDurable(() -> fail("a record became durable in a frozen log"));
+
+    long frozenPosition = log.freezeLog();
+    simulation.runFor(TIMEOUT_NANOS);
+
+    assertThat(frozenPosition).isGreaterThan(firstPosition).isEqualTo(log.getDurablePosition());
   }
 
   @Test

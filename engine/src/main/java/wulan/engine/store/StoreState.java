@@ -232,7 +232,11 @@ final class StoreState {
   ShardStore.@Nullable Fault findFault() {
     Exception cause = failure;
     if (cause != null) {
-      return new ShardStore.Fault(cause.toString(), cause instanceof IOException exception && isCorruption(exception) ? ShardStore.Fault.Kind.CORRUPT : ShardStore.Fault.Kind.TRANSIENT);
+      return new ShardStore.Fault(
+          cause.toString(),
+          cause instanceof IOException exception && isCorruption(exception)
+              ? ShardStore.Fault.Kind.CORRUPT
+              : ShardStore.Fault.Kind.TRANSIENT);
     }
     for (Segment segment : segments.getSegments()) {
       String damage = segment instanceof DiskSegment file ? file.getDamage() : null;

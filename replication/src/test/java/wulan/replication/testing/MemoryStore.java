@@ -300,7 +300,9 @@ public final class MemoryStore implements ShardStore {
     return fault;
   }
 
-  /** Drops the expired tombstones that no lease retains. It needs the store's size in free space. */
+  /**
+   * Drops the expired tombstones that no lease retains. It needs the store's size in free space.
+   */
   @Override
   public void forceMerge(int maxSegmentCount) throws IOException {
     beginWrite();

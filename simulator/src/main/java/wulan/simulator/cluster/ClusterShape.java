@@ -1,8 +1,8 @@
 package wulan.simulator.cluster;
 
-import wulan.replication.testing.StoreModel;
 import wulan.master.service.MasterService;
 import wulan.replication.ReplicationOptions;
+import wulan.replication.testing.StoreModel;
 
 /**
  * The nodes of a simulated cluster and their limits.
