@@ -5,26 +5,28 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
-import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.UnsupportedFormatException;
 
 /**
  * An append-only file of records, at one fsync a record. Every method blocks; one caller at a time.
  *
- * <p>Layout: the format version (4 bytes), then frames. A frame is the payload length, the CRC32C
- * of the payload, the CRC32C of those 8 bytes, and an encoded record. Each frame is fsynced before
- * the next is written, so only the last one can be torn.
+ * <p>Layout: the layout version (4 bytes), then frames. A frame is the payload length, the CRC32C
+ * of the payload, the CRC32C of those 8 bytes, and a record that starts with its format version. In
+ * layout 1, which release 0.1.0 wrote, a record names no version. Each frame is fsynced before the
+ * next is written, so only the last one can be torn.
  */
 final class FrameFile<T> {
-  private static final int FORMAT_VERSION = 1;
+  private static final int LAYOUT_VERSION = 2;
   private static final int FRAME_HEADER_BYTES = 12;
 
   /**
@@ -57,24 +59,21 @@ final class FrameFile<T> {
       bytes = ByteBuffer.wrap(existingFile.readBytes(0, Math.toIntExact(existingFile.getSize())));
     }
     disk.syncDirectory();
-    if (bytes.limit() >= Integer.BYTES
-        && bytes.getInt(0) != FORMAT_VERSION
-        && measureFrame(bytes, Integer.BYTES) > 0) {
-      throw new CorruptDataException(
-          "file "
-              + name
-              + " has format version "
-              + bytes.getInt(0)
-              + ", but this release reads version "
-              + FORMAT_VERSION);
+    int layoutVersion = bytes.limit() < Integer.BYTES ? 0 : bytes.getInt(0);
+    if (layoutVersion > LAYOUT_VERSION && measureFrame(bytes, Integer.BYTES) > 0) {
+      throw new UnsupportedFormatException("file " + name, layoutVersion, LAYOUT_VERSION);
     }
     List<T> records = new ArrayList<>();
     int offset = Integer.BYTES;
     for (int length = measureFrame(bytes, offset);
         length > 0;
         length = measureFrame(bytes, offset)) {
+      int payloadOffset = offset + FRAME_HEADER_BYTES;
+      byte[] payload = Arrays.copyOfRange(bytes.array(), payloadOffset, payloadOffset + length);
       records.add(
-          codec.readValue(new BinaryReader(bytes.array(), offset + FRAME_HEADER_BYTES, length)));
+          layoutVersion == 1
+              ? codec.decodeValue(payload, FormatVersions.FIRST)
+              : codec.decodeVersioned(payload, "file " + name));
       offset += FRAME_HEADER_BYTES + length;
     }
     // The first frame is durable before the file has its name, so it is never torn.
@@ -100,7 +99,7 @@ final class FrameFile<T> {
     String temporaryName = name + ".tmp";
     try (DiskFile temporaryFile = disk.openFile(temporaryName)) {
       temporaryFile.truncateFile(0);
-      temporaryFile.writeBytes(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, FORMAT_VERSION));
+      temporaryFile.writeBytes(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, LAYOUT_VERSION));
       size = writeFrame(temporaryFile, Integer.BYTES, record);
     }
     disk.renameFile(temporaryName, name);
@@ -110,7 +109,7 @@ final class FrameFile<T> {
 
   /** Writes and fsyncs a frame at {@code position}, and returns its end. */
   private long writeFrame(DiskFile destination, long position, T record) throws IOException {
-    byte[] payload = codec.encodeValue(record);
+    byte[] payload = codec.encodeVersioned(record, FormatVersions.BASE);
     ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + payload.length);
     frame.putInt(payload.length).putInt(computeChecksum(ByteBuffer.wrap(payload)));
     frame.putInt(computeChecksum(frame.slice(0, 8))).put(payload).flip();

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
+import wulan.runtime.codec.TypeId;
 
 /**
  * What a restarted voter needs to make its log equal to another voter's.
@@ -11,10 +12,12 @@ import wulan.runtime.Request;
  * @param term the source's current term
  * @param snapshot null if {@code entries} directly follow the requester's log
  */
+@TypeId(402)
 record LogCopy(
     long term, LogPosition lastPosition, @Nullable Snapshot snapshot, List<LogEntry> entries)
     implements Message {
   /** Asks for a copy on behalf of a log that ends at {@code lastPosition}. */
+  @TypeId(401)
   record Fetch(LogPosition lastPosition) implements Request<LogCopy> {}
 
   static LogCopy createCopy(RaftStorage source, LogPosition requesterPosition) {

@@ -19,6 +19,7 @@ import wulan.runtime.Request;
 import wulan.runtime.Rpc;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.TypeId;
 
 /**
  * Stores the witness marks of the voters. Runs on every node, on the control loop.
@@ -36,12 +37,15 @@ public final class MarkStore {
   private static final int MAX_RECORD_COUNT = 256;
 
   /** Stores the sender's mark. The reply follows the fsync. */
+  @TypeId(405)
   record StoreMark(long sequence) implements Request<Mark> {}
 
   /** Reads the sender's mark, unless the sending process has stored it itself. */
+  @TypeId(404)
   record ReadMark() implements Request<Mark> {}
 
   /** The highest mark that {@code holder} has of the sender, or 0. */
+  @TypeId(403)
   record Mark(NodeId holder, long sequence) implements Message {}
 
   /** {@code complete} is false if earlier marks were lost with a corrupt file. */

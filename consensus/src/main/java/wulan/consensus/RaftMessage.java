@@ -3,6 +3,7 @@ package wulan.consensus;
 import java.util.List;
 import wulan.runtime.Message;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.codec.TypeId;
 
 /** The messages of elections and log replication. */
 sealed interface RaftMessage extends Message {
@@ -12,17 +13,21 @@ sealed interface RaftMessage extends Message {
   Header header();
 
   /** In a pre-vote, the header has the candidate's present term, and the vote is for the next. */
+  @TypeId(411)
   record VoteRequest(Header header, boolean preVote, long round, LogPosition lastPosition)
       implements RaftMessage {}
 
+  @TypeId(410)
   record VoteReply(Header header, long round, boolean granted) implements RaftMessage {}
 
   /** Entries or a heartbeat. {@code stamp} is the leader's send time, and strictly increases. */
+  @TypeId(406)
   record Append(
       Header header, long stamp, LogPosition previous, List<LogEntry> entries, long commitIndex)
       implements RaftMessage {}
 
   /** The part of a snapshot's data that starts at {@code offset}. */
+  @TypeId(408)
   record SnapshotChunk(Header header, long stamp, Snapshot part, int offset, int totalBytes)
       implements RaftMessage {}
 
@@ -34,6 +39,7 @@ sealed interface RaftMessage extends Message {
    * @param snapshotOffset how many bytes of the snapshot in transfer have arrived
    * @param masters the sender's list of masters
    */
+  @TypeId(407)
   record AppendReply(
       Header header,
       long stamp,
@@ -44,5 +50,6 @@ sealed interface RaftMessage extends Message {
       implements RaftMessage {}
 
   /** Tells a voter to campaign at once, because the leader has stepped down in its favor. */
+  @TypeId(409)
   record TimeoutNow(Header header) implements RaftMessage {}
 }

@@ -23,6 +23,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
+import wulan.runtime.codec.TypeId;
 
 /**
  * Decides when a master-eligible process may take part in Raft, and bootstraps the group.
@@ -52,8 +53,10 @@ final class VoterAdmission {
   private static final int FAST_POLL_COUNT = 100;
   private static final int SLOW_POLL_FACTOR = 10;
 
+  @TypeId(413)
   record StatusRequest() implements Request<Status> {}
 
+  @TypeId(412)
   record Status(
       Member member,
       long term,

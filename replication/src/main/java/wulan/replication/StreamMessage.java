@@ -5,6 +5,7 @@ import wulan.replication.log.LogEntry;
 import wulan.replication.log.TermHistory;
 import wulan.runtime.Message;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
 
 /**
  * A message between a primary and another copy. The network packs those of all shards between two
@@ -29,6 +30,7 @@ sealed interface StreamMessage extends Message {
   sealed interface ToPrimary extends StreamMessage {}
 
   /** Starts a session: the copy truncates its log to match {@code terms}, and acknowledges. */
+  @TypeId(609)
   record Probe(Header header, long stamp, TermHistory terms) implements ToReplica {}
 
   /**
@@ -38,6 +40,7 @@ sealed interface StreamMessage extends Message {
    * @param forcedSeqNo the copy refreshes at once up to here
    * @param awaitedSeqNo the copy reports its refreshes until it has passed this
    */
+  @TypeId(607)
   record Append(
       Header header,
       long stamp,
@@ -49,10 +52,12 @@ sealed interface StreamMessage extends Message {
       implements ToReplica {}
 
   /** A read lease from the copy's own {@code requestNanos}, for readers past {@code minSeqNo}. */
+  @TypeId(608)
   record LeaseGrant(Header header, long requestNanos, long durationNanos, long minSeqNo)
       implements ToReplica {}
 
   /** Tells a copy that does not count toward the commit point to copy the primary's files. */
+  @TypeId(610)
   record StartFileCopy(Header header) implements ToReplica {}
 
   /**
@@ -62,6 +67,7 @@ sealed interface StreamMessage extends Message {
    * @param missing whether operations before that stamp have not arrived
    * @param searched whether searches have recently depended on the copy's lease
    */
+  @TypeId(606)
   record Ack(
       Header header,
       long stamp,
@@ -75,17 +81,22 @@ sealed interface StreamMessage extends Message {
       implements ToPrimary {}
 
   /** Reports that the copy has no session. */
+  @TypeId(611)
   record Unmatched(Header header, Reason reason) implements ToPrimary {}
 
   /** Why a copy has no session. */
   enum Reason {
     /** It is opening its store, copying files, or has another cluster state. */
+    @TypeId(0)
     NOT_READY,
     /** It asks for a probe. */
+    @TypeId(1)
     READY,
     /** Its store has operations of an abandoned history. */
+    @TypeId(2)
     NEEDS_FILES,
     /** It has committed operations that the primary lacks, and keeps them. */
+    @TypeId(3)
     DIVERGED
   }
 }

@@ -62,7 +62,7 @@ final class ScriptedMaster implements MasterContext {
     if (!builder.getChanges().isEmpty()) {
       deltas.add(builder.getChanges());
       StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges());
-      states.add(state.applyDelta(delta, StateDelta.CODEC.encodeValue(delta)));
+      states.add(state.applyDelta(delta, delta.toBytes()));
     }
   }
 

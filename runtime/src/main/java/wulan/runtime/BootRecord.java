@@ -5,12 +5,9 @@ import java.util.random.RandomGenerator;
 
 /** The durable identity of a data directory, and the number of times that it has been started. */
 public record BootRecord(NodeId nodeId, long bootCount) {
-  /** The format version of the whole data directory. */
-  public static final int FORMAT_VERSION = 1;
-
   /** Reads or creates the record, increments its boot count, and makes that durable. */
   public static BootRecord recordBoot(Disk disk, RandomGenerator random) throws IOException {
-    RecordFile<BootRecord> file = new RecordFile<>(disk, "node", FORMAT_VERSION, BootRecord.class);
+    RecordFile<BootRecord> file = new RecordFile<>(disk, "node", BootRecord.class);
     BootRecord previous = file.readRecord();
     BootRecord current =
         previous == null

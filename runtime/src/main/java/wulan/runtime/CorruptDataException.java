@@ -2,7 +2,7 @@ package wulan.runtime;
 
 import java.io.IOException;
 
-/** Stored bytes fail their checksum or have an unreadable format. */
+/** Stored bytes fail their checksum or contradict each other. */
 public final class CorruptDataException extends IOException {
   public CorruptDataException(String message) {
     super(message);

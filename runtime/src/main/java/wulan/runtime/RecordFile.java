@@ -5,24 +5,24 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 
 /**
  * A small file that holds one value and is replaced atomically. Layout: format version (4 bytes),
- * CRC32C of the value (4 bytes), the encoded value. Every method blocks.
+ * CRC32C of the version and the value (4 bytes; of the value alone in version 1), the encoded
+ * value. Every method blocks.
  */
 public final class RecordFile<T> {
   private static final int HEADER_BYTES = 8;
 
   private final Disk disk;
   private final String name;
-  private final int formatVersion;
   private final Codec<T> codec;
 
-  public RecordFile(Disk disk, String name, int formatVersion, Class<T> type) {
+  public RecordFile(Disk disk, String name, Class<T> type) {
     this.disk = disk;
     this.name = name;
-    this.formatVersion = formatVersion;
     this.codec = RecordCodec.getCodec(type);
   }
 
@@ -40,29 +40,25 @@ public final class RecordFile<T> {
           "file " + name + " is truncated to " + content.remaining() + " bytes");
     }
     int storedVersion = content.getInt();
-    if (storedVersion != formatVersion) {
-      throw new CorruptDataException(
-          "file "
-              + name
-              + " has format version "
-              + storedVersion
-              + ", but this release reads version "
-              + formatVersion);
-    }
     int storedChecksum = content.getInt();
     byte[] value = new byte[content.remaining()];
     content.get(value);
-    if (storedChecksum != computeChecksum(value)) {
+    if (storedChecksum != computeChecksum(storedVersion, value)) {
       throw new CorruptDataException("file " + name + " fails its checksum");
     }
-    return codec.decodeValue(value);
+    return codec.decodeValue(value, FormatVersions.checkReadable(storedVersion, "file " + name));
   }
 
   /** Replaces the value. It is durable on return. One caller at a time. */
   public void writeRecord(T value) throws IOException {
-    byte[] encoded = codec.encodeValue(value);
+    int formatVersion = FormatVersions.BASE;
+    byte[] encoded = codec.encodeValue(value, formatVersion);
     ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + encoded.length);
-    content.putInt(formatVersion).putInt(computeChecksum(encoded)).put(encoded).flip();
+    content
+        .putInt(formatVersion)
+        .putInt(computeChecksum(formatVersion, encoded))
+        .put(encoded)
+        .flip();
     String temporaryName = name + ".tmp";
     try (DiskFile file = disk.openFile(temporaryName)) {
       file.truncateFile(0);
@@ -73,8 +69,11 @@ public final class RecordFile<T> {
     disk.syncDirectory();
   }
 
-  private static int computeChecksum(byte[] bytes) {
+  private static int computeChecksum(int formatVersion, byte[] bytes) {
     CRC32C checksum = new CRC32C();
+    if (formatVersion != FormatVersions.FIRST) {
+      checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, formatVersion));
+    }
     checksum.update(bytes);
     return (int) checksum.getValue();
   }

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.TypeId;
 
 /**
  * Carries {@link Rpc}'s messages around a partial partition. A destination whose calls are overdue
@@ -20,9 +21,11 @@ final class RelayRouter {
   }
 
   /** To a relay. The message stays encoded, because the relay may not know its type. */
+  @TypeId(101)
   record Forward(NodeAddress destination, byte[] message) implements Message {}
 
   /** From a relay. */
+  @TypeId(102)
   record Forwarded(NodeIdentity origin, byte[] message) implements Message {}
 
   private static final int SILENCE_TICKS = 3;

@@ -12,6 +12,7 @@ import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.TypeId;
 
 /**
  * Requests and responses with timeouts over a {@link Network}, on its loop. Nothing is retried, and
@@ -35,15 +36,19 @@ public final class Rpc {
   }
 
   /** A request on the network. */
+  @TypeId(103)
   public record Call(long callId, Message request) implements Message {}
 
   /** A response on the network, with either a result or a failure. */
+  @TypeId(106)
   public record Reply(long callId, @Nullable Message result, @Nullable Failure failure)
       implements Message {}
 
   /** Asks which of the sender's overdue calls the receiver is not handling. */
+  @TypeId(104)
   record Probe(List<Long> callIds) implements Message {}
 
+  @TypeId(105)
   record ProbeReply(List<Long> lostCallIds) implements Message {}
 
   private record PendingCall(

@@ -9,16 +9,21 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import wulan.runtime.BootRecord;
+import wulan.runtime.codec.FormatVersions;
 
 /** The data directories that a node refuses to open. */
 class DataDirectoryTest {
   @TempDir Path directory;
 
   private static void setFormatVersion(Path file, int version) throws IOException {
-    Files.write(file, ByteBuffer.wrap(Files.readAllBytes(file)).putInt(0, version).array());
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(0, version);
+    CRC32C checksum = new CRC32C();
+    checksum.update(content.slice(0, 4));
+    checksum.update(content.slice(8, content.limit() - 8));
+    Files.write(file, content.putInt(4, (int) checksum.getValue()).array());
   }
 
   @Test
@@ -27,13 +32,13 @@ class DataDirectoryTest {
       cluster.sendOk("PUT", "/listings/_doc/1", "{}");
       cluster.stopNode(0);
       Path file = cluster.getDataDirectory(0).resolve("node");
-      int newerVersion = BootRecord.FORMAT_VERSION + 1;
+      int newerVersion = FormatVersions.getLatest() + 1;
       setFormatVersion(file, newerVersion);
       assertThatThrownBy(() -> cluster.startNode(0))
           .hasMessage(
-              "cannot open data directory %s: file node has format version %d, but this release reads version %d",
-              cluster.getDataDirectory(0), newerVersion, BootRecord.FORMAT_VERSION);
-      setFormatVersion(file, BootRecord.FORMAT_VERSION);
+              "cannot open data directory %s: file node has format version %d, but this release reads versions up to %d",
+              cluster.getDataDirectory(0), newerVersion, FormatVersions.getLatest());
+      setFormatVersion(file, FormatVersions.getLatest());
       cluster.startNode(0);
       cluster.sendOk("GET", "/listings/_doc/1", null);
     }

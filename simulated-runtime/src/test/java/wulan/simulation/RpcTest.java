@@ -13,9 +13,11 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
 import wulan.runtime.Rpc;
+import wulan.runtime.codec.TypeId;
 
 /** Lost messages and partial partitions, which no disconnect reports. */
 class RpcTest {
+  @TypeId(60007)
   record Ping(long delayNanos) implements Request<Ping> {}
 
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(60);

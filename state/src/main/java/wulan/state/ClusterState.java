@@ -81,8 +81,7 @@ public record ClusterState(
   /**
    * Returns the next version, in time proportional to the size of {@code delta}.
    *
-   * @param encodedDelta {@code delta} as {@link StateDelta#CODEC} encodes it, which extends the
-   *     hash chain
+   * @param encodedDelta {@code delta} as it was committed, which extends the hash chain
    */
   public ClusterState applyDelta(StateDelta delta, byte[] encodedDelta) {
     Invariants.checkInvariant(

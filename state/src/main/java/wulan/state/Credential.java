@@ -1,6 +1,7 @@
 package wulan.state;
 
 import java.util.List;
+import wulan.runtime.codec.TypeId;
 
 /**
  * A user or API key. The secret itself is never stored.
@@ -10,8 +11,11 @@ import java.util.List;
 public record Credential(String secretHash, List<Grant> grants) {
   /** What a credential may do; each role includes those before it. */
   public enum Role {
+    @TypeId(0)
     READ,
+    @TypeId(1)
     WRITE,
+    @TypeId(2)
     ADMIN
   }
 

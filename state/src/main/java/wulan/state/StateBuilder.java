@@ -16,6 +16,7 @@ import org.pcollections.TreePSet;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 
 /** Applies changes to a state one at a time and records them. Not thread-safe. */
@@ -91,6 +92,10 @@ public final class StateBuilder {
       case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
         IndexMetadata metadata = requireIndex(uuid).metadata();
         putIndex(metadata.withMapping(metadata.mapping().mergePatch(patch)));
+      }
+      case StateChange.PutFields(IndexUuid uuid, long version, List<FieldMapping> fields) -> {
+        IndexMetadata metadata = requireIndex(uuid).metadata();
+        putIndex(metadata.withMapping(metadata.mapping().withFields(version, fields)));
       }
       case StateChange.RemoveIndex(IndexUuid uuid) -> removeIndex(requireIndex(uuid).metadata());
       case StateChange.PutShard(ShardId shardId, ShardRouting routing) ->

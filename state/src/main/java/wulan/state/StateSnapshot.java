@@ -7,6 +7,11 @@ import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
+import wulan.runtime.codec.BinaryReader;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.mapping.Mapping;
 
 /** A whole cluster state in a form that can be encoded. Each distinct mapping is stored once. */
@@ -24,6 +29,8 @@ public record StateSnapshot(
     List<NodeInfo> nodes,
     List<Mapping> mappings,
     List<IndexEntry> indices) {
+  private static final Codec<StateSnapshot> CODEC = RecordCodec.getCodec(StateSnapshot.class);
+
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
   public record IndexEntry(
       IndexMetadata metadata, int mappingOrdinal, List<ShardRouting> shards, long createdVersion) {}
@@ -56,6 +63,14 @@ public record StateSnapshot(
         List.copyOf(state.nodes().values()),
         List.copyOf(mappingOrdinals.keySet()),
         indices);
+  }
+
+  public static StateSnapshot decodeSnapshot(byte[] bytes) throws UnsupportedFormatException {
+    return StateEncoding.readValue(CODEC, new BinaryReader(bytes), "a cluster state snapshot");
+  }
+
+  public byte[] toBytes() {
+    return StateEncoding.encodeValue(CODEC, this, FormatVersions.BASE);
   }
 
   public ClusterState toState() {

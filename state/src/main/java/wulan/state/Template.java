@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.TypeId;
 
 /**
  * Settings, a mapping and aliases for the indices that are created later; see {@link
@@ -27,8 +28,11 @@ public record Template(
    * _template}.
    */
   public enum Kind {
+    @TypeId(0)
     INDEX,
+    @TypeId(1)
     COMPONENT,
+    @TypeId(2)
     LEGACY;
 
     /** Returns the key of the template {@code name} in the cluster state. */

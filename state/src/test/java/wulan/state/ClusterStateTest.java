@@ -113,7 +113,7 @@ class ClusterStateTest {
             : new StateChange.PutShard(
                 new ShardId(uuid, 0), requireNonNull(state.getShard(new ShardId(uuid, 1))));
     StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), List.of(change));
-    byte[] encodedDelta = StateDelta.CODEC.encodeValue(delta);
+    byte[] encodedDelta = delta.toBytes();
     assertThat(encodedDelta.length).isLessThan(150);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getCurrentThreadAllocatedBytes();

@@ -164,7 +164,7 @@ final class Connection extends ByteToMessageDecoder {
       // A call registers its response types, so such a reply answers a call of the previous
       // process at this address.
       if (exception instanceof MessageTypes.UnregisteredTypeException
-          && MessageTypes.hasType(bytes, Rpc.Reply.class)) {
+          && MessageTypes.hasType(new BinaryReader(bytes), Rpc.Reply.class)) {
         LOG.debug("dropping a reply from {} to an earlier process", sender.address());
       } else {
         LOG.warn(

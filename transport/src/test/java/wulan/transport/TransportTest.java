@@ -32,8 +32,10 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.Request;
 import wulan.runtime.Rpc;
 import wulan.runtime.Unit;
+import wulan.runtime.codec.TypeId;
 
 class TransportTest {
+  @TypeId(60008)
   record Echo(String text, byte[] payload) implements Request<Echo> {}
 
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(30);

@@ -7,6 +7,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.DiskFile;
+import wulan.runtime.codec.UnsupportedFormatException;
 
 /**
  * The records that share one fsync, in their stored layout (big-endian):
@@ -48,11 +49,7 @@ final class Group {
       return null;
     }
     if (header.getInt(4) != FORMAT_VERSION) {
-      throw new CorruptDataException(
-          "the WAL has format version "
-              + header.getInt(4)
-              + ", but this release reads version "
-              + FORMAT_VERSION);
+      throw new UnsupportedFormatException("the WAL", header.getInt(4), FORMAT_VERSION);
     }
     int length = HEADER_BYTES + header.getInt(16);
     if (length < HEADER_BYTES || offset + padToBlock(length) > file.getSize()) {

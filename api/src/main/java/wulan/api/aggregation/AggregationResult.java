@@ -3,6 +3,7 @@ package wulan.api.aggregation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
+import wulan.runtime.codec.TypeId;
 
 /** The immutable result of one aggregation over some shards; see {@link AggregationReducer}. */
 public sealed interface AggregationResult {
@@ -16,6 +17,7 @@ public sealed interface AggregationResult {
    * @param countError an upper bound on the count of a key that has no bucket. With an order that
    *     the counts do not bound, it is positive if any bucket was omitted
    */
+  @TypeId(1)
   record TermBuckets(ValueFormat format, List<Bucket> buckets, long otherDocCount, long countError)
       implements AggregationResult {}
 
@@ -24,6 +26,7 @@ public sealed interface AggregationResult {
    * @param minBound the lower extended bound, or positive infinity
    * @param maxBound the upper extended bound, or negative infinity
    */
+  @TypeId(2)
   record HistogramBuckets(
       ValueFormat format,
       List<Bucket> buckets,
@@ -33,21 +36,25 @@ public sealed interface AggregationResult {
       implements AggregationResult {}
 
   /** One bucket for each interval in request order, with the intervals' parsed bounds. */
+  @TypeId(3)
   record RangeBuckets(ValueFormat format, List<Bucket> buckets, double[] from, double[] to)
       implements AggregationResult {}
 
   /** One bucket for each filter in request order, or the one bucket of a single-bucket type. */
+  @TypeId(4)
   record FixedBuckets(List<Bucket> buckets) implements AggregationResult {}
 
   /**
    * The buckets in the order of their {@code keys}, which have one value for each of {@code
    * formats}.
    */
+  @TypeId(5)
   record CompositeBuckets(
       List<ValueFormat> formats, List<List<@Nullable Object>> keys, List<Bucket> buckets)
       implements AggregationResult {}
 
   /** Weighted means of neighboring values, ascending; see {@link Quantiles}. */
+  @TypeId(6)
   record Centroids(ValueFormat format, double[] means, long[] weights)
       implements AggregationResult {}
 
@@ -55,6 +62,7 @@ public sealed interface AggregationResult {
    * The coordinates of geo points. Longitudes are split at 0, so that bounds can cross the date
    * line.
    */
+  @TypeId(7)
   record GeoStats(Stats latitudes, Stats westLongitudes, Stats eastLongitudes)
       implements AggregationResult {}
 
@@ -62,11 +70,14 @@ public sealed interface AggregationResult {
    * The value of a pipeline, or NaN. {@code bucketIndices} are the sibling's buckets that have a
    * minimum or maximum.
    */
+  @TypeId(8)
   record PipelineValue(double value, List<Integer> bucketIndices) implements AggregationResult {}
 
   /** The result of a pipeline on a node, and wherever the response omits it. */
+  @TypeId(9)
   record Omitted() implements AggregationResult {}
 
+  @TypeId(10)
   record Stats(
       ValueFormat format, long count, double sum, double min, double max, double sumOfSquares)
       implements AggregationResult {
@@ -116,8 +127,10 @@ public sealed interface AggregationResult {
    * @param hashes the values' hashes while they are few
    * @param registers HyperLogLog registers afterwards, and empty before
    */
+  @TypeId(11)
   record DistinctValues(long[] hashes, byte[] registers) implements AggregationResult {}
 
   /** Fetched hits; until the result is finished, also those before {@code from}. */
+  @TypeId(12)
   record TopHits(Hits hits) implements AggregationResult {}
 }

@@ -1,10 +1,12 @@
 package wulan.api.aggregation;
 
 import wulan.api.search.SortKey;
+import wulan.runtime.codec.TypeId;
 
 /** Turns each geo point of a field into the value that an aggregation uses. */
 public sealed interface GeoFunction {
   /** The distance from {@code origin}. */
+  @TypeId(1)
   record Distance(SortKey.Point origin, double metersPerUnit) implements GeoFunction {}
 
   /** The number of the grid cell that contains the point. */
@@ -15,6 +17,7 @@ public sealed interface GeoFunction {
   }
 
   /** Cells of geohashes with {@code length} characters. */
+  @TypeId(2)
   record GeohashGrid(int length) implements Grid {
     private static final String ALPHABET = "0123456789bcdefghjkmnpqrstuvwxyz";
     private static final int BITS_PER_CHARACTER = 5;
@@ -42,6 +45,7 @@ public sealed interface GeoFunction {
   }
 
   /** The tiles of a Web Mercator map. */
+  @TypeId(3)
   record TileGrid(int zoom) implements Grid {
     @Override
     public long computeCell(double latitude, double longitude) {

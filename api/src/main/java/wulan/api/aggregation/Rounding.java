@@ -12,6 +12,7 @@ import java.time.temporal.IsoFields;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.TypeId;
 
 /** Maps values to the keys of histogram buckets. Dates are epoch milliseconds. */
 public sealed interface Rounding {
@@ -21,6 +22,7 @@ public sealed interface Rounding {
   /** Returns the key of the bucket after the one with {@code key}. */
   double getNextKey(double key);
 
+  @TypeId(1)
   record Numeric(double interval, double offset) implements Rounding {
     @Override
     public double getKey(double value) {
@@ -39,6 +41,7 @@ public sealed interface Rounding {
    *
    * @param unit a calendar unit of a day or more, or null for multiples of {@code intervalMillis}
    */
+  @TypeId(2)
   record Date(@Nullable CalendarUnit unit, long intervalMillis, long offsetMillis, String timeZone)
       implements Rounding {
     @Override
@@ -90,10 +93,15 @@ public sealed interface Rounding {
   }
 
   enum CalendarUnit {
+    @TypeId(0)
     DAY(1),
+    @TypeId(1)
     WEEK(7),
+    @TypeId(2)
     MONTH(28),
+    @TypeId(3)
     QUARTER(89),
+    @TypeId(4)
     YEAR(365);
 
     private final long minMillis;

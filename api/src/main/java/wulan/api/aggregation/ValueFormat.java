@@ -1,6 +1,7 @@
 package wulan.api.aggregation;
 
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.TypeId;
 
 /**
  * The type of an aggregation's keys or values, as resolved from the mapping.
@@ -15,12 +16,19 @@ public record ValueFormat(Kind kind, @Nullable String pattern, @Nullable String 
    * for STRING and IP. An IP key is its 16 bytes in hexadecimal, which sorts as the address does.
    */
   public enum Kind {
+    @TypeId(0)
     UNMAPPED,
+    @TypeId(1)
     STRING,
+    @TypeId(2)
     IP,
+    @TypeId(3)
     LONG,
+    @TypeId(4)
     DOUBLE,
+    @TypeId(5)
     DATE,
+    @TypeId(6)
     BOOLEAN
   }
 }

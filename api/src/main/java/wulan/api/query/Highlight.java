@@ -2,6 +2,7 @@ package wulan.api.query;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.TypeId;
 
 /** The {@code highlight} section of a search, with the top-level options merged into each field. */
 public record Highlight(List<Field> fields) {
@@ -44,21 +45,29 @@ public record Highlight(List<Field> fields) {
       String boundaryCharacters, int boundaryMaxScan, int fragmentOffset, int phraseLimit) {}
 
   public enum Type {
+    @TypeId(0)
     UNIFIED,
+    @TypeId(1)
     PLAIN,
+    @TypeId(2)
     FVH
   }
 
   /** How the plain highlighter splits text: {@code SPAN} keeps a phrase in one fragment. */
   public enum Fragmenter {
+    @TypeId(0)
     SPAN,
+    @TypeId(1)
     SIMPLE
   }
 
   public enum BoundaryScanner {
     /** The default, which the unified type treats as {@code SENTENCE}. */
+    @TypeId(0)
     CHARS,
+    @TypeId(1)
     SENTENCE,
+    @TypeId(2)
     WORD
   }
 }

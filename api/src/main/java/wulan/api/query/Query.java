@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SortKey;
+import wulan.runtime.codec.TypeId;
 
 /**
  * A parsed query, independent of any mapping. Instances are immutable and have value equality.
@@ -15,16 +16,21 @@ public sealed interface Query {
 
   Query MATCH_ALL = new MatchAll();
 
+  @TypeId(1)
   record MatchAll() implements Query {}
 
+  @TypeId(2)
   record MatchNone() implements Query {}
 
   /** Any query with a {@code boost} other than 1. */
+  @TypeId(3)
   record Boosted(Query query, float boost) implements Query {}
 
   /** Any query with a {@code _name}, which hits report in {@code matched_queries}. */
+  @TypeId(4)
   record Named(Query query, String name) implements Query {}
 
+  @TypeId(5)
   record Bool(
       List<Query> must,
       List<Query> filter,
@@ -38,12 +44,16 @@ public sealed interface Query {
     }
   }
 
+  @TypeId(6)
   record ConstantScore(Query filter) implements Query {}
 
+  @TypeId(7)
   record DisMax(List<Query> queries, float tieBreaker) implements Query {}
 
+  @TypeId(8)
   record Boosting(Query positive, Query negative, float negativeBoost) implements Query {}
 
+  @TypeId(9)
   record Nested(
       String path,
       Query query,
@@ -56,21 +66,30 @@ public sealed interface Query {
   record InnerHits(String name, HitsRequest request) {}
 
   /** The documents whose ID hashes to {@code sliceIndex} modulo {@code sliceCount}. */
+  @TypeId(10)
   record Slice(int sliceIndex, int sliceCount) implements Query {}
 
   enum NestedScoreMode {
+    @TypeId(0)
     AVG,
+    @TypeId(1)
     SUM,
+    @TypeId(2)
     MIN,
+    @TypeId(3)
     MAX,
+    @TypeId(4)
     NONE
   }
 
+  @TypeId(11)
   record Term(String field, Object value, boolean caseInsensitive) implements Query {}
 
+  @TypeId(12)
   record Terms(String field, List<Object> values) implements Query {}
 
   /** A null bound is unbounded. {@code format} and {@code timeZone} apply to date fields. */
+  @TypeId(13)
   record Range(
       String field,
       @Nullable Object lower,
@@ -81,19 +100,24 @@ public sealed interface Query {
       @Nullable String timeZone)
       implements Query {}
 
+  @TypeId(14)
   record Exists(String field) implements Query {}
 
+  @TypeId(15)
   record Ids(List<String> ids) implements Query {}
 
+  @TypeId(16)
   record Prefix(String field, String value, boolean caseInsensitive, @Nullable String rewrite)
       implements Query {}
 
+  @TypeId(17)
   record Wildcard(String field, String pattern, boolean caseInsensitive, @Nullable String rewrite)
       implements Query {}
 
   /**
    * @param flags operator names separated by {@code |}, such as {@code INTERVAL|ANYSTRING}
    */
+  @TypeId(18)
   record Regexp(
       String field,
       String pattern,
@@ -103,23 +127,30 @@ public sealed interface Query {
       @Nullable String rewrite)
       implements Query {}
 
+  @TypeId(19)
   record Fuzzy(String field, String value, Fuzziness fuzziness) implements Query {}
 
   /**
    * {@code match}, {@code match_phrase}, {@code match_phrase_prefix}, {@code match_bool_prefix}.
    */
+  @TypeId(20)
   record Match(String field, String text, MatchType type, MatchOptions options) implements Query {}
 
   enum MatchType {
+    @TypeId(0)
     BOOLEAN,
+    @TypeId(1)
     PHRASE,
+    @TypeId(2)
     PHRASE_PREFIX,
+    @TypeId(3)
     BOOL_PREFIX
   }
 
   /**
    * @param fields boosts by field name or pattern; empty for the index's default fields
    */
+  @TypeId(21)
   record MultiMatch(
       Map<String, Float> fields,
       String text,
@@ -129,11 +160,17 @@ public sealed interface Query {
       implements Query {}
 
   enum MultiMatchType {
+    @TypeId(0)
     BEST_FIELDS(MatchType.BOOLEAN, 0),
+    @TypeId(1)
     MOST_FIELDS(MatchType.BOOLEAN, 1),
+    @TypeId(2)
     CROSS_FIELDS(MatchType.BOOLEAN, 0),
+    @TypeId(3)
     PHRASE(MatchType.PHRASE, 0),
+    @TypeId(4)
     PHRASE_PREFIX(MatchType.PHRASE_PREFIX, 0),
+    @TypeId(5)
     BOOL_PREFIX(MatchType.BOOL_PREFIX, 1);
 
     public final MatchType matchType;
@@ -151,6 +188,7 @@ public sealed interface Query {
    * @param match the text, the default fields and the options for each unprefixed clause
    * @param fuzziness applies to terms that end with {@code ~}
    */
+  @TypeId(22)
   record QueryString(
       MultiMatch match,
       Fuzziness fuzziness,
@@ -166,6 +204,7 @@ public sealed interface Query {
   /**
    * @param flags operator names separated by {@code |}, such as {@code OR|AND|PREFIX}
    */
+  @TypeId(23)
   record SimpleQueryString(
       MultiMatch match,
       Fuzziness fuzziness,
@@ -174,15 +213,18 @@ public sealed interface Query {
       boolean analyzeWildcard)
       implements Query {}
 
+  @TypeId(24)
   record GeoDistance(
       String field, double latitude, double longitude, double meters, boolean ignoreUnmapped)
       implements Query {}
 
   /** {@code vertices} is a closed ring. */
+  @TypeId(25)
   record GeoPolygon(String field, List<SortKey.Point> vertices, boolean ignoreUnmapped)
       implements Query {}
 
   /** Scores {@code pivot / (pivot + distance)} on a date or geo point field. */
+  @TypeId(26)
   record DistanceFeature(String field, JsonNode origin, String pivot) implements Query {}
 
   /**
@@ -190,6 +232,7 @@ public sealed interface Query {
    *
    * @param fields empty for the index's default fields
    */
+  @TypeId(27)
   record MoreLikeThis(
       List<String> fields,
       List<String> texts,
@@ -214,6 +257,7 @@ public sealed interface Query {
       float boostFactor) {}
 
   /** The box crosses the date line if {@code right} is less than {@code left}. */
+  @TypeId(28)
   record GeoBoundingBox(
       String field, double top, double left, double bottom, double right, boolean ignoreUnmapped)
       implements Query {}
@@ -222,6 +266,7 @@ public sealed interface Query {
    * @param scoreMode combines the functions' values
    * @param boostMode combines the result with the query's score
    */
+  @TypeId(29)
   record FunctionScore(
       Query query,
       List<ScoreFunction> functions,

@@ -2,6 +2,7 @@ package wulan.api.search;
 
 import java.util.List;
 import wulan.api.query.Query;
+import wulan.runtime.codec.TypeId;
 
 /**
  * Scores the best hits of each shard again. A shard ranks {@code candidateCount} hits for the first
@@ -17,10 +18,15 @@ public record Rescore(List<Stage> stages, int candidateCount) {
 
   /** Combines the two weighted scores. */
   public enum Mode {
+    @TypeId(0)
     TOTAL,
+    @TypeId(1)
     MULTIPLY,
+    @TypeId(2)
     AVG,
+    @TypeId(3)
     MAX,
+    @TypeId(4)
     MIN;
 
     public float combineScores(float first, float second) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ResultSizes;
 import wulan.runtime.Message;
+import wulan.runtime.codec.TypeId;
 
 /**
  * The answer to a search. Every shard is either fully included or listed in {@code failures}.
@@ -16,6 +17,7 @@ import wulan.runtime.Message;
  * @param aggregations finished results, parallel to the body's; empty if no shard answered
  * @param contextId the ID of the scroll or point in time
  */
+@TypeId(301)
 public record SearchResponse(
     SearchBody body,
     long tookMillis,

@@ -3,6 +3,7 @@ package wulan.api.search;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
+import wulan.runtime.codec.TypeId;
 
 /** One key of a sort. Hits that tie on every key are ordered by shard and sequence number. */
 public sealed interface SortKey {
@@ -13,21 +14,29 @@ public sealed interface SortKey {
 
   /** How the values of a multi-valued field become one. */
   enum Mode {
+    @TypeId(0)
     MIN,
+    @TypeId(1)
     MAX,
+    @TypeId(2)
     SUM,
+    @TypeId(3)
     AVG,
+    @TypeId(4)
     MEDIAN
   }
 
+  @TypeId(1)
   record Score(boolean descending) implements SortKey {}
 
   /** {@code _doc}: the sequence number, which unlike a Lucene doc ID is equal on every copy. */
+  @TypeId(2)
   record Doc(boolean descending) implements SortKey {}
 
   /**
    * {@code _shard_doc}: the shard ordinal above the low 40 bits, and the sequence number in them.
    */
+  @TypeId(3)
   record ShardDoc(boolean descending) implements SortKey {}
 
   /**
@@ -37,6 +46,7 @@ public sealed interface SortKey {
    * @param unmappedType the type to assume in an index that does not map the field
    * @param numericType {@code long} or {@code double}, to convert the values to
    */
+  @TypeId(4)
   record Field(
       String field,
       boolean descending,
@@ -53,6 +63,7 @@ public sealed interface SortKey {
   }
 
   /** {@code key} over each hit's nested documents at {@code path} that match {@code filter}. */
+  @TypeId(5)
   record Nested(SortKey key, String path, Query filter) implements SortKey {
     @Override
     public boolean descending() {
@@ -63,6 +74,7 @@ public sealed interface SortKey {
   record Point(double latitude, double longitude) {}
 
   /** The distance from {@code origins} in a unit; {@code planar} selects a flat approximation. */
+  @TypeId(6)
   record GeoDistance(
       String field,
       boolean descending,

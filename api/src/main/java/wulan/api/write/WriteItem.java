@@ -1,6 +1,7 @@
 package wulan.api.write;
 
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.TypeId;
 
 /**
  * One write of one document, already validated for contradictory parameters.
@@ -12,9 +13,11 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
   public sealed interface Action {}
 
   /** Creates or replaces the document. */
+  @TypeId(1)
   public record Index(byte[] source) implements Action {}
 
   /** Creates the document; a 409 if it exists. */
+  @TypeId(2)
   public record Create(byte[] source) implements Action {}
 
   /**
@@ -25,11 +28,13 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    *     same as {@code partial}), or null for a 404
    * @param returnSource whether the result carries the updated source
    */
+  @TypeId(3)
   public record Update(
       byte[] partial, byte @Nullable [] upsert, boolean detectNoop, boolean returnSource)
       implements Action {}
 
   /** Deletes the document and leaves a tombstone. */
+  @TypeId(4)
   public record Delete() implements Action {}
 
   /** A precondition on the current document; a 409 if it does not hold. */
@@ -38,11 +43,14 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
   }
 
   /** Internal versioning: the new version is the current one plus 1. */
+  @TypeId(1)
   public record Unconditional() implements Condition {}
 
   /** {@code if_seq_no} and {@code if_primary_term}. */
+  @TypeId(2)
   public record IfSeqNo(long seqNo, long primaryTerm) implements Condition {}
 
   /** {@code version_type=external}, or {@code external_gte} if {@code allowEqual} is set. */
+  @TypeId(3)
   public record ExternalVersion(long version, boolean allowEqual) implements Condition {}
 }

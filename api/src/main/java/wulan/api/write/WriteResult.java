@@ -2,15 +2,21 @@ package wulan.api.write;
 
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
+import wulan.runtime.codec.TypeId;
 
 /** The outcome of one {@link WriteItem}. */
 public sealed interface WriteResult {
   /** The {@code result} field of a response. */
   enum Kind {
+    @TypeId(0)
     CREATED,
+    @TypeId(1)
     UPDATED,
+    @TypeId(2)
     DELETED,
+    @TypeId(3)
     NOT_FOUND,
+    @TypeId(4)
     NOOP
   }
 
@@ -23,6 +29,7 @@ public sealed interface WriteResult {
    * @param source the updated source if {@code returnSource} was set; null otherwise, and for a
    *     recognized retry whose document has been overwritten since
    */
+  @TypeId(1)
   record Success(
       Kind kind,
       long version,
@@ -34,5 +41,6 @@ public sealed interface WriteResult {
       implements WriteResult {}
 
   /** A final failure, to pass to the client. */
+  @TypeId(2)
   record Failed(Failure failure) implements WriteResult {}
 }

@@ -15,7 +15,6 @@ import wulan.runtime.Unit;
  * lacks the boot registered in the cluster state is an old copy. Control loop only, unless noted.
  */
 final class MembershipFile {
-  private static final int FORMAT_VERSION = 1;
 
   /** The registered boot is kept, so this only limits the boots that failed to join after it. */
   private static final int MAX_BOOT_COUNT = 1024;
@@ -31,11 +30,8 @@ final class MembershipFile {
   MembershipFile(NodeRuntime runtime) throws IOException {
     this.runtime = runtime;
     file =
-        new RecordFile<>(
-            runtime.getDisk().openDirectory("cluster"),
-            "membership",
-            FORMAT_VERSION,
-            Content.class);
+        new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
+
     Content stored = Objects.requireNonNullElse(file.readRecord(), new Content(0, List.of()));
     List<Long> bootIds = new ArrayList<>(stored.bootIds());
     bootIds.add(runtime.getIdentity().bootId());

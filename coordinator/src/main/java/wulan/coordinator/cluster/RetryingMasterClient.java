@@ -11,7 +11,6 @@ import wulan.runtime.Request;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.MessageTypes;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
@@ -66,7 +65,6 @@ final class RetryingMasterClient implements MasterClient {
   @SuppressWarnings("unchecked")
   public <R extends Message> void queryMaster(
       Request<R> request, long timeoutNanos, Callback<R> callback) {
-    MessageTypes.registerTypes(request.getClass());
     MasterCalls.Query query = new MasterCalls.Query(EncodedMessage.encodeMessage(request));
     Callback<MasterCalls.QueryResult> onResult =
         callback.onResult(result -> callback.onSuccess((R) result.response()));

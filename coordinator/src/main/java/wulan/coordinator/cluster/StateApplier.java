@@ -12,6 +12,8 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.TypeId;
+import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
@@ -25,6 +27,7 @@ final class StateApplier {
   private static final long MAX_HISTORY_BYTES = 2L << 20;
 
   /** Asks a witness for the deltas after {@code version}; it answers with a publication. */
+  @TypeId(701)
   record FetchDeltas(long clusterUuid, long version) implements Message {}
 
   /** Counters for {@link ClusterStats}. */
@@ -121,7 +124,13 @@ final class StateApplier {
       long startNanos = lane.scheduler().getNanos();
       byte[] bytes = deltas.deltas().get((int) index);
       byte[] encodedDelta = DeltaCodec.decompressDelta(bytes);
-      StateDelta delta = StateDelta.CODEC.decodeValue(encodedDelta);
+      StateDelta delta;
+      try {
+        delta = StateDelta.decodeDelta(encodedDelta);
+      } catch (UnsupportedFormatException exception) {
+        runtime.haltNode(exception.toString());
+        return;
+      }
       if (delta.previousHash() != state.hash()) {
         runtime.haltNode(
             "delta " + delta.version() + " does not continue this node's cluster state");

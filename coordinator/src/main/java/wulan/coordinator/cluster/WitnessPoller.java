@@ -10,6 +10,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
+import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 
@@ -27,8 +28,10 @@ final class WitnessPoller {
 
   private static final long ROUND_NANOS = Nanos.ofMillis(700);
 
+  @TypeId(702)
   record Poll(long clusterUuid, long sentNanos) implements Message {}
 
+  @TypeId(703)
   record PollReply(long receiverBootId, long sentNanos, long version) implements Message {}
 
   private final Lane lane;

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.TypeId;
 import wulan.state.NodeInfo;
 
 /**
@@ -18,15 +19,25 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
 
   /** Which copies are allowed or preferred. */
   public enum Rule {
+    @TypeId(0)
     NONE,
+    @TypeId(1)
     STICKY,
+    @TypeId(2)
     PREFER_NODES,
+    @TypeId(3)
     ONLY_NODES,
+    @TypeId(4)
     LOCAL,
+    @TypeId(5)
     ONLY_LOCAL,
+    @TypeId(6)
     PRIMARY_FIRST,
+    @TypeId(7)
     PRIMARY,
+    @TypeId(8)
     REPLICA_FIRST,
+    @TypeId(9)
     REPLICA
   }
 

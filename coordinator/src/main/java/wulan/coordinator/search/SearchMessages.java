@@ -9,6 +9,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
+import wulan.runtime.codec.TypeId;
 
 /** The messages between a coordinating node and the nodes that hold shards. */
 public final class SearchMessages {
@@ -24,6 +25,7 @@ public final class SearchMessages {
    * @param contextId the reader context to search, or 0 for the latest readers
    * @param leaseWaitNanos how long to wait for a copy that is not readable
    */
+  @TypeId(711)
   public record ShardsRequest(
       List<IndexShards> indices,
       long contextId,
@@ -34,11 +36,14 @@ public final class SearchMessages {
 
   public sealed interface ShardsOperation {}
 
+  @TypeId(1)
   public record RunQuery(SharedJob job, HitQuota quota) implements ShardsOperation {}
 
+  @TypeId(2)
   public record CollectStatistics(SharedJob job) implements ShardsOperation {}
 
   /** Keeps the latest readers under {@code contextId}. */
+  @TypeId(3)
   public record OpenContext(long contextId, long keepAliveNanos) implements ShardsOperation {}
 
   /**
@@ -49,6 +54,7 @@ public final class SearchMessages {
    * @param queueLength the searches that are queued or running on the node
    * @param serviceNanos the time spent waiting for leases and searching, but not in the queue
    */
+  @TypeId(712)
   public record ShardsResponse(
       @Nullable ShardsResult result,
       Map<Integer, Failure> failures,
@@ -64,19 +70,25 @@ public final class SearchMessages {
    * @param fetchId names the retained readers, or is 0 if no hit is left to fetch
    * @param truncated whether the quota may have cut off hits that the page could need
    */
+  @TypeId(1)
   public record QueryResult(PartialResult result, long fetchId, boolean truncated)
       implements ShardsResult {}
 
+  @TypeId(2)
   public record StatisticsResult(ScoreStatistics statistics) implements ShardsResult {}
 
+  @TypeId(3)
   public record ContextOpened() implements ShardsResult {}
 
   /** Fetches the hits at {@code ranks} of the {@link QueryResult} with {@code fetchId}. */
+  @TypeId(708)
   public record FetchRequest(long fetchId, int[] ranks) implements Request<FetchResponse> {}
 
   /** The hits with their content, parallel to the request's ranks. */
+  @TypeId(709)
   public record FetchResponse(List<Hit> hits) implements Message {}
 
   /** Keeps a reader context for {@code keepAliveNanos} from now; 0 closes it. */
+  @TypeId(710)
   public record RenewContext(long contextId, long keepAliveNanos) implements Message {}
 }

@@ -30,6 +30,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.TypeId;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.SimulatedNetwork;
@@ -56,17 +57,23 @@ final class ControlPlaneCluster {
   static final long TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
   /** Creates an index unless it exists; the name "defect" makes the component throw. */
+  @TypeId(60001)
   record AddIndex(IndexUuid uuid, String name, int shardCount) implements MasterRequest {}
 
+  @TypeId(60005)
   record PutRouting(ShardId shardId, ShardRouting routing) implements MasterRequest {}
 
+  @TypeId(60006)
   record ReportUnreachable(NodeId peer) implements MasterRequest {}
 
   /** Applies any changes, to build large states quickly. */
+  @TypeId(60002)
   record ApplyChanges(List<StateChange> changes) implements MasterRequest {}
 
+  @TypeId(60003)
   record CountIndices() implements Request<IndexCount> {}
 
+  @TypeId(60004)
   record IndexCount(int count) implements Message {}
 
   final class Node {

@@ -93,8 +93,8 @@ class PublicationTest {
     ClusterState state = node.getState();
     byte[] delta =
         DeltaCodec.compressDelta(
-            StateDelta.CODEC.encodeValue(
-                new StateDelta(state.term(), state.version() + 1, state.hash() + 1, List.of())));
+            new StateDelta(state.term(), state.version() + 1, state.hash() + 1, List.of())
+                .toBytes());
     cluster
         .awaitLeader()
         .runtime

@@ -169,7 +169,7 @@ public final class MetadataComponent implements MasterComponent {
       if (!merged.equals(metadata.mapping())) {
         IndexBlock.READ_ONLY.checkNotSet(metadata);
         validator.validateIndex(metadata.withMapping(merged));
-        changes.add(new StateChange.MergeMapping(uuid, request.patch()));
+        changes.add(StateChange.PutFields.createChange(metadata, merged));
       }
     }
     return changes;

@@ -2,29 +2,28 @@ package wulan.master.protocol;
 
 import wulan.runtime.Message;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.UnsupportedFormatException;
 
 /**
- * A message with its class name. The master decodes it in the request's handler, so that it needs
- * no registration, and a malformed one fails alone.
+ * A request that the master decodes in its handler, so that a malformed one fails alone.
+ *
+ * @param bytes the format version and the message
  */
-@SuppressWarnings("ArrayRecordComponent")
-public record EncodedMessage(String className, byte[] bytes) {
-  @SuppressWarnings("unchecked")
+public record EncodedMessage(byte[] bytes) {
   public static EncodedMessage encodeMessage(Message message) {
-    Class<Message> type = (Class<Message>) message.getClass();
-    return new EncodedMessage(type.getName(), RecordCodec.getCodec(type).encodeValue(message));
+    MessageTypes.registerTypes(message.getClass());
+    return new EncodedMessage(MessageTypes.CODEC.encodeVersioned(message, FormatVersions.BASE));
   }
 
   /** Returns the message, or throws a 400 if it is not a valid record of {@code expectedType}. */
   public <M extends Message> M decodeMessage(Class<M> expectedType) {
     try {
-      Class<? extends M> type =
-          Class.forName(className, false, expectedType.getClassLoader()).asSubclass(expectedType);
-      return RecordCodec.getCodec(type).decodeValue(bytes);
-    } catch (ClassNotFoundException | RuntimeException exception) {
+      return expectedType.cast(MessageTypes.CODEC.decodeVersioned(bytes, "the request"));
+    } catch (UnsupportedFormatException | RuntimeException exception) {
       throw WulanException.createIllegalArgument(
-          "the master cannot decode " + className + ": " + exception);
+          "the master cannot decode the request: " + exception);
     }
   }
 }

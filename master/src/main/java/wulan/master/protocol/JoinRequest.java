@@ -1,5 +1,6 @@
 package wulan.master.protocol;
 
+import wulan.runtime.codec.TypeId;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 
@@ -11,6 +12,7 @@ import wulan.state.NodeInfo;
  * @param diskHasRegisteredBoot whether the sender's disk records that boot
  * @param walPosition the end of the WAL as found at startup
  */
+@TypeId(506)
 public record JoinRequest(
     NodeInfo node,
     long clusterUuid,

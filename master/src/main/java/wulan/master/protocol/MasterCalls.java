@@ -1,30 +1,59 @@
 package wulan.master.protocol;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.TypeId;
+import wulan.state.CreateIndexRequest;
+import wulan.state.ForgetNodeRequest;
+import wulan.state.MarkShuttingDownRequest;
+import wulan.state.MasterRequest;
+import wulan.state.PutCredentialRequest;
+import wulan.state.PutMappingRequest;
+import wulan.state.admin.MetadataRequest;
+import wulan.state.admin.MoveCopyRequest;
+import wulan.state.shard.ShardRequest;
 
 /** The calls that only the elected master serves, on the state lane. */
 public final class MasterCalls {
   /** The failure type of a call to send again: there is no leadership, or no capacity, here. */
   public static final String RETRY = "cluster_manager_unavailable_exception";
 
+  /** The requests that a {@link Submit} can hold. A sealed type stands for its subtypes. */
+  public static final List<Class<? extends MasterRequest>> REQUEST_TYPES =
+      List.of(
+          CreateIndexRequest.class,
+          ForgetNodeRequest.class,
+          JoinRequest.class,
+          MarkShuttingDownRequest.class,
+          MetadataRequest.class,
+          MoveCopyRequest.class,
+          PutCredentialRequest.class,
+          PutMappingRequest.class,
+          ShardRequest.class);
+
   /** Executes a {@link MasterRequest}, at most once a term for a recent {@code requestId}. */
+  @TypeId(511)
   public record Submit(long requestId, EncodedMessage request) implements Request<Outcome> {}
 
   /** The committed version that holds the outcome, and the handler's refusal if there was one. */
+  @TypeId(508)
   public record Outcome(long version, @Nullable Failure refusal) implements Message {}
 
   /** Answered once no node can serve clients from a state before {@code version}. */
+  @TypeId(507)
   public record AwaitAcknowledgement(long version) implements Request<Unit> {}
 
   /** Runs a read-only request. */
+  @TypeId(509)
   public record Query(EncodedMessage request) implements Request<QueryResult> {}
 
   /** The response to the request in a {@link Query}. */
+  @TypeId(510)
   public record QueryResult(Message response) implements Message {}
 
   private MasterCalls() {}

@@ -2,16 +2,12 @@ package wulan.master.service;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import wulan.consensus.LogEntry;
 import wulan.consensus.Snapshot;
 import wulan.master.protocol.DeltaCodec;
 import wulan.master.protocol.DeltaHistory;
 import wulan.master.protocol.SnapshotCodec;
-import wulan.runtime.codec.Codec;
-import wulan.runtime.codec.RecordCodec;
 import wulan.state.ClusterState;
-import wulan.state.StateChange;
 import wulan.state.StateDelta;
 
 /** The cluster state that a master builds from the committed Raft log. State loop only. */
@@ -19,10 +15,6 @@ final class CommittedState {
   private static final long MAX_HISTORY_BYTES = 16L << 20;
 
   private static final long LOG_BYTES_PER_SNAPSHOT = 8L << 20;
-  private static final Codec<EntryData> ENTRY_CODEC = RecordCodec.getCodec(EntryData.class);
-
-  /** The data of a Raft entry. Its term and index become those of the delta. */
-  record EntryData(List<StateChange> changes) {}
 
   private final DeltaHistory history = new DeltaHistory(MAX_HISTORY_BYTES);
   private final int entriesPerSnapshot;
@@ -32,10 +24,6 @@ final class CommittedState {
 
   CommittedState(int entriesPerSnapshot) {
     this.entriesPerSnapshot = entriesPerSnapshot;
-  }
-
-  static byte[] encodeChanges(List<StateChange> changes) {
-    return ENTRY_CODEC.encodeValue(new EntryData(changes));
   }
 
   ClusterState getState() {
@@ -56,12 +44,14 @@ final class CommittedState {
   }
 
   void applyEntry(LogEntry entry) {
-    List<StateChange> changes =
-        entry.data().length == 0 ? List.of() : ENTRY_CODEC.decodeValue(entry.data()).changes();
-    StateDelta delta = new StateDelta(entry.term(), entry.index(), state.hash(), changes);
-    byte[] encodedDelta = StateDelta.CODEC.encodeValue(delta);
-    state = state.applyDelta(delta, encodedDelta);
-    history.addDelta(delta.version(), DeltaCodec.compressDelta(encodedDelta));
+    byte[] encodedDelta =
+        StateDelta.encodeDelta(entry.term(), entry.index(), state.hash(), entry.data());
+    try {
+      state = state.applyDelta(StateDelta.decodeDelta(encodedDelta), encodedDelta);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    history.addDelta(entry.index(), DeltaCodec.compressDelta(encodedDelta));
     bytesSinceSnapshot += entry.data().length;
   }
 

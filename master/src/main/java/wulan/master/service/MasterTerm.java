@@ -27,12 +27,14 @@ import wulan.runtime.Rpc;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 import wulan.state.NodeReport;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.StateDelta;
 
 /**
  * The leader loop of one term. State loop only.
@@ -143,7 +145,7 @@ final class MasterTerm implements MasterContext {
     Rpc.Handler<Message, Message> handler = queryHandlers.get(request.getClass());
     if (handler == null) {
       throw WulanException.createIllegalArgument(
-          "the master has no handler for " + query.request().className());
+          "the master has no handler for " + request.getClass().getSimpleName());
     } else if (!masterNamed) {
       throw MasterCalls.createRetryFailure("the master is starting term " + term);
     }
@@ -295,7 +297,7 @@ final class MasterTerm implements MasterContext {
       batchInFlight = true;
       nextBatchNanos = scheduler.getNanos() + state.nodes().size() * BATCH_INTERVAL_NANOS_PER_NODE;
       proposalNeeded = false;
-      byte[] data = CommittedState.encodeChanges(builder.getChanges());
+      byte[] data = StateDelta.encodeEntry(builder.getChanges(), FormatVersions.BASE);
       controlLoop.executeTask(() -> raft.proposeEntry(term, data));
     } else if (hasRequests) {
       batchInFlight = true;

@@ -19,6 +19,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.RecordFile;
 import wulan.runtime.Unit;
+import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 
@@ -30,7 +31,6 @@ import wulan.state.NodeInfo;
  */
 final class NodeProgressTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProgressTable.class);
-  private static final int FORMAT_VERSION = 1;
   private static final Comparator<WalPosition> POSITION_ORDER =
       Comparator.comparingLong(WalPosition::statusVersion).thenComparingLong(WalPosition::position);
 
@@ -39,6 +39,7 @@ final class NodeProgressTable {
    */
   record WalPosition(long bootId, long statusVersion, long position) {}
 
+  @TypeId(515)
   record Content(
       long clusterUuid, long acknowledgedVersion, SortedMap<NodeId, WalPosition> positions)
       implements Message {}
@@ -58,9 +59,7 @@ final class NodeProgressTable {
     this.otherMasters = otherMasters;
     lane = runtime.getLane(Lane.Kind.STATE);
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, lane.scheduler());
-    file =
-        new RecordFile<>(
-            runtime.getDisk().openDirectory("master"), "progress", FORMAT_VERSION, Content.class);
+    file = new RecordFile<>(runtime.getDisk().openDirectory("master"), "progress", Content.class);
     try {
       Content content = file.readRecord();
       if (content != null) {

@@ -10,6 +10,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.MessageTypes;
 import wulan.state.MasterRequest;
 
 /**
@@ -26,6 +27,10 @@ final class RequestQueue {
   @FunctionalInterface
   interface RequestExecutor {
     @Nullable Failure executeRequest(NodeIdentity sender, MasterRequest request);
+  }
+
+  static {
+    MasterCalls.REQUEST_TYPES.forEach(MessageTypes::registerTypes);
   }
 
   private record Key(NodeIdentity sender, long requestId) {}

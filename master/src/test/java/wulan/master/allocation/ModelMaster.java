@@ -196,7 +196,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
       if (!builder.getChanges().isEmpty()) {
         StateDelta delta =
             new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges());
-        state = state.applyDelta(delta, StateDelta.CODEC.encodeValue(delta));
+        state = state.applyDelta(delta, delta.toBytes());
       }
       Set<ShardId> changedShards = new TreeSet<>();
       for (StateChange change : builder.getChanges()) {

@@ -3,6 +3,7 @@ package wulan.master.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
@@ -107,15 +108,18 @@ final class PublicationBenchmark {
       String name, ClusterState state, StateChange change) {
     byte[] published =
         DeltaCodec.compressDelta(
-            StateDelta.CODEC.encodeValue(
-                new StateDelta(1, state.version() + 1, state.hash(), List.of(change))));
+            new StateDelta(1, state.version() + 1, state.hash(), List.of(change)).toBytes());
     return new Operation(
         name,
         published.length,
         10_000,
         () -> {
           byte[] encodedDelta = DeltaCodec.decompressDelta(published);
-          return state.applyDelta(StateDelta.CODEC.decodeValue(encodedDelta), encodedDelta);
+          try {
+            return state.applyDelta(StateDelta.decodeDelta(encodedDelta), encodedDelta);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
         });
   }
 }

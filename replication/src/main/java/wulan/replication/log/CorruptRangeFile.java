@@ -12,7 +12,6 @@ import wulan.runtime.RecordFile;
  * process wrote is intact, so a copy that it received and that has no record is empty, not damaged.
  */
 final class CorruptRangeFile {
-  private static final int FORMAT_VERSION = 1;
   private static final int MAX_BOOT_COUNT = 64;
 
   /** Unreadable WAL positions. */
@@ -27,8 +26,7 @@ final class CorruptRangeFile {
    */
   static List<Long> recordBoot(NodeRuntime runtime, List<Range> ranges) throws IOException {
     RecordFile<Content> file =
-        new RecordFile<>(
-            runtime.getDisk().openDirectory("wal"), "corruption", FORMAT_VERSION, Content.class);
+        new RecordFile<>(runtime.getDisk().openDirectory("wal"), "corruption", Content.class);
     List<Long> bootIds = new ArrayList<>(readBootIds(file, ranges));
     bootIds.add(runtime.getIdentity().bootId());
     if (bootIds.size() > MAX_BOOT_COUNT) {

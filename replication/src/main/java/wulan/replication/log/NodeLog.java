@@ -6,12 +6,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
-import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
@@ -19,7 +17,6 @@ import wulan.wal.WriteAheadLog;
 
 /** The logs of all shards of a node, multiplexed into one {@link WriteAheadLog}. Data loop only. */
 public final class NodeLog {
-  private static final int FORMAT_VERSION = 1;
   private static final Codec<WalRecord> RECORD_CODEC = RecordCodec.getCodec(WalRecord.class);
   private static final int MAX_RETAINED_WRITER_BYTES = 1 << 20;
 
@@ -106,7 +103,7 @@ public final class NodeLog {
 
   long appendRecord(WalRecord record, long syncDelayNanos) {
     writer.truncateBuffer(0);
-    writer.writeLong(FORMAT_VERSION);
+    writer.writeLong(writer.getFormatVersion());
     RECORD_CODEC.writeValue(writer, record);
     long position = wal.appendRecord(writer.toByteArray(), syncDelayNanos);
     if (writer.getSize() > MAX_RETAINED_WRITER_BYTES) {
@@ -123,13 +120,7 @@ public final class NodeLog {
     return scheduler.getNanos();
   }
 
-  static WalRecord decodeRecord(byte[] bytes) throws CorruptDataException {
-    BinaryReader reader = new BinaryReader(bytes);
-    int version = reader.readInt();
-    if (version != FORMAT_VERSION) {
-      throw new CorruptDataException(
-          "a WAL record has format version " + version + ", but expected " + FORMAT_VERSION);
-    }
-    return RECORD_CODEC.readValue(reader);
+  static WalRecord decodeRecord(byte[] bytes) throws IOException {
+    return RECORD_CODEC.decodeVersioned(bytes, "a WAL record");
   }
 }

@@ -1,10 +1,9 @@
 package wulan.replication.log;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import wulan.runtime.CorruptDataException;
-import wulan.runtime.codec.BinaryReader;
-import wulan.runtime.codec.BinaryWriter;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 
 /**
@@ -13,30 +12,19 @@ import wulan.runtime.codec.RecordCodec;
  */
 public record TermHistory(List<Start> starts) {
   public static final TermHistory EMPTY = new TermHistory(List.of());
-  private static final int FORMAT_VERSION = 1;
 
   /** The start of one term. */
   public record Start(long term, long firstSeqNo) {}
 
   /** Reads the metadata of a store commit. */
-  public static TermHistory fromMetadata(byte[] metadata) throws CorruptDataException {
-    if (metadata.length == 0) {
-      return EMPTY;
-    }
-    BinaryReader reader = new BinaryReader(metadata);
-    int version = reader.readInt();
-    if (version != FORMAT_VERSION) {
-      throw new CorruptDataException(
-          "commit metadata has format version " + version + ", but expected " + FORMAT_VERSION);
-    }
-    return RecordCodec.getCodec(TermHistory.class).readValue(reader);
+  public static TermHistory fromMetadata(byte[] metadata) throws IOException {
+    return metadata.length == 0
+        ? EMPTY
+        : RecordCodec.getCodec(TermHistory.class).decodeVersioned(metadata, "commit metadata");
   }
 
   public byte[] toMetadata() {
-    BinaryWriter writer = new BinaryWriter();
-    writer.writeLong(FORMAT_VERSION);
-    RecordCodec.getCodec(TermHistory.class).writeValue(writer, this);
-    return writer.toByteArray();
+    return RecordCodec.getCodec(TermHistory.class).encodeVersioned(this, FormatVersions.BASE);
   }
 
   /** Returns the term of {@code seqNo}, or 0 before the first term. The last term has no end. */

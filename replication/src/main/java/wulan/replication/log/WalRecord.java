@@ -2,22 +2,28 @@ package wulan.replication.log;
 
 import java.util.List;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
 
 /** The content of one record of the node's WAL. */
 sealed interface WalRecord {
   /** Contiguous entries. Entries that the log already has are only moved to this position. */
+  @TypeId(7280)
   record Entries(ShardId shardId, long commitPoint, List<LogEntry> entries) implements WalRecord {}
 
   /** Discards the entries after {@code lastSeqNo}. */
+  @TypeId(34025)
   record Truncation(ShardId shardId, long lastSeqNo) implements WalRecord {}
 
   /** Declares that a damaged log continues from {@code lastSeqNo}. */
+  @TypeId(2989)
   record Repair(ShardId shardId, long lastSeqNo) implements WalRecord {}
 
   /** Discards the whole log, before the store is deleted or replaced. */
+  @TypeId(11567)
   record Reset(ShardId shardId) implements WalRecord {}
 
   /** Preserves what must be known of each log after older segments are released. */
+  @TypeId(12712)
   record Checkpoint(List<Summary> logs) implements WalRecord {}
 
   /** A store that opens below {@code flushedSeqNo} has lost data. */

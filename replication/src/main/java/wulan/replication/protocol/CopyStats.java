@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.replication.ShardStore;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
 
 /**
  * The status of one shard copy. Sequence numbers are -1 before the first operation.
@@ -22,11 +23,17 @@ public record CopyStats(
     @Nullable Recovery recovery) {
   /** What the copy is doing. */
   public enum Phase {
+    @TypeId(0)
     OPENING,
+    @TypeId(1)
     COPYING_FILES,
+    @TypeId(2)
     CATCHING_UP,
+    @TypeId(3)
     REPLICA,
+    @TypeId(4)
     PRIMARY,
+    @TypeId(5)
     FAILED
   }
 

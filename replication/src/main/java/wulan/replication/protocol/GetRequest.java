@@ -3,11 +3,13 @@ package wulan.replication.protocol;
 import java.util.List;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
 
 /**
  * Reads the latest acknowledged values from the primaries on one node, behind the read barrier.
  * Sent over the data lane, and safe to repeat.
  */
+@TypeId(614)
 public record GetRequest(long stateVersion, long timeoutNanos, List<Shard> shards)
     implements Request<GetResponse> {
   /** The IDs to read from one shard. */

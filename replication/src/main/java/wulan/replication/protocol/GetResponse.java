@@ -5,15 +5,19 @@ import org.jspecify.annotations.Nullable;
 import wulan.replication.StoredDocument;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
+import wulan.runtime.codec.TypeId;
 
 /** One outcome for each shard of a {@link GetRequest}, in the same order. */
+@TypeId(615)
 public record GetResponse(List<Outcome> shards) implements Message {
   /** The result of one shard. */
   public sealed interface Outcome {}
 
   /** One element for each ID, in order; null if the document is missing or deleted. */
+  @TypeId(1)
   public record Completed(List<@Nullable StoredDocument> documents) implements Outcome {}
 
   /** Retry if the type is {@link ShardFailures#NOT_PRIMARY}; any other failure is final. */
+  @TypeId(2)
   public record Failed(Failure failure) implements Outcome {}
 }

@@ -3,12 +3,14 @@ package wulan.replication.protocol;
 import java.util.List;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
 
 /**
  * Refreshes, flushes or merges shards on one node. Sent over the data lane, and safe to repeat.
  * Send a {@link Refresh} to the primary's node, which refreshes every copy. Send the other actions
  * to the node of each active copy.
  */
+@TypeId(616)
 public record MaintenanceRequest(
     long stateVersion, long timeoutNanos, Action action, List<ShardId> shards)
     implements Request<MaintenanceResponse> {
@@ -16,11 +18,14 @@ public record MaintenanceRequest(
   public sealed interface Action {}
 
   /** Makes every write acknowledged so far visible to every later search. */
+  @TypeId(1)
   public record Refresh() implements Action {}
 
   /** Commits the local store, so that the WAL can be released. */
+  @TypeId(2)
   public record Flush() implements Action {}
 
   /** Merges the local store down to {@code maxSegmentCount} segments, then commits it. */
+  @TypeId(3)
   public record ForceMerge(int maxSegmentCount) implements Action {}
 }

@@ -4,8 +4,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
+import wulan.runtime.codec.TypeId;
 
 /** One outcome for each shard of a {@link MaintenanceRequest}, in the same order. */
+@TypeId(617)
 public record MaintenanceResponse(List<Outcome> shards) implements Message {
   /**
    * The result of one shard.

@@ -5,6 +5,7 @@ import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
 
 /**
  * The write items of one client request for the primaries on one node. Sent over the data lane.
@@ -18,6 +19,7 @@ import wulan.runtime.ShardId;
  * @param timeoutNanos the time left until the client's deadline; the node answers within it, unless
  *     it is waiting for the refresh of committed writes
  */
+@TypeId(618)
 public record WriteRequest(
     long requestId, long stateVersion, long timeoutNanos, RefreshPolicy refresh, List<Shard> shards)
     implements Request<WriteResponse> {

@@ -4,13 +4,16 @@ import java.util.List;
 import wulan.api.write.WriteResult;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
+import wulan.runtime.codec.TypeId;
 
 /** One outcome for each shard of a {@link WriteRequest}, in the same order. */
+@TypeId(619)
 public record WriteResponse(List<Outcome> shards) implements Message {
   /** What happened to the items of one shard. */
   public sealed interface Outcome {}
 
   /** One final result for each item, in order. */
+  @TypeId(1)
   public record Completed(List<WriteResult> results) implements Outcome {}
 
   /**
@@ -18,9 +21,11 @@ public record WriteResponse(List<Outcome> shards) implements Message {
    * failure, such as a 429, is final. After an earlier attempt with an unknown outcome, the outcome
    * is still unknown.
    */
+  @TypeId(2)
   public record NotExecuted(Failure failure) implements Outcome {}
 
   /** See {@link ShardFailures#UNKNOWN_OUTCOME}. */
+  @TypeId(3)
   public record Unknown(Failure failure) implements Outcome {}
 
   /**
@@ -31,6 +36,7 @@ public record WriteResponse(List<Outcome> shards) implements Message {
    *
    * @param ageNanos a lower bound on the time since {@code seqNo} was assigned
    */
+  @TypeId(4)
   public record RetryUnverified(long seqNo, long ageNanos) implements Outcome {
     /** {@code elapsedNanos} runs from before the first attempt until this outcome arrived. */
     public boolean precedesFirstAttempt(long elapsedNanos) {

@@ -32,7 +32,6 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   /** The subdirectory of the node's disk that has one file for each committed store. */
   public static final String DIRECTORY_NAME = "stores";
 
-  private static final int FORMAT_VERSION = 1;
 
   private final SimulatedMachine machine;
   private final StoreModel model;
@@ -186,7 +185,7 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   }
 
   private RecordFile<Content> getCommitFile(ShardId shardId) {
-    return new RecordFile<>(commits, shardId.toString(), FORMAT_VERSION, Content.class);
+    return new RecordFile<>(commits, shardId.toString(), Content.class);
   }
 
   private static void deleteFiles(Disk directory, ShardId shardId, List<String> retainedNames)

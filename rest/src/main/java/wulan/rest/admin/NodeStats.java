@@ -17,6 +17,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
+import wulan.runtime.codec.TypeId;
 import wulan.state.NodeInfo;
 
 /**
@@ -24,6 +25,7 @@ import wulan.state.NodeInfo;
  *
  * @param loadAverages over 1, 5 and 15 minutes, as far as the operating system reports them
  */
+@TypeId(802)
 public record NodeStats(
     long processId,
     String jdkVersion,
@@ -41,6 +43,7 @@ public record NodeStats(
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(3);
 
   /** Asks a node for its statistics, on the data lane. */
+  @TypeId(801)
   public record Query() implements Request<NodeStats> {}
 
   public long getDiskUsedBytes() {

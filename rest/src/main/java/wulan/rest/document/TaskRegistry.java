@@ -17,6 +17,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.TypeId;
 
 /**
  * The jobs that this node runs with {@code wait_for_completion=false}, and the latest outcomes.
@@ -30,12 +31,14 @@ public final class TaskRegistry {
   private static final int MAX_RETAINED_FAILURE_COUNT = 10;
 
   /** Asks a node for its task {@code number}, after cancelling it if {@code cancels}. */
+  @TypeId(803)
   public record TaskRequest(long number, boolean cancels) implements Request<TaskStatus> {}
 
   /**
    * {@code target} is the index expression that the task writes to, and {@code json} the response
    * of a get.
    */
+  @TypeId(804)
   public record TaskStatus(String target, JsonNode json) implements Message {}
 
   private record Task(long number, SlicedJob job, String action, String target, long startMillis) {}

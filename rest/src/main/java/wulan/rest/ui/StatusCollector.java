@@ -18,6 +18,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
+import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 
@@ -37,8 +38,10 @@ final class StatusCollector {
   private static final long POLL_BATCH_INTERVAL_NANOS = Nanos.ofMillis(5);
 
   /** Asks a node for its applied state version. */
+  @TypeId(806)
   record VersionQuery() implements Request<AppliedVersion> {}
 
+  @TypeId(805)
   record AppliedVersion(long version) implements Message {}
 
   private final AdminContext context;

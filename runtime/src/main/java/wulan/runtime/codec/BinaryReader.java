@@ -13,15 +13,33 @@ public final class BinaryReader {
   private final int limit;
   private int offset;
   private int depth;
+  private int formatVersion;
 
+  /** Creates a reader of {@link FormatVersions#BASE}. */
   public BinaryReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }
 
   public BinaryReader(byte[] bytes, int offset, int length) {
+    this(bytes, offset, length, FormatVersions.BASE);
+  }
+
+  public BinaryReader(byte[] bytes, int offset, int length, int formatVersion) {
+    this.formatVersion = formatVersion;
     this.bytes = bytes;
     this.offset = offset;
     this.limit = offset + length;
+  }
+
+  /** Returns the format version in which codecs read from this reader. */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Sets the version of the remaining input. {@code subject} names it in the exception. */
+  public void setFormatVersion(int newFormatVersion, String subject)
+      throws UnsupportedFormatException {
+    formatVersion = FormatVersions.checkReadable(newFormatVersion, subject);
   }
 
   public byte readByte() {
@@ -52,6 +70,14 @@ public final class BinaryReader {
     throw new IllegalArgumentException("varint is longer than 10 bytes at offset " + offset);
   }
 
+  /** Returns the next varint without consuming it. */
+  public long peekLong() {
+    int start = offset;
+    long value = readLong();
+    offset = start;
+    return value;
+  }
+
   public int readInt() {
     return Math.toIntExact(readLong());
   }
@@ -73,6 +99,12 @@ public final class BinaryReader {
     int length = readLength();
     offset += length;
     return new String(bytes, offset - length, length, UTF_8);
+  }
+
+  void checkEndOfInput() {
+    if (offset != limit) {
+      throw new IllegalArgumentException((limit - offset) + " bytes remain after the last value");
+    }
   }
 
   void enterNestedValue() {

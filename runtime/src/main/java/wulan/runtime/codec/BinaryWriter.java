@@ -7,8 +7,29 @@ import java.util.Arrays;
 
 /** A growable byte buffer with the primitive encodings of {@link BinaryReader}. Not thread-safe. */
 public final class BinaryWriter {
+  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
+
   private byte[] bytes = new byte[256];
   private int size;
+  private int formatVersion;
+
+  /** Creates a writer of {@link FormatVersions#BASE}. */
+  public BinaryWriter() {
+    this(FormatVersions.BASE);
+  }
+
+  public BinaryWriter(int formatVersion) {
+    this.formatVersion = formatVersion;
+  }
+
+  /** Returns the format version in which codecs write to this writer. */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  public void setFormatVersion(int newFormatVersion) {
+    formatVersion = newFormatVersion;
+  }
 
   public void writeByte(int value) {
     ensureCapacity(1);
@@ -75,8 +96,8 @@ public final class BinaryWriter {
 
   private void ensureCapacity(int additionalBytes) {
     if (additionalBytes > bytes.length - size) {
-      bytes =
-          Arrays.copyOf(bytes, Math.max(Math.addExact(size, additionalBytes), bytes.length * 2));
+      int doubledLength = (int) Math.min(MAX_ARRAY_LENGTH, 2L * bytes.length);
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, additionalBytes), doubledLength));
     }
   }
 }

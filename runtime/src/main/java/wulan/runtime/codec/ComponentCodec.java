@@ -9,7 +9,9 @@ import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.WulanException;
 
 /**
  * Encodes a record as its components in declaration order. Each direction is one composed method
@@ -31,6 +33,8 @@ final class ComponentCodec implements Codec<Object> {
   public void writeValue(BinaryWriter writer, Object value) {
     try {
       getHandles().write.invokeExact(writer, value);
+    } catch (WulanException exception) {
+      throw exception;
     } catch (Throwable exception) {
       throw new IllegalArgumentException("cannot encode " + type.getName(), exception);
     }
@@ -77,7 +81,10 @@ final class ComponentCodec implements Codec<Object> {
                   .bindTo(RecordCodec.ofDeclaredType(component.getAnnotatedType()));
       MethodHandle writeComponent =
           MethodHandles.filterArguments(
-              writeValue.asType(methodType(void.class, BinaryWriter.class, component.getType())),
+              skipInEarlierVersions(
+                  component,
+                  writeValue.asType(
+                      methodType(void.class, BinaryWriter.class, component.getType()))),
               1,
               MethodHandles.lookup().unreflectGetter(field));
       write = MethodHandles.foldArguments(write, writeComponent);
@@ -106,7 +113,9 @@ final class ComponentCodec implements Codec<Object> {
                   .findVirtual(
                       Codec.class, "readValue", methodType(Object.class, BinaryReader.class))
                   .bindTo(RecordCodec.ofDeclaredType(components[i].getAnnotatedType()));
-      readComponents[i] = readValue.asType(methodType(componentType, BinaryReader.class));
+      readComponents[i] =
+          defaultInEarlierVersions(
+              components[i], readValue.asType(methodType(componentType, BinaryReader.class)));
     }
     MethodHandle read =
         MethodHandles.filterArguments(
@@ -116,6 +125,75 @@ final class ComponentCodec implements Codec<Object> {
     return MethodHandles.permuteArguments(
             read, methodType(type, BinaryReader.class), new int[components.length])
         .asType(methodType(Object.class, BinaryReader.class));
+  }
+
+  /** Wraps {@code (writer, component) -> void} for the versions that lack {@code component}. */
+  private static MethodHandle skipInEarlierVersions(RecordComponent component, MethodHandle write)
+      throws ReflectiveOperationException {
+    if (!component.isAnnotationPresent(Since.class)) {
+      return write;
+    }
+    MethodHandle checkDefault =
+        MethodHandles.lookup()
+            .findStatic(
+                ComponentCodec.class,
+                "checkDefault",
+                methodType(
+                    void.class,
+                    RecordComponent.class,
+                    Object.class,
+                    BinaryWriter.class,
+                    Object.class));
+    return MethodHandles.guardWithTest(
+        composeVersionTest(BinaryWriter.class, component),
+        write,
+        MethodHandles.insertArguments(
+                checkDefault, 0, component, Declarations.getDefaultValue(component))
+            .asType(write.type()));
+  }
+
+  /** Wraps {@code reader -> component} for the versions that lack {@code component}. */
+  private static MethodHandle defaultInEarlierVersions(RecordComponent component, MethodHandle read)
+      throws ReflectiveOperationException {
+    if (!component.isAnnotationPresent(Since.class)) {
+      return read;
+    }
+    return MethodHandles.guardWithTest(
+        composeVersionTest(BinaryReader.class, component),
+        read,
+        MethodHandles.dropArguments(
+            MethodHandles.constant(component.getType(), Declarations.getDefaultValue(component)),
+            0,
+            BinaryReader.class));
+  }
+
+  /** Returns {@code readerOrWriter -> whether its format version has the component}. */
+  private static MethodHandle composeVersionTest(Class<?> streamType, RecordComponent component)
+      throws ReflectiveOperationException {
+    MethodHandle isAtLeast =
+        MethodHandles.lookup()
+            .findStatic(
+                ComponentCodec.class, "isAtLeast", methodType(boolean.class, int.class, int.class));
+    return MethodHandles.filterReturnValue(
+        MethodHandles.lookup().findVirtual(streamType, "getFormatVersion", methodType(int.class)),
+        MethodHandles.insertArguments(isAtLeast, 1, Declarations.getFirstVersion(component)));
+  }
+
+  static boolean isAtLeast(int version, int firstVersion) {
+    return version >= firstVersion;
+  }
+
+  static void checkDefault(
+      RecordComponent component,
+      @Nullable Object defaultValue,
+      BinaryWriter writer,
+      @Nullable Object value) {
+    if (!Objects.deepEquals(value, defaultValue)) {
+      throw FormatVersions.createNotFinalizedError(
+          component.getDeclaringRecord().getSimpleName() + "." + component.getName(),
+          Declarations.getFirstVersion(component),
+          writer.getFormatVersion());
+    }
   }
 
   private static boolean isVarint(RecordComponent component) {

@@ -5,8 +5,8 @@ import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import wulan.runtime.Invariants;
 import wulan.runtime.Message;
+import wulan.runtime.codec.VariantCodecs.Subtype;
 
 /**
  * The message classes that this process can decode. Registering a handler or sending a request
@@ -14,20 +14,26 @@ import wulan.runtime.Message;
  * type is registered by the module that consumes it. Thread-safe.
  */
 public final class MessageTypes {
-  private static final Map<Integer, Class<?>> TYPES_BY_ID = new ConcurrentHashMap<>();
+  private static final Map<Integer, Subtype> TYPES_BY_ID = new ConcurrentHashMap<>();
+
+  private static final ClassValue<Subtype> DESCRIPTIONS =
+      new ClassValue<>() {
+        @Override
+        protected Subtype computeValue(Class<?> type) {
+          return Subtype.describeType(type);
+        }
+      };
 
   private static final ClassValue<List<Class<?>>> REGISTRATIONS =
       new ClassValue<>() {
         @Override
         protected List<Class<?>> computeValue(Class<?> type) {
-          List<Class<?>> concreteTypes = RecordCodec.listConcreteTypes(type);
+          List<Class<?>> concreteTypes = Declarations.listConcreteTypes(type);
           for (Class<?> concreteType : concreteTypes) {
-            Class<?> previous = TYPES_BY_ID.put(computeTypeId(concreteType), concreteType);
-            Invariants.checkInvariant(
-                previous == null || previous == concreteType,
-                "%s and %s have the same type ID; rename one",
-                previous,
-                concreteType);
+            Subtype description = DESCRIPTIONS.get(concreteType);
+            Subtype previous = TYPES_BY_ID.putIfAbsent(description.id(), description);
+            VariantCodecs.checkUniqueId(
+                previous == null || previous.type() == concreteType, concreteType);
             if (previous == null) {
               registerResponseTypes(concreteType);
             }
@@ -36,20 +42,18 @@ public final class MessageTypes {
         }
       };
 
-  /** Encodes any message as its 4-byte type ID and its components. */
+  /** Encodes any message as its 2-byte type ID and its components. */
   public static final Codec<Message> CODEC =
       Codec.createCodec(
-          (writer, message) -> {
-            writer.writeFixedInt(computeTypeId(message.getClass()));
-            RecordCodec.ofAnyClass(message.getClass()).writeValue(writer, message);
-          },
+          (writer, message) ->
+              DESCRIPTIONS.get(VariantCodecs.getConcreteType(message)).writeValue(writer, message),
           reader -> {
-            int typeId = reader.readFixedInt();
-            Class<?> type = TYPES_BY_ID.get(typeId);
+            int typeId = Subtype.readId(reader);
+            Subtype type = TYPES_BY_ID.get(typeId);
             if (type == null) {
               throw new UnregisteredTypeException(typeId);
             }
-            return (Message) RecordCodec.ofAnyClass(type).readValue(reader);
+            return (Message) type.codec().readValue(reader);
           });
 
   /** A message, or one nested in it, has a type that this process has not registered. */
@@ -63,11 +67,9 @@ public final class MessageTypes {
 
   private MessageTypes() {}
 
-  /**
-   * Returns whether {@code bytes}, written by {@link #CODEC}, start with the ID of {@code type}.
-   */
-  public static boolean hasType(byte[] bytes, Class<? extends Message> type) {
-    return new BinaryReader(bytes).readFixedInt() == computeTypeId(type);
+  /** Reads the ID that {@link #CODEC} wrote, and returns whether it is that of {@code type}. */
+  public static boolean hasType(BinaryReader reader, Class<? extends Message> type) {
+    return Subtype.readId(reader) == DESCRIPTIONS.get(type).id();
   }
 
   /** Registers {@code type}, or a sealed type's leaves, with their response types; returns them. */
@@ -87,9 +89,5 @@ public final class MessageTypes {
         registerResponseTypes((Class<?>) supertype);
       }
     }
-  }
-
-  private static int computeTypeId(Class<?> type) {
-    return type.getName().hashCode();
   }
 }

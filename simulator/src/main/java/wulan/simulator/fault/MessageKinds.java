@@ -19,7 +19,8 @@ public final class MessageKinds {
     return switch (message) {
       case Rpc.Call call -> computeKind(call.request());
       case Rpc.Reply reply when reply.result() != null -> computeKind(reply.result());
-      case MasterCalls.Submit submit -> submit.request().className();
+      case MasterCalls.Submit submit ->
+          submit.request().decodeMessage(Message.class).getClass().getName();
       default -> message.getClass().getName();
     };
   }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.Disk;
 import wulan.runtime.Message;
 import wulan.runtime.NodeId;
+import wulan.runtime.codec.TypeId;
 
 /**
  * The allocator's view of one shard.
@@ -14,6 +15,7 @@ import wulan.runtime.NodeId;
  * @param evictionReason why the copy cannot remain on its node, or null
  * @param nodes the online data nodes, those with the fewest copies first
  */
+@TypeId(206)
 public record AllocationExplanation(
     String decision,
     String explanation,

@@ -2,6 +2,7 @@ package wulan.state.admin;
 
 import java.util.List;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.codec.TypeId;
 import wulan.state.MasterRequest;
 import wulan.state.Settings;
 import wulan.state.Template;
@@ -12,6 +13,7 @@ import wulan.state.Template;
  */
 public sealed interface MetadataRequest extends MasterRequest {
   /** Deletes those of {@code indices} that still exist. */
+  @TypeId(208)
   record DeleteIndices(List<IndexUuid> indices) implements MetadataRequest {}
 
   /**
@@ -20,23 +22,28 @@ public sealed interface MetadataRequest extends MasterRequest {
    * @param changes as for {@link Settings#applyChanges}
    * @param preserveExisting whether keys that an index already sets are left as they are
    */
+  @TypeId(213)
   record UpdateIndexSettings(
       long requestId, List<IndexUuid> indices, Settings changes, boolean preserveExisting)
       implements MetadataRequest {}
 
   /** Changes cluster settings as {@link Settings#applyChanges} does. */
+  @TypeId(212)
   record UpdateClusterSettings(
       long requestId, Settings persistentChanges, Settings transientChanges)
       implements MetadataRequest {}
 
   /** Applies all of {@code actions} in one state version, or none. */
+  @TypeId(211)
   record UpdateAliases(long requestId, List<AliasAction> actions) implements MetadataRequest {}
 
   /** Creates {@code template}, or unless {@code createOnly} replaces it. */
+  @TypeId(210)
   record PutTemplate(long requestId, Template template, boolean createOnly)
       implements MetadataRequest {}
 
   /** Deletes the templates of {@code kind} whose names match {@code pattern}. */
+  @TypeId(209)
   record DeleteTemplates(long requestId, Template.Kind kind, String pattern)
       implements MetadataRequest {}
 }

@@ -5,8 +5,10 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.Request;
 import wulan.runtime.Unit;
+import wulan.runtime.codec.TypeId;
 
 /** The shard searches that one data node ran for each index since its previous report. */
+@TypeId(215)
 public record SearchLoadReport(Map<IndexUuid, Work> workByIndex) implements Request<Unit> {
   public static final long INTERVAL_NANOS = Nanos.ofSeconds(5);
 

@@ -1,6 +1,7 @@
 package wulan.state.mapping;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 
@@ -38,6 +40,23 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
    */
   public Mapping mergePatch(JsonNode patch) {
     return new MappingMerger(this).mergePatch(patch);
+  }
+
+  /** Returns the definitions, the root's among them, that differ from those of {@code previous}. */
+  public List<FieldMapping> listChangedFields(Mapping previous) {
+    return Stream.concat(
+            Stream.of(root).filter(_ -> !root.equals(previous.root)),
+            fields.values().stream()
+                .filter(field -> !field.equals(previous.getField(field.path()))))
+        .toList();
+  }
+
+  /** Returns this mapping with the result of {@link #listChangedFields}, without validating it. */
+  public Mapping withFields(long newVersion, List<FieldMapping> changedFields) {
+    SortedMap<String, FieldMapping> newFields = new TreeMap<>(fields);
+    changedFields.forEach(field -> newFields.put(field.path(), field));
+    FieldMapping newRoot = requireNonNullElse(newFields.remove(""), root);
+    return new Mapping(newVersion, newRoot, Collections.unmodifiableSortedMap(newFields));
   }
 
   /** Returns the definition at {@code path}, without resolving an alias. */

@@ -2,12 +2,14 @@ package wulan.state.shard;
 
 import java.util.List;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
 
 /**
  * A primary's compare-and-set of the in-sync set. Refused unless the sender is the primary of
  * {@code primaryTerm}. Does nothing unless the epoch is {@code expectedEpoch}; otherwise increments
  * the epoch, and makes those of the changes that are still valid.
  */
+@TypeId(217)
 public record ChangeInSyncRequest(
     ShardId shardId,
     long primaryTerm,

@@ -2,16 +2,21 @@ package wulan.state.shard;
 
 import java.util.List;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
 
 /** Tells the master about copies on the sender. Repeated for as long as the condition lasts. */
+@TypeId(219)
 public record ReportCopiesRequest(List<Report> reports) implements ShardRequest {
   /** The condition of a copy. */
   public enum Status {
     /** The copy has restarted with its log, and the shard has no primary. */
+    @TypeId(0)
     INTACT,
     /** The store has failed, but the log is complete and opening is retried. */
+    @TypeId(1)
     FAILED,
     /** The copy may have lost acknowledged writes. */
+    @TypeId(2)
     DAMAGED
   }
 
