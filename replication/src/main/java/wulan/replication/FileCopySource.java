@@ -49,7 +49,7 @@ final class FileCopySource {
   }
 
   void listFiles(FileCopyMessages.ListFiles request, Callback<FileList> reply) {
-    if (!isCopyingFiles(request.header())) {
+    if (!group.isCopyingFiles(request.header())) {
       throw createEndedFailure();
     }
     store.awaitFlush(
@@ -97,13 +97,13 @@ final class FileCopySource {
   /** Unpins the commits whose session has ended, or that have been idle until {@code nowNanos}. */
   void releaseIdle(long nowNanos) {
     if (!pinsByCommitId.isEmpty()) {
-      releaseMatching(pin -> pin.expiryNanos <= nowNanos || !isCopyingFiles(pin.header));
+      releaseMatching(pin -> pin.expiryNanos <= nowNanos || !group.isCopyingFiles(pin.header));
     }
   }
 
   private void registerPin(
       StreamMessage.Header header, PinnedFiles pinned, Callback<FileList> reply) {
-    long commitId = group.createStamp();
+    long commitId = group.createUniqueId();
     long nowNanos = context.scheduler.getNanos();
     pinsByCommitId.put(commitId, new Pin(header, pinned.commit, nowNanos + IDLE_TIMEOUT_NANOS));
     releaseIdle(nowNanos);
@@ -133,14 +133,6 @@ final class FileCopySource {
                         failure.getMessage())));
       }
     }
-  }
-
-  private boolean isCopyingFiles(StreamMessage.Header header) {
-    ReplicaStream stream = group.inSync.findStream(header.allocationId(), header.bootId());
-    return !group.isClosed()
-        && header.primaryTerm() == group.primaryTerm
-        && stream != null
-        && stream.isCopyingFiles(header.session());
   }
 
   private WulanException createEndedFailure() {

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.ReplicaProgress.Membership;
 import wulan.runtime.Callback;
+import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
@@ -17,8 +19,8 @@ import wulan.state.shard.ReportUnreachableRequest;
 import wulan.state.shard.ShardRequest;
 
 /**
- * Decides which copies a primary counts, and asks the master to change the in-sync set. The counted
- * copies always include every copy that the master could promote. Data loop only.
+ * Decides which copies a primary requires for a commit, and asks the master to change the in-sync
+ * set. The required copies always include every copy that the master could promote. Data loop only.
  */
 final class InSyncTracker {
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(10);
@@ -29,39 +31,43 @@ final class InSyncTracker {
   private static final long REMOVAL_DELAY_NANOS = Nanos.ofMillis(1200);
 
   private final ReplicationContext context;
-  private final ReplicationGroup group;
-  private final List<ReplicaStream> streams = new ArrayList<>();
+  private final TermState term;
+  private final Runnable onRequestCompleted;
+  private List<ReplicaProgress> replicas = List.of();
 
-  /** In-sync copies whose process is gone. They confirm nothing, so they hold up every request. */
+  /** In-sync copies whose process has ended. They confirm nothing, so they block every request. */
   private final List<ShardCopy> unverifiedCopies = new ArrayList<>();
 
   private final List<ShardCopy> offlineCopies = new ArrayList<>();
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private boolean requestInFlight;
 
-  /** The time until which a copy that no longer counts may answer searches. */
+  /** The time until which a copy that is no longer required may answer searches. */
   private long staleLeaseExpiryNanos;
 
-  InSyncTracker(ReplicationContext context, ReplicationGroup group) {
+  /** {@code onRequestCompleted} runs after the outcome of a request to the master is applied. */
+  InSyncTracker(ReplicationContext context, TermState term, Runnable onRequestCompleted) {
     this.context = context;
-    this.group = group;
-    if (group.primaryTerm > 1) {
+    this.term = term;
+    this.onRequestCompleted = onRequestCompleted;
+    if (term.primaryTerm > 1) {
       staleLeaseExpiryNanos = context.scheduler.getNanos() + ReadLease.DURATION_WITH_DRIFT_NANOS;
     }
   }
 
-  List<ReplicaStream> getStreams() {
-    return streams;
+  /** Returns the other copies that the primary streams to, required or not. */
+  List<ReplicaProgress> getReplicas() {
+    return replicas;
   }
 
   long getStaleLeaseExpiryNanos() {
     return staleLeaseExpiryNanos;
   }
 
-  /** Returns whether every copy that counts satisfies {@code condition}. */
-  boolean matchesAllCounted(Predicate<ReplicaStream> condition) {
-    for (ReplicaStream stream : streams) {
-      if (stream.counted && !(stream.isStreaming() && condition.test(stream))) {
+  /** Returns whether every required copy is streaming and satisfies {@code condition}. */
+  boolean matchesAllRequired(Predicate<ReplicaProgress> condition) {
+    for (ReplicaProgress replica : replicas) {
+      if (replica.isRequiredForCommit() && !(replica.isStreaming() && condition.test(replica))) {
         return false;
       }
     }
@@ -78,18 +84,9 @@ final class InSyncTracker {
     return count;
   }
 
-  @Nullable ReplicaStream findStream(long allocationId, long bootId) {
-    for (ReplicaStream stream : streams) {
-      if (stream.allocationId == allocationId && stream.node.bootId() == bootId) {
-        return stream;
-      }
-    }
-    return null;
-  }
-
   /** Follows an applied state; returns whether a copy has entered the in-sync set. */
   boolean applyRouting(ClusterState state, ShardRouting newRouting) {
-    List<ReplicaStream> currentStreams = new ArrayList<>();
+    List<ReplicaProgress> currentReplicas = new ArrayList<>();
     boolean entered = false;
     unverifiedCopies.clear();
     offlineCopies.clear();
@@ -98,127 +95,157 @@ final class InSyncTracker {
         continue;
       }
       NodeInfo node = state.getNode(copy.nodeId());
-      if (copy.isInSync() && (node == null || node.identity().bootId() != copy.inSyncBootId())) {
+      boolean inSync = node != null && copy.inSyncBootId() == node.identity().bootId();
+      if (copy.isInSync() && !inSync) {
         unverifiedCopies.add(copy);
-      } else if (copy.isInSync() && !copy.isActive(state)) {
+      } else if (inSync && !copy.isActive(state)) {
         offlineCopies.add(copy);
       }
-      ReplicaStream stream =
-          node == null ? null : findStream(copy.allocationId(), node.identity().bootId());
       if (node == null) {
         continue;
       }
-      boolean inSync = copy.inSyncBootId() == node.identity().bootId();
-      boolean additionPending = stream != null && stream.additionEpoch >= newRouting.epoch();
+      ReplicaProgress replica = findReplica(copy.allocationId(), node.identity().bootId());
+      boolean additionPending = replica != null && replica.isAdditionPending(newRouting.epoch());
       if (!node.online() && !inSync && !additionPending) {
         continue;
       }
-      if (stream == null) {
-        stream = new ReplicaStream(context, group, copy.allocationId(), node.identity());
+      if (replica == null) {
+        replica = new ReplicaProgress(copy.allocationId(), node.identity());
       }
+      replica.setUnverified(copy.isInSync() && !inSync);
       if (inSync) {
-        entered |= !isInSync(stream);
-        startCounting(stream);
-      } else if (!additionPending && (isInSync(stream) || stream.additionEpoch >= 0)) {
-        stopCounting(stream);
+        entered |= replica.getMembership() != Membership.IN_SYNC;
+        replica.enterInSyncSet(term.getRequiredSeqNo());
+      } else if (!additionPending
+          && replica.isRequiredForCommit()
+          && replica.getMembership() != Membership.JOINING) {
+        replica.leaveInSyncSet(newRouting.epoch());
+        recordStaleLease(replica);
       }
-      currentStreams.add(stream);
+      currentReplicas.add(replica);
     }
     // The master adds neither a copy that has left the routing nor one of an earlier process.
-    streams.stream()
-        .filter(stream -> !currentStreams.contains(stream))
-        .forEach(this::recordStaleLease);
-    streams.clear();
-    streams.addAll(currentStreams);
+    for (ReplicaProgress replica : replicas) {
+      if (!currentReplicas.contains(replica)) {
+        replica.close();
+        recordStaleLease(replica);
+      }
+    }
+    replicas = currentReplicas;
     routing = newRouting;
+    checkInSyncCopiesRequired();
     return entered;
   }
 
-  boolean isInSync(ReplicaStream stream) {
-    ShardCopy copy = routing.findAllocation(stream.allocationId);
-    return copy != null && copy.inSyncBootId() == stream.node.bootId();
-  }
-
-  /** Asks to add the copies that have caught up and, if {@code heldUp}, to remove failing ones. */
-  void requestChanges(boolean heldUp) {
+  /**
+   * Asks the master to add the copies that have caught up. Asks it to remove the failing copies
+   * only with {@code hasBlockedRequests}, so that an idle shard keeps every copy promotable.
+   */
+  void requestChanges(boolean hasBlockedRequests) {
     if (requestInFlight) {
       return;
     }
     List<Addition> additions = new ArrayList<>();
     List<Long> removals = new ArrayList<>();
-    List<ReplicaStream> unreportedStreams = new ArrayList<>();
-    for (ReplicaStream stream : streams) {
-      if (!stream.counted && stream.isCaughtUp()) {
-        startCounting(stream);
+    List<ReplicaProgress> unreportedReplicas = new ArrayList<>();
+    for (ReplicaProgress replica : replicas) {
+      if (!replica.isRequiredForCommit()
+          && replica.isCaughtUp(term.log.getLastSeqNo(), term.log.getCommitPoint())) {
+        replica.startJoining(term.getRequiredSeqNo());
       }
-      if (!stream.isOverdue()) {
-        stream.removalNanos = Long.MAX_VALUE;
+      if (!replica.isOverdue()) {
+        replica.cancelRemoval();
       }
-      if (!stream.counted) {
-        continue;
-      }
-      if (isInSync(stream)) {
-        if (!heldUp && !stream.needsFiles()) {
-          continue;
+      switch (replica.getMembership()) {
+        case EXCLUDED -> {}
+        case JOINING, ADDITION_REQUESTED -> advanceJoin(replica, additions, removals);
+        case IN_SYNC -> {
+          if (!hasBlockedRequests && !replica.needsFiles()) {
+            continue;
+          }
+          if (replica.isRemovalDue(context.scheduler.getNanos())) {
+            removals.add(replica.allocationId);
+          } else if (replica.isOverdue() && !replica.isSilenceReported()) {
+            unreportedReplicas.add(replica);
+          }
         }
-        if (stream.isSilent()
-            ? context.scheduler.getNanos() >= stream.removalNanos
-            : stream.isFailing()) {
-          removals.add(stream.allocationId);
-        } else if (stream.isOverdue() && stream.removalNanos == Long.MAX_VALUE) {
-          unreportedStreams.add(stream);
-        }
-      } else if (!stream.isFailing()) {
-        if (stream.isStreaming() && stream.getDurableSeqNo() >= group.getRequiredSeqNo()) {
-          stream.additionEpoch = routing.epoch();
-          additions.add(new Addition(stream.allocationId, stream.node.bootId()));
-        }
-      } else if (stream.additionEpoch >= 0) {
-        removals.add(stream.allocationId); // The new epoch voids the addition.
-      } else {
-        stopCounting(stream);
       }
     }
     for (ShardCopy copy : unverifiedCopies) {
-      if (heldUp
-          || streams.stream()
-              .anyMatch(
-                  stream -> stream.allocationId == copy.allocationId() && stream.needsFiles())) {
+      if (hasBlockedRequests || needsFiles(copy)) {
         removals.add(copy.allocationId());
       }
     }
-    if (heldUp) {
+    if (hasBlockedRequests) {
       offlineCopies.forEach(copy -> removals.add(copy.allocationId()));
     }
     if (!additions.isEmpty() || !removals.isEmpty()) {
       submitRequest(
           new ChangeInSyncRequest(
-              group.shardId, group.primaryTerm, routing.epoch(), additions, removals),
+              term.shardId, term.primaryTerm, routing.epoch(), additions, removals),
           () -> {});
-    } else if (!unreportedStreams.isEmpty()) {
-      reportSilentStreams(unreportedStreams);
+    } else if (!unreportedReplicas.isEmpty()) {
+      reportSilentReplicas(unreportedReplicas);
+    }
+    checkInSyncCopiesRequired();
+  }
+
+  /** Takes the next step of a copy that commits require, but that is not in sync yet. */
+  private void advanceJoin(ReplicaProgress replica, List<Addition> additions, List<Long> removals) {
+    if (!replica.isFailing()) {
+      if (replica.isStreaming() && replica.getDurableSeqNo() >= term.getRequiredSeqNo()) {
+        replica.requestAddition(routing.epoch());
+        additions.add(new Addition(replica.allocationId, replica.node.bootId()));
+      }
+    } else if (replica.getMembership() == Membership.ADDITION_REQUESTED) {
+      removals.add(replica.allocationId); // The new epoch voids the requested addition.
+    } else {
+      replica.abortJoining();
+      recordStaleLease(replica);
     }
   }
 
-  /** Returns whether the copy's log may be discarded: no process of it is or can become in sync. */
-  boolean isRemovable(ReplicaStream stream) {
-    ShardCopy copy = routing.findAllocation(stream.allocationId);
-    return !stream.counted && copy != null && !copy.isInSync();
+  private boolean needsFiles(ShardCopy copy) {
+    return replicas.stream()
+        .anyMatch(replica -> replica.allocationId == copy.allocationId() && replica.needsFiles());
+  }
+
+  private @Nullable ReplicaProgress findReplica(long allocationId, long bootId) {
+    for (ReplicaProgress replica : replicas) {
+      if (replica.allocationId == allocationId && replica.node.bootId() == bootId) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  /** No operation commits without a copy that the master could promote. */
+  private void checkInSyncCopiesRequired() {
+    for (ShardCopy copy : routing.copies()) {
+      if (copy.isInSync() && copy.allocationId() != routing.primaryAllocationId()) {
+        ReplicaProgress replica = findReplica(copy.allocationId(), copy.inSyncBootId());
+        Invariants.checkInvariant(
+            replica == null ? unverifiedCopies.contains(copy) : replica.isRequiredForCommit(),
+            "shard %s: commits do not require the in-sync copy %s",
+            term.shardId,
+            copy);
+      }
+    }
   }
 
   /**
    * A primary cannot tell a silent copy from its own failure to receive. So it removes the copy
    * only after the master has answered this report, and has had time to fail the primary's node
-   * instead. Otherwise the last in-sync copy could be the one that nobody reaches.
+   * instead. Otherwise the last in-sync copy could be the one that no node reaches.
    */
-  private void reportSilentStreams(List<ReplicaStream> silentStreams) {
+  private void reportSilentReplicas(List<ReplicaProgress> silentReplicas) {
     submitRequest(
         new ReportUnreachableRequest(
-            silentStreams.stream().map(stream -> stream.node.id()).toList()),
+            silentReplicas.stream().map(replica -> replica.node.id()).toList()),
         () ->
-            silentStreams.forEach(
-                stream ->
-                    stream.removalNanos = context.scheduler.getNanos() + REMOVAL_DELAY_NANOS));
+            silentReplicas.forEach(
+                replica ->
+                    replica.scheduleRemoval(context.scheduler.getNanos() + REMOVAL_DELAY_NANOS)));
   }
 
   private void submitRequest(ShardRequest request, Runnable onSuccess) {
@@ -231,27 +258,14 @@ final class InSyncTracker {
             _ -> {
               requestInFlight = false;
               onSuccess.run();
-              group.updateProgress();
+              onRequestCompleted.run();
             },
             _ ->
                 context.scheduler.scheduleTask(
                     ReplicationContext.TICK_NANOS, () -> requestInFlight = false)));
   }
 
-  private void startCounting(ReplicaStream stream) {
-    if (!stream.counted) {
-      stream.counted = true;
-      stream.joinSeqNo = group.getRequiredSeqNo();
-    }
-  }
-
-  private void stopCounting(ReplicaStream stream) {
-    stream.counted = false;
-    stream.additionEpoch = -1;
-    recordStaleLease(stream);
-  }
-
-  private void recordStaleLease(ReplicaStream stream) {
-    staleLeaseExpiryNanos = Math.max(staleLeaseExpiryNanos, stream.leaseExpiryNanos);
+  private void recordStaleLease(ReplicaProgress replica) {
+    staleLeaseExpiryNanos = Math.max(staleLeaseExpiryNanos, replica.getLeaseExpiryNanos());
   }
 }

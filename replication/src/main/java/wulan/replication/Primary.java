@@ -86,9 +86,9 @@ final class Primary {
 
   /** Refreshes every copy, and returns how many are in sync. */
   void refreshCopies(long deadlineNanos, Callback<Integer> callback) {
-    long stamp = group.startBarrier();
+    long barrier = group.startBarrier();
     group.awaitCondition(
-        () -> group.isActive() && group.isConfirmed(stamp),
+        () -> group.isActive() && group.isConfirmed(barrier),
         deadlineNanos,
         callback.onResult(
             _ ->
@@ -104,7 +104,7 @@ final class Primary {
       ResponseBudget budget,
       long deadlineNanos,
       Callback<List<@Nullable StoredDocument>> callback) {
-    long stamp = group.startBarrier();
+    long barrier = group.startBarrier();
     List<@Nullable Operation> unapplied = new ArrayList<>(request.ids().size());
     long latestSeqNo = -1;
     for (String id : request.ids()) {
@@ -121,7 +121,7 @@ final class Primary {
         Callback.createCallback(
             documents ->
                 group.awaitCondition(
-                    () -> group.log.getCommitPoint() >= seqNo && group.isConfirmed(stamp),
+                    () -> group.log.getCommitPoint() >= seqNo && group.isConfirmed(barrier),
                     deadlineNanos,
                     callback.onResult(_ -> callback.onSuccess(documents))),
             failure ->

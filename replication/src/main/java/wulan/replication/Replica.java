@@ -1,8 +1,6 @@
 package wulan.replication;
 
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import wulan.replication.StreamMessage.Append;
 import wulan.replication.StreamMessage.Header;
 import wulan.replication.StreamMessage.Reason;
@@ -12,22 +10,19 @@ import wulan.runtime.NodeAddress;
 
 /** A copy's side of the stream from the primary of one term. Data loop only. */
 final class Replica {
-  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-
   private final ReplicationContext context;
   private final ShardLog log;
   private final StoreDriver store;
   private final ReadLease lease;
   private final NodeAddress primaryAddress;
-  private final long historyId;
+  private final LogMatcher matcher;
   private Header header;
 
   /** Whether the log is durably a prefix of the primary's. */
   private boolean matched;
 
-  private boolean diverged;
   private boolean closed;
-  private long highestStamp;
+  private long highestSendTime;
   private boolean missing;
   private long primaryCommitPoint = -1;
   private long awaitedSeqNo = -1;
@@ -50,7 +45,7 @@ final class Replica {
     this.lease = lease;
     this.primaryAddress = primaryAddress;
     this.header = header;
-    this.historyId = historyId;
+    this.matcher = new LogMatcher(log, historyId);
     sendUnmatched(header, Reason.READY);
   }
 
@@ -59,7 +54,7 @@ final class Replica {
   }
 
   boolean isDiverged() {
-    return diverged;
+    return matcher.isDiverged();
   }
 
   /** Returns whether {@code session} is older than the current one. */
@@ -76,13 +71,12 @@ final class Replica {
       return;
     }
     header = probe.header();
-    highestStamp = Math.max(highestStamp, probe.stamp());
-    long matchPoint = log.getTerms().findMatchPoint(probe.terms(), log.getLastSeqNo());
-    if (matchPoint < log.getCommitPoint()) {
-      refuseTruncation(matchPoint);
+    highestSendTime = Math.max(highestSendTime, probe.sendTime());
+    Reason refusal = matcher.matchLog(probe);
+    if (refusal != null) {
+      sendUnmatched(header, refusal);
       return;
     }
-    log.truncateAfter(matchPoint);
     log.awaitDurable(
         () -> {
           matched = true;
@@ -90,31 +84,13 @@ final class Replica {
         });
   }
 
-  /** The store cannot be rolled back, and acknowledged data is overwritten only by an operator. */
-  private void refuseTruncation(long matchPoint) {
-    if (log.getTerms().getTerm(log.getCommitPoint()) < historyId) {
-      sendUnmatched(header, Reason.NEEDS_FILES);
-      return;
-    }
-    if (!diverged) {
-      LOG.error(
-          "shard {}: this copy has committed operations up to seqNo {}, but the primary has lost those"
-              + " after {}; the copy is kept and stays out of sync",
-          header.shardId(),
-          log.getCommitPoint(),
-          matchPoint);
-    }
-    diverged = true;
-    sendUnmatched(header, Reason.DIVERGED);
-  }
-
   void handleAppend(Append append) {
     if (!acceptSession(append.header())) {
       return;
     }
     long nextSeqNo = log.getLastSeqNo() + 1;
-    if (append.stamp() > highestStamp) {
-      highestStamp = append.stamp();
+    if (append.sendTime() > highestSendTime) {
+      highestSendTime = append.sendTime();
       missing = append.firstSeqNo() > nextSeqNo;
     }
     List<LogEntry> entries = append.entries();
@@ -128,7 +104,7 @@ final class Replica {
           entries.subList(knownCount, entries.size()),
           context.pacer.getIntervalNanos(),
           this::handleDurable);
-    } else if (append.stamp() != 0) {
+    } else if (append.sendTime() != 0) {
       scheduleAck();
     }
     primaryCommitPoint = Math.max(primaryCommitPoint, append.commitPoint());
@@ -150,7 +126,7 @@ final class Replica {
     boolean refreshAwaited =
         reportedRefreshedSeqNo < awaitedSeqNo && store.getRefreshedSeqNo() > reportedRefreshedSeqNo;
     boolean lagReported =
-        log.getCommitPoint() - reportedAppliedSeqNo > ReplicaStream.MAX_APPLY_LAG / 2
+        log.getCommitPoint() - reportedAppliedSeqNo > ReplicaProgress.MAX_APPLY_LAG / 2
             && store.getAppliedSeqNo() > reportedAppliedSeqNo;
     if (refreshAwaited || lagReported) {
       scheduleAck();
@@ -197,7 +173,7 @@ final class Replica {
         primaryAddress,
         new StreamMessage.Ack(
             header,
-            highestStamp,
+            highestSendTime,
             missing,
             log.getLastSeqNo(),
             log.getDurableSeqNo(),

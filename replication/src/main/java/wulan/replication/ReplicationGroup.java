@@ -2,13 +2,12 @@ package wulan.replication;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
-import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
-import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -29,26 +28,21 @@ final class ReplicationGroup {
   final InSyncTracker inSync;
 
   private final ReplicationContext context;
+  private final TermState term;
   private final StoreDriver store;
   private final ReadLease lease;
   private final Runnable onLeaseExtended;
   private final Waiters waiters = new Waiters();
-  private final TermHistory terms;
 
-  /** The end of the log that this term inherited, all of which it commits before it serves. */
-  private final long inheritedSeqNo;
+  /** One stream for each of {@link InSyncTracker#getReplicas}. */
+  private List<ReplicaStream> streams = List.of();
 
-  private long lastStamp;
-  private long barrierStamp;
   private boolean barrierScheduled;
 
-  /** The start of the lease round that is not yet confirmed, or 0. */
-  private long leaseRoundStamp;
+  /** The send time of the lease round that is not yet confirmed, or 0. */
+  private long leaseRoundSendTime;
 
-  private long forcedSeqNo = -1;
-  private long awaitedSeqNo = -1;
   private boolean commitNoticeScheduled;
-  private boolean established;
   private boolean closed;
 
   ReplicationGroup(
@@ -66,85 +60,72 @@ final class ReplicationGroup {
     this.store = store;
     this.lease = lease;
     this.onLeaseExtended = onLeaseExtended;
-    this.inheritedSeqNo = log.getLastSeqNo();
-    Invariants.checkInvariant(
-        log.getTerms().getTerm(inheritedSeqNo) < primaryTerm,
-        "shard %s starts term %s with the log %s",
-        shardId,
-        primaryTerm,
-        log.getTerms());
-    this.terms = log.getTerms().extendHistory(primaryTerm, inheritedSeqNo + 1);
-    this.leaseRoundStamp = createStamp();
-    this.inSync = new InSyncTracker(context, this);
+    this.term = new TermState(context.scheduler, shardId, primaryTerm, log);
+    this.leaseRoundSendTime = term.createSendTime();
+    this.inSync = new InSyncTracker(context, term, this::updateProgress);
     log.awaitDurable(this::updateProgress);
   }
 
-  /** Returns the local time, made unique. Copies echo it to confirm the term. */
-  long createStamp() {
-    lastStamp = Math.max(lastStamp + 1, context.scheduler.getNanos());
-    return lastStamp;
-  }
-
-  TermHistory getTerms() {
-    return terms;
-  }
-
-  long getBarrierStamp() {
-    return barrierStamp;
-  }
-
-  long getForcedSeqNo() {
-    return forcedSeqNo;
-  }
-
-  long getAwaitedSeqNo() {
-    return awaitedSeqNo;
-  }
-
-  /** Returns the sequence number up to which any operation may have been acknowledged. */
-  long getRequiredSeqNo() {
-    return Math.max(inheritedSeqNo, log.getCommitPoint());
-  }
-
-  /** Returns whether the other copies have matched the inherited log, and it is committed. */
-  boolean isEstablished() {
-    return established;
+  /** Returns a number that no earlier call in this term has returned. */
+  long createUniqueId() {
+    return term.createSendTime();
   }
 
   /** Returns whether the primary can serve: the store has the whole inherited log. */
   boolean isActive() {
-    return established && !closed && store.getAppliedSeqNo() >= inheritedSeqNo;
+    return term.isEstablished() && !closed && store.getAppliedSeqNo() >= term.inheritedSeqNo;
   }
 
   boolean isClosed() {
     return closed;
   }
 
-  boolean containsStream(ReplicaStream stream) {
-    return !closed && inSync.getStreams().contains(stream);
+  /** Returns whether a write at {@code seqNo}, or an answer that depends on it, may be sent. */
+  boolean isAcknowledged(long seqNo) {
+    return log.getCommitPoint() >= seqNo;
+  }
+
+  /** Returns whether the store of a required copy is too far behind for more writes. */
+  boolean hasCongestedReplica() {
+    for (ReplicaProgress replica : inSync.getReplicas()) {
+      if (replica.isRequiredForCommit() && replica.isCongested(log.getCommitPoint())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the copy that {@code header} names may read this primary's files. */
+  boolean isCopyingFiles(StreamMessage.Header header) {
+    ReplicaStream stream = findStream(header.allocationId(), header.bootId());
+    return !closed
+        && header.primaryTerm() == primaryTerm
+        && stream != null
+        && stream.recovery.isCopyingFiles(header.session());
   }
 
   void applyRouting(ClusterState state, ShardRouting routing) {
-    if (inSync.applyRouting(state, routing)) {
+    boolean entered = inSync.applyRouting(state, routing);
+    streams = inSync.getReplicas().stream().map(this::findOrStartStream).toList();
+    if (entered) {
       startLeaseRound();
     }
     updateProgress();
   }
 
   void handleMessage(StreamMessage.ToPrimary message) {
-    ReplicaStream stream =
-        inSync.findStream(message.header().allocationId(), message.header().bootId());
+    ReplicaStream stream = findStream(message.header().allocationId(), message.header().bootId());
     if (stream == null) {
       return;
     }
-    boolean wasStreaming = stream.isStreaming();
+    boolean wasStreaming = stream.progress.isStreaming();
     switch (message) {
       case StreamMessage.Ack ack -> stream.handleAck(ack);
-      case StreamMessage.Unmatched unmatched -> stream.handleUnmatched(unmatched);
+      case StreamMessage.Unmatched unmatched -> stream.recovery.handleUnmatched(unmatched);
     }
-    if (stream.isStreaming() && !wasStreaming) {
+    if (stream.progress.isStreaming() && !wasStreaming) {
       stream.sendProgress(true);
-      if (stream.counted) {
+      if (stream.progress.isRequiredForCommit()) {
         startLeaseRound();
       }
     }
@@ -154,26 +135,26 @@ final class ReplicationGroup {
   /** Writes entries to the local log and sends them to the other copies, in parallel. */
   void appendEntries(List<LogEntry> entries) {
     log.appendEntries(entries, 0, this::updateProgress);
-    inSync.getStreams().forEach(ReplicaStream::sendEntries);
+    streams.forEach(ReplicaStream::sendEntries);
     context.commitNoticeTimer.runBatch(MIN_COMMIT_NOTICE_NANOS); // They share these frames.
   }
 
   /**
-   * Starts a read barrier, and returns its stamp. Barriers of one loop iteration share a round,
-   * which rides on any operations sent meanwhile.
+   * Starts a read barrier, and returns its send time. Barriers of one loop iteration share a round,
+   * for which any operations sent meanwhile suffice.
    */
   long startBarrier() {
-    barrierStamp = createStamp();
-    if (!barrierScheduled && !inSync.getStreams().isEmpty()) {
+    long sendTime = term.startBarrier();
+    if (!barrierScheduled && !streams.isEmpty()) {
       barrierScheduled = true;
       context.scheduler.executeTask(this::sendBarrier);
     }
-    return barrierStamp;
+    return sendTime;
   }
 
-  /** Returns whether every counted copy has confirmed the term after {@code stamp} was created. */
-  boolean isConfirmed(long stamp) {
-    return inSync.matchesAllCounted(stream -> stream.getConfirmedStamp() >= stamp);
+  /** Returns whether every required copy has confirmed the term after {@code sendTime}. */
+  boolean isConfirmed(long sendTime) {
+    return inSync.matchesAllRequired(replica -> replica.getConfirmedSendTime() >= sendTime);
   }
 
   /**
@@ -197,19 +178,17 @@ final class ReplicationGroup {
    * With {@code forced}, the copies refresh now; otherwise on their own schedule.
    */
   void awaitRefresh(long seqNo, boolean forced, long deadlineNanos, Callback<Unit> callback) {
-    boolean raised = seqNo > awaitedSeqNo || (forced && seqNo > forcedSeqNo);
-    awaitedSeqNo = Math.max(awaitedSeqNo, seqNo);
+    boolean raised = term.raiseRefreshTargets(seqNo, forced);
     if (forced) {
-      forcedSeqNo = Math.max(forcedSeqNo, seqNo);
       store.requestRefresh(seqNo);
     }
     if (raised && !closed) {
-      inSync.getStreams().forEach(stream -> stream.sendProgress(true));
+      streams.forEach(stream -> stream.sendProgress(true));
     }
     awaitCondition(
         () ->
             store.getRefreshedSeqNo() >= seqNo
-                && inSync.matchesAllCounted(stream -> stream.getRefreshedSeqNo() >= seqNo)
+                && inSync.matchesAllRequired(replica -> replica.getRefreshedSeqNo() >= seqNo)
                 && context.scheduler.getNanos() >= inSync.getStaleLeaseExpiryNanos(),
         deadlineNanos,
         callback);
@@ -217,11 +196,11 @@ final class ReplicationGroup {
 
   /** Starts a round that renews the leases of all copies once it is confirmed. */
   void startLeaseRound() {
-    leaseRoundStamp = startBarrier();
+    leaseRoundSendTime = startBarrier();
   }
 
   void handleTick() {
-    inSync.getStreams().forEach(ReplicaStream::handleTick);
+    streams.forEach(ReplicaStream::handleTick);
     updateProgress();
     waiters.failExpired(
         context.scheduler.getNanos(),
@@ -234,42 +213,57 @@ final class ReplicationGroup {
       return;
     }
     advanceCommitPoint();
-    if (established && leaseRoundStamp != 0 && isConfirmed(leaseRoundStamp)) {
+    if (term.isEstablished() && leaseRoundSendTime != 0 && isConfirmed(leaseRoundSendTime)) {
       renewLeases();
     }
     waiters.completeSatisfied();
     if (!closed) {
-      inSync.requestChanges(isHeldUp());
+      inSync.requestChanges(hasBlockedRequests());
     }
   }
 
   void close() {
     closed = true;
+    inSync.getReplicas().forEach(ReplicaProgress::close);
     waiters.failAll(this::createTermEndedFailure);
   }
 
+  private @Nullable ReplicaStream findStream(long allocationId, long bootId) {
+    for (ReplicaStream stream : streams) {
+      if (stream.progress.allocationId == allocationId && stream.progress.node.bootId() == bootId) {
+        return stream;
+      }
+    }
+    return null;
+  }
+
+  private ReplicaStream findOrStartStream(ReplicaProgress replica) {
+    ReplicaStream stream = findStream(replica.allocationId, replica.node.bootId());
+    return stream != null ? stream : new ReplicaStream(context, term, replica);
+  }
+
   private void advanceCommitPoint() {
-    if (!inSync.matchesAllCounted(_ -> true)) {
+    if (!inSync.matchesAllRequired(_ -> true)) {
       return;
     }
     long seqNo = log.getDurableSeqNo();
-    for (ReplicaStream stream : inSync.getStreams()) {
-      seqNo = stream.counted ? Math.min(seqNo, stream.getDurableSeqNo()) : seqNo;
+    for (ReplicaProgress replica : inSync.getReplicas()) {
+      seqNo = replica.isRequiredForCommit() ? Math.min(seqNo, replica.getDurableSeqNo()) : seqNo;
     }
     if (log.advanceCommitPoint(seqNo)) {
       store.advanceStore();
       scheduleCommitNotice();
     }
-    if (!established && seqNo >= inheritedSeqNo) {
-      established = true;
-      store.requestRefresh(inheritedSeqNo);
-      inSync.getStreams().forEach(stream -> stream.sendProgress(false));
+    if (!term.isEstablished() && seqNo >= term.inheritedSeqNo) {
+      term.markEstablished();
+      store.requestRefresh(term.inheritedSeqNo);
+      streams.forEach(stream -> stream.sendProgress(false));
     }
   }
 
   /** The commit point rides on the next operations; only if none follow soon is it sent alone. */
   private void scheduleCommitNotice() {
-    if (commitNoticeScheduled || inSync.getStreams().isEmpty()) {
+    if (commitNoticeScheduled || streams.isEmpty()) {
       return;
     }
     commitNoticeScheduled = true;
@@ -281,7 +275,7 @@ final class ReplicationGroup {
         () -> {
           commitNoticeScheduled = false;
           if (!closed) {
-            inSync.getStreams().forEach(stream -> stream.sendProgress(false));
+            streams.forEach(stream -> stream.sendProgress(false));
           }
         });
   }
@@ -289,31 +283,31 @@ final class ReplicationGroup {
   private void sendBarrier() {
     barrierScheduled = false;
     if (!closed) {
-      inSync.getStreams().forEach(stream -> stream.requestConfirmation(barrierStamp));
+      streams.forEach(stream -> stream.requestConfirmation(term.getBarrierSendTime()));
     }
   }
 
   private void renewLeases() {
-    long expiryNanos = leaseRoundStamp + ReadLease.DURATION_NANOS;
-    leaseRoundStamp = 0;
-    lease.extendLease(expiryNanos, inheritedSeqNo);
-    for (ReplicaStream stream : inSync.getStreams()) {
-      if (inSync.isInSync(stream)) {
+    long expiryNanos = leaseRoundSendTime + ReadLease.DURATION_NANOS;
+    leaseRoundSendTime = 0;
+    lease.extendLease(expiryNanos, term.inheritedSeqNo);
+    for (ReplicaStream stream : streams) {
+      if (stream.progress.getMembership() == ReplicaProgress.Membership.IN_SYNC) {
         stream.grantLease(expiryNanos);
       }
     }
     onLeaseExtended.run();
   }
 
-  private boolean isHeldUp() {
+  private boolean hasBlockedRequests() {
     // A file copy starts only once the term is established, so it waits like a request.
     if (!waiters.isEmpty()
-        || (!established && inSync.getStreams().stream().anyMatch(ReplicaStream::needsFiles))) {
+        || (!term.isEstablished() && inSync.getReplicas().stream().anyMatch(ReplicaProgress::needsFiles))) {
       return true;
     }
-    return leaseRoundStamp != 0
+    return leaseRoundSendTime != 0
         && (lease.isRecentlySearched(context.scheduler.getNanos())
-            || inSync.getStreams().stream().anyMatch(ReplicaStream::isSearched));
+            || inSync.getReplicas().stream().anyMatch(ReplicaProgress::isLeaseInUse));
   }
 
   private Failure createTermEndedFailure() {

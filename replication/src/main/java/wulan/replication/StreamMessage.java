@@ -31,19 +31,19 @@ sealed interface StreamMessage extends Message {
 
   /** Starts a session: the copy truncates its log to match {@code terms}, and acknowledges. */
   @TypeId(609)
-  record Probe(Header header, long stamp, TermHistory terms) implements ToReplica {}
+  record Probe(Header header, long sendTime, TermHistory terms) implements ToReplica {}
 
   /**
    * The next operations, if any, and the primary's progress.
    *
-   * @param stamp the primary's send time, unique and increasing; 0 if no acknowledgement is needed
+   * @param sendTime the primary's send time, unique and increasing; 0 if no acknowledgement is needed
    * @param forcedSeqNo the copy refreshes at once up to here
    * @param awaitedSeqNo the copy reports its refreshes until it has passed this
    */
   @TypeId(607)
   record Append(
       Header header,
-      long stamp,
+      long sendTime,
       long firstSeqNo,
       List<LogEntry> entries,
       long commitPoint,
@@ -63,21 +63,21 @@ sealed interface StreamMessage extends Message {
   /**
    * Confirms the term and reports progress. It is also the copy's request for a read lease.
    *
-   * @param stamp the highest stamp received
-   * @param missing whether operations before that stamp have not arrived
-   * @param searched whether searches have recently depended on the copy's lease
+   * @param sendTime the highest send time received
+   * @param missing whether operations before that send time have not arrived
+   * @param leaseInUse whether searches have recently depended on the copy's lease
    */
   @TypeId(606)
   record Ack(
       Header header,
-      long stamp,
+      long sendTime,
       boolean missing,
       long lastSeqNo,
       long durableSeqNo,
       long appliedSeqNo,
       long refreshedSeqNo,
       long requestNanos,
-      boolean searched)
+      boolean leaseInUse)
       implements ToPrimary {}
 
   /** Reports that the copy has no session. */

@@ -143,8 +143,7 @@ final class WritePipeline {
     return group.isActive()
         && (backlogBytes == 0
             || (backlogBytes < context.options.maxBacklogBytes() / 4 && !context.isBacklogFull()))
-        && group.inSync.getStreams().stream()
-            .noneMatch(stream -> stream.counted && stream.isCongested());
+        && !group.hasCongestedReplica();
   }
 
   private void scheduleNextBatch() {
@@ -349,7 +348,7 @@ final class WritePipeline {
     long seqNo = log.getLastSeqNo();
     long stamp = needsBarrier ? group.startBarrier() : 0;
     group.awaitCondition(
-        () -> log.getCommitPoint() >= seqNo && (stamp == 0 || group.isConfirmed(stamp)),
+        () -> group.isAcknowledged(seqNo) && (stamp == 0 || group.isConfirmed(stamp)),
         write.deadlineNanos,
         Callback.createCallback(
             _ -> awaitRefresh(write, createCompleted(resolved.results()), seqNo),

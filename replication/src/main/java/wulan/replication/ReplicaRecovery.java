@@ -1,0 +1,133 @@
+package wulan.replication;
+
+import java.util.List;
+import java.util.function.Consumer;
+import wulan.replication.StreamMessage.Header;
+import wulan.replication.log.LogEntry;
+import wulan.runtime.Callback;
+
+/**
+ * The primary's side of bringing one other copy to the point from which it can be streamed to. It
+ * starts each session with a probe, and decides whether the copy catches up from the log or copies
+ * files. {@link LogMatcher} is the copy's side. Data loop only.
+ */
+final class ReplicaRecovery {
+  /** A new copy of a longer history copies files, which is cheaper than indexing again. */
+  private static final long MAX_REPLAYED_HISTORY = 10_000;
+
+  private final ReplicationContext context;
+  private final TermState term;
+  private final ReplicaProgress progress;
+  private boolean readingLog;
+
+  ReplicaRecovery(ReplicationContext context, TermState term, ReplicaProgress progress) {
+    this.context = context;
+    this.term = term;
+    this.progress = progress;
+  }
+
+  /** Returns the header of the current session. */
+  Header createHeader() {
+    return new Header(
+        term.shardId,
+        term.primaryTerm,
+        progress.allocationId,
+        progress.node.bootId(),
+        progress.getSession());
+  }
+
+  /** Starts a new session, and asks the copy to match its log. */
+  void startSession() {
+    progress.startSession(term.createSendTime(), term.log.getCommitPoint());
+    sendProbe();
+  }
+
+  /** Chooses the log or the files for a copy whose matched log ends at {@code lastSeqNo}. */
+  void handleMatch(long lastSeqNo) {
+    progress.startStreaming(lastSeqNo);
+    if (lastSeqNo < 0
+        && !progress.isRequiredForCommit()
+        && term.log.getCommitPoint() > MAX_REPLAYED_HISTORY) {
+      switchToFiles();
+    }
+  }
+
+  void handleUnmatched(StreamMessage.Unmatched message) {
+    long session = message.header().session();
+    if (session != 0 && session != progress.getSession()) {
+      return;
+    }
+    progress.recordReply();
+    switch (message.reason()) {
+      case NOT_READY -> {}
+      case READY -> startSession();
+      case NEEDS_FILES -> switchToFiles();
+      case DIVERGED -> progress.markDiverged();
+    }
+  }
+
+  /** Sends the probe or the start of the file copy again, for a copy that is not streaming. */
+  void resendRequest() {
+    if (progress.needsFiles()) {
+      sendStartFileCopy();
+    } else {
+      sendProbe();
+    }
+  }
+
+  /** Returns whether the copy may read the primary's files under {@code session}. */
+  boolean isCopyingFiles(long session) {
+    return progress.needsFiles() && progress.isReplaceable() && progress.getSession() == session;
+  }
+
+  /** Returns whether a call of {@link #readEntries} has not yet completed. */
+  boolean isReadingLog() {
+    return readingLog;
+  }
+
+  /**
+   * Reads one batch of entries that are no longer in memory, and passes it to {@code onEntries} if
+   * the copy is still streaming. If the WAL cannot supply them, the copy switches to files.
+   */
+  void readEntries(long firstSeqNo, long lastSeqNo, Consumer<List<LogEntry>> onEntries) {
+    if (firstSeqNo < term.log.getFirstSeqNo()) {
+      switchToFiles();
+      return;
+    }
+    readingLog = true;
+    context.backgroundExecutor.submitTask(
+        term.log.prepareRead(firstSeqNo, lastSeqNo),
+        Callback.createCallback(
+            entries -> finishRead(() -> onEntries.accept(entries)),
+            // The record is corrupt, or its segment was released during the read.
+            _ -> finishRead(this::switchToFiles)));
+  }
+
+  private void finishRead(Runnable action) {
+    readingLog = false;
+    if (!progress.isClosed() && progress.isStreaming()) {
+      action.run();
+    }
+  }
+
+  private void switchToFiles() {
+    progress.switchToFiles();
+    sendStartFileCopy();
+  }
+
+  /** A file copy discards the copy's log, so it waits until the copy is replaceable. */
+  private void sendStartFileCopy() {
+    if (isCopyingFiles(progress.getSession()) && term.isEstablished()) {
+      progress.restartResendTimer();
+      context.network.sendMessage(
+          progress.node.address(), new StreamMessage.StartFileCopy(createHeader()));
+    }
+  }
+
+  private void sendProbe() {
+    progress.recordSend(term.createSendTime());
+    context.network.sendMessage(
+        progress.node.address(),
+        new StreamMessage.Probe(createHeader(), progress.getLastSendTime(), term.terms));
+  }
+}

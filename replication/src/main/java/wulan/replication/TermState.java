@@ -1,0 +1,105 @@
+package wulan.replication;
+
+import wulan.replication.log.ShardLog;
+import wulan.replication.log.TermHistory;
+import wulan.runtime.Invariants;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+
+/**
+ * What a primary knows about its own term, apart from the progress of the other copies. The {@link
+ * ReplicationGroup} changes it, and the streams read it to fill their messages. Data loop only.
+ */
+final class TermState {
+  final ShardId shardId;
+  final long primaryTerm;
+  final ShardLog log;
+
+  /** The terms of the log, including this one. */
+  final TermHistory terms;
+
+  /** The end of the log that this term inherited. The primary commits it before it serves. */
+  final long inheritedSeqNo;
+
+  private final Scheduler scheduler;
+  private long lastSendTime;
+  private long barrierSendTime;
+  private long forcedSeqNo = -1;
+  private long awaitedSeqNo = -1;
+  private boolean established;
+
+  TermState(Scheduler scheduler, ShardId shardId, long primaryTerm, ShardLog log) {
+    this.scheduler = scheduler;
+    this.shardId = shardId;
+    this.primaryTerm = primaryTerm;
+    this.log = log;
+    this.inheritedSeqNo = log.getLastSeqNo();
+    Invariants.checkInvariant(
+        log.getTerms().getTerm(inheritedSeqNo) < primaryTerm,
+        "shard %s starts term %s with the log %s",
+        shardId,
+        primaryTerm,
+        log.getTerms());
+    this.terms = log.getTerms().extendHistory(primaryTerm, inheritedSeqNo + 1);
+  }
+
+  /**
+   * Returns the monotonic time in nanoseconds, raised if necessary so that no two calls return the
+   * same value. A copy confirms the term by echoing the send time of a message.
+   */
+  long createSendTime() {
+    lastSendTime = Math.max(lastSendTime + 1, scheduler.getNanos());
+    return lastSendTime;
+  }
+
+  /** Starts a read barrier, and returns the send time that every required copy must confirm. */
+  long startBarrier() {
+    barrierSendTime = createSendTime();
+    return barrierSendTime;
+  }
+
+  long getBarrierSendTime() {
+    return barrierSendTime;
+  }
+
+  /** Returns the sequence number up to which every copy must refresh without delay. */
+  long getForcedSeqNo() {
+    return forcedSeqNo;
+  }
+
+  /** Returns the sequence number up to which every copy must report its refreshes. */
+  long getAwaitedSeqNo() {
+    return awaitedSeqNo;
+  }
+
+  /** Records that a request waits for a refresh of {@code seqNo}; returns whether that is new. */
+  boolean raiseRefreshTargets(long seqNo, boolean forced) {
+    boolean raised = seqNo > awaitedSeqNo || (forced && seqNo > forcedSeqNo);
+    awaitedSeqNo = Math.max(awaitedSeqNo, seqNo);
+    if (forced) {
+      forcedSeqNo = Math.max(forcedSeqNo, seqNo);
+    }
+    return raised;
+  }
+
+  /** Returns the sequence number up to which any operation may have been acknowledged. */
+  long getRequiredSeqNo() {
+    return Math.max(inheritedSeqNo, log.getCommitPoint());
+  }
+
+  /** Returns whether the required copies have matched the inherited log, and it is committed. */
+  boolean isEstablished() {
+    return established;
+  }
+
+  void markEstablished() {
+    Invariants.checkInvariant(
+        log.getCommitPoint() >= inheritedSeqNo,
+        "shard %s establishes term %s at commit point %s, before its inherited seqNo %s",
+        shardId,
+        primaryTerm,
+        log.getCommitPoint(),
+        inheritedSeqNo);
+    established = true;
+  }
+}
