@@ -106,7 +106,7 @@ final class LocalCopy implements StoreDriver.Listener {
         deleteStore(this::removeIfUnassigned);
       }
     } else if (store != null) {
-      store.setIndex(index.metadata());
+      store.applier.setIndex(index.metadata());
       assumeRole(state, copy, store);
     } else if (failures.isReplaceable(state, routing, copy)) {
       failures.recordReplacement();
@@ -200,7 +200,7 @@ final class LocalCopy implements StoreDriver.Listener {
   boolean isReadable() {
     long nowNanos = context.scheduler.getNanos();
     lease.recordSearch(nowNanos);
-    return store != null && lease.isValid(nowNanos, store.getRefreshedSeqNo());
+    return store != null && lease.isValid(nowNanos, store.applier.getRefreshedSeqNo());
   }
 
   void awaitReadable(long deadlineNanos, Callback<Unit> callback) {
@@ -269,7 +269,7 @@ final class LocalCopy implements StoreDriver.Listener {
         getPhase(),
         log.getLastSeqNo(),
         log.getCommitPoint(),
-        store == null ? -1 : store.getRefreshedSeqNo(),
+        store == null ? -1 : store.applier.getRefreshedSeqNo(),
         storeStats,
         fileCopy != null ? fileCopy.getProgress() : lastRecovery);
   }

@@ -109,7 +109,7 @@ final class Replica {
     }
     primaryCommitPoint = Math.max(primaryCommitPoint, append.commitPoint());
     log.advanceCommitPoint(primaryCommitPoint);
-    store.requestRefresh(append.forcedSeqNo());
+    store.applier.requestRefresh(append.forcedSeqNo());
     awaitedSeqNo = Math.max(awaitedSeqNo, append.awaitedSeqNo());
     handleStoreProgress();
   }
@@ -117,14 +117,15 @@ final class Replica {
   void handleLeaseGrant(StreamMessage.LeaseGrant grant) {
     if (acceptSession(grant.header())) {
       lease.extendLease(grant.requestNanos() + grant.durationNanos(), grant.minSeqNo());
-      store.requestRefresh(grant.minSeqNo());
+      store.applier.requestRefresh(grant.minSeqNo());
     }
   }
 
   /** Reports progress only if the primary waits for it. */
   void handleStoreProgress() {
     boolean refreshAwaited =
-        reportedRefreshedSeqNo < awaitedSeqNo && store.getRefreshedSeqNo() > reportedRefreshedSeqNo;
+        reportedRefreshedSeqNo < awaitedSeqNo
+            && store.applier.getRefreshedSeqNo() > reportedRefreshedSeqNo;
     boolean lagReported =
         log.getCommitPoint() - reportedAppliedSeqNo > ReplicaProgress.MAX_APPLY_LAG / 2
             && store.getAppliedSeqNo() > reportedAppliedSeqNo;
@@ -168,7 +169,7 @@ final class Replica {
     }
     long nowNanos = context.scheduler.getNanos();
     reportedAppliedSeqNo = store.getAppliedSeqNo();
-    reportedRefreshedSeqNo = store.getRefreshedSeqNo();
+    reportedRefreshedSeqNo = store.applier.getRefreshedSeqNo();
     context.network.sendMessage(
         primaryAddress,
         new StreamMessage.Ack(

@@ -180,14 +180,14 @@ final class ReplicationGroup {
   void awaitRefresh(long seqNo, boolean forced, long deadlineNanos, Callback<Unit> callback) {
     boolean raised = term.raiseRefreshTargets(seqNo, forced);
     if (forced) {
-      store.requestRefresh(seqNo);
+      store.applier.requestRefresh(seqNo);
     }
     if (raised && !closed) {
       streams.forEach(stream -> stream.sendProgress(true));
     }
     awaitCondition(
         () ->
-            store.getRefreshedSeqNo() >= seqNo
+            store.applier.getRefreshedSeqNo() >= seqNo
                 && inSync.matchesAllRequired(replica -> replica.getRefreshedSeqNo() >= seqNo)
                 && context.scheduler.getNanos() >= inSync.getStaleLeaseExpiryNanos(),
         deadlineNanos,
@@ -256,7 +256,7 @@ final class ReplicationGroup {
     }
     if (!term.isEstablished() && seqNo >= term.inheritedSeqNo) {
       term.markEstablished();
-      store.requestRefresh(term.inheritedSeqNo);
+      store.applier.requestRefresh(term.inheritedSeqNo);
       streams.forEach(stream -> stream.sendProgress(false));
     }
   }
@@ -267,7 +267,7 @@ final class ReplicationGroup {
       return;
     }
     commitNoticeScheduled = true;
-    long intervalNanos = store.getRefreshIntervalNanos();
+    long intervalNanos = store.applier.getRefreshIntervalNanos();
     context.commitNoticeTimer.scheduleWithin(
         intervalNanos >= 0 && intervalNanos < 5 * MAX_COMMIT_NOTICE_NANOS
             ? MIN_COMMIT_NOTICE_NANOS
@@ -302,7 +302,8 @@ final class ReplicationGroup {
   private boolean hasBlockedRequests() {
     // A file copy starts only once the term is established, so it waits like a request.
     if (!waiters.isEmpty()
-        || (!term.isEstablished() && inSync.getReplicas().stream().anyMatch(ReplicaProgress::needsFiles))) {
+        || (!term.isEstablished()
+            && inSync.getReplicas().stream().anyMatch(ReplicaProgress::needsFiles))) {
       return true;
     }
     return leaseRoundSendTime != 0

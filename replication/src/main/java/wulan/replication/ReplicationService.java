@@ -131,7 +131,7 @@ public final class ReplicationService {
           assignment != null && assignment.inSyncBootId() == context.identity.bootId() ? 1 : 0;
       if (store != null) {
         maxRefreshLag =
-            Math.max(maxRefreshLag, copy.log.getCommitPoint() - store.getRefreshedSeqNo());
+            Math.max(maxRefreshLag, copy.log.getCommitPoint() - store.applier.getRefreshedSeqNo());
       }
     }
     return new ReplicationStats(

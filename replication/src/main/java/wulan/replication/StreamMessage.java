@@ -36,7 +36,8 @@ sealed interface StreamMessage extends Message {
   /**
    * The next operations, if any, and the primary's progress.
    *
-   * @param sendTime the primary's send time, unique and increasing; 0 if no acknowledgement is needed
+   * @param sendTime the primary's send time, unique and increasing; 0 if no acknowledgement is
+   *     needed
    * @param forcedSeqNo the copy refreshes at once up to here
    * @param awaitedSeqNo the copy reports its refreshes until it has passed this
    */

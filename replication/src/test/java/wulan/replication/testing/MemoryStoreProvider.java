@@ -32,7 +32,6 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   /** The subdirectory of the node's disk that has one file for each committed store. */
   public static final String DIRECTORY_NAME = "stores";
 
-
   private final SimulatedMachine machine;
   private final StoreModel model;
   private final Disk commits;
