@@ -125,19 +125,21 @@ public final class AggregationReducer {
     ValueFormat.Kind leftKind = left.format().kind();
     ValueFormat.Kind rightKind = right.format().kind();
     if (leftKind == ValueFormat.Kind.LONG && rightKind == ValueFormat.Kind.DOUBLE) {
-      return mergeTerms(children, convertKeysToDouble(left, right.format()), right);
+      return mergeTerms(children, convertKeysToDouble(children, left, right.format()), right);
     } else if (leftKind == ValueFormat.Kind.DOUBLE && rightKind == ValueFormat.Kind.LONG) {
-      return mergeTerms(children, left, convertKeysToDouble(right, left.format()));
+      return mergeTerms(children, left, convertKeysToDouble(children, right, left.format()));
     } else if (leftKind != rightKind && !left.buckets().isEmpty() && !right.buckets().isEmpty()) {
       throw WulanException.createIllegalArgument(
           "cannot merge terms of type [" + leftKind + "] and [" + rightKind + "] across indices");
     }
     boolean usesRightFormat = left.buckets().isEmpty() && rightKind != ValueFormat.Kind.UNMAPPED;
+    List<Bucket> omittedCounts = mergeByKey(List.of(), left.omittedCounts(), right.omittedCounts());
     return new TermBuckets(
         usesRightFormat ? right.format() : left.format(),
         mergeByKey(children, left.buckets(), right.buckets()),
         left.otherDocCount() + right.otherDocCount(),
-        left.countError() + right.countError());
+        left.countError() + right.countError(),
+        omittedCounts.size() > TermsRefinement.getMaxNodeSize() ? List.of() : omittedCounts);
   }
 
   private static CompositeBuckets mergeComposites(
@@ -178,13 +180,31 @@ public final class AggregationReducer {
         mergeParts(children, left.children(), right.children()));
   }
 
-  private static TermBuckets convertKeysToDouble(TermBuckets terms, ValueFormat format) {
-    List<Bucket> buckets = new ArrayList<>();
-    for (Bucket bucket : terms.buckets()) {
-      double key = ((Long) bucket.key()).doubleValue();
-      buckets.add(new Bucket(key, bucket.docCount(), bucket.resolvedError(), bucket.children()));
+  private static TermBuckets convertKeysToDouble(
+      List<Aggregation> children, TermBuckets terms, ValueFormat format) {
+    return new TermBuckets(
+        format,
+        convertKeysToDouble(children, terms.buckets()),
+        terms.otherDocCount(),
+        terms.countError(),
+        convertKeysToDouble(List.of(), terms.omittedCounts()));
+  }
+
+  /** Merges the buckets of neighboring longs above 2^53 that become one double. */
+  private static List<Bucket> convertKeysToDouble(
+      List<Aggregation> children, List<Bucket> buckets) {
+    List<Bucket> converted = new ArrayList<>();
+    for (Bucket bucket : buckets) {
+      Double key = ((Long) bucket.key()).doubleValue();
+      converted.add(
+          !converted.isEmpty() && converted.getLast().key().equals(key)
+              ? mergeBuckets(
+                  children,
+                  converted.removeLast(),
+                  new Bucket(key, bucket.docCount(), 0, bucket.children()))
+              : new Bucket(key, bucket.docCount(), bucket.resolvedError(), bucket.children()));
     }
-    return new TermBuckets(format, buckets, terms.otherDocCount(), terms.countError());
+    return converted;
   }
 
   static ValueFormat chooseFormat(ValueFormat left, ValueFormat right) {
@@ -192,7 +212,7 @@ public final class AggregationReducer {
   }
 
   /** Merges two lists that are each sorted by key. */
-  private static List<Bucket> mergeByKey(
+  static List<Bucket> mergeByKey(
       List<Aggregation> children, List<Bucket> left, List<Bucket> right) {
     List<Bucket> merged = new ArrayList<>(Math.max(left.size(), right.size()));
     int leftIndex = 0;

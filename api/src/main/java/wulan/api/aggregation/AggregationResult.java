@@ -16,10 +16,23 @@ public sealed interface AggregationResult {
    * @param otherDocCount the sum of the counts of the omitted buckets
    * @param countError an upper bound on the count of a key that has no bucket. With an order that
    *     the counts do not bound, it is positive if any bucket was omitted
+   * @param omittedCounts with a {@code min_doc_count} above 1, the keys and counts that make up
+   *     {@code otherDocCount}, in key order and without sub-aggregations. A part of the result that
+   *     has more than {@link TermsRefinement#getMaxNodeSize} of them lists none
    */
   @TypeId(1)
-  record TermBuckets(ValueFormat format, List<Bucket> buckets, long otherDocCount, long countError)
-      implements AggregationResult {}
+  record TermBuckets(
+      ValueFormat format,
+      List<Bucket> buckets,
+      long otherDocCount,
+      long countError,
+      List<Bucket> omittedCounts)
+      implements AggregationResult {
+    public TermBuckets(
+        ValueFormat format, List<Bucket> buckets, long otherDocCount, long countError) {
+      this(format, buckets, otherDocCount, countError, List.of());
+    }
+  }
 
   /**
    * @param emptyChildren the results of the sub-aggregations for a bucket without documents

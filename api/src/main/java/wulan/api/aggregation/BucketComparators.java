@@ -3,6 +3,7 @@ package wulan.api.aggregation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import wulan.api.search.ValueOrder;
 
 /** Orders buckets by key, count or the value of a sub-aggregation. */
 public final class BucketComparators {
@@ -19,23 +20,11 @@ public final class BucketComparators {
     return comparator;
   }
 
-  /** Compares keys of one type; strings compare by code point, as their UTF-8 bytes do. */
+  /** Compares two numbers or two strings. */
   public static int compareKeys(Object left, Object right) {
-    return switch (left) {
-      case Long value -> value.compareTo((Long) right);
-      case Double value -> value.compareTo((Double) right);
-      default -> compareByCodePoint((String) left, (String) right);
-    };
-  }
-
-  private static int compareByCodePoint(String left, String right) {
-    int commonLength = Math.min(left.length(), right.length());
-    for (int i = 0; i < commonLength; i++) {
-      if (left.charAt(i) != right.charAt(i)) {
-        return left.codePointAt(i) - right.codePointAt(i);
-      }
-    }
-    return left.length() - right.length();
+    return left instanceof Number number
+        ? ValueOrder.compareNumbers(number, (Number) right)
+        : ValueOrder.compareStrings((String) left, (String) right);
   }
 
   private static Comparator<Bucket> createComparator(

@@ -64,7 +64,13 @@ final class ResultFinisher {
     AggregationType.Terms type = (AggregationType.Terms) aggregation.type();
     List<Bucket> topBuckets = selectTopBuckets(aggregation, terms);
     long otherDocCount = terms.otherDocCount();
-    for (Bucket bucket : terms.buckets()) {
+    List<Bucket> counts = terms.buckets();
+    if (!terms.omittedCounts().isEmpty()) {
+      // Only a term's count over all nodes tells whether it reaches min_doc_count.
+      otherDocCount -= terms.omittedCounts().stream().mapToLong(Bucket::docCount).sum();
+      counts = AggregationReducer.mergeByKey(List.of(), counts, terms.omittedCounts());
+    }
+    for (Bucket bucket : counts) {
       otherDocCount += bucket.docCount() >= type.minDocCount() ? bucket.docCount() : 0;
     }
     for (Bucket bucket : topBuckets) {

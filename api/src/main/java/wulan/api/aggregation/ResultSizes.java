@@ -26,6 +26,12 @@ public final class ResultSizes {
                         .flatMap(List::stream)
                         .mapToLong(ResultSizes::estimateKeyBytes)
                         .sum();
+                case AggregationResult.TermBuckets terms ->
+                    terms.omittedCounts().isEmpty()
+                        ? 0
+                        : terms.omittedCounts().stream()
+                            .mapToLong(bucket -> estimateKeyBytes(bucket.key()))
+                            .sum();
                 default -> 0;
               };
       List<Bucket> buckets = result.buckets();

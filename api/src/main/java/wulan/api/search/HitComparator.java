@@ -38,25 +38,12 @@ public final class HitComparator implements Comparator<Hit> {
   }
 
   private static int compareValues(Object left, Object right) {
-    if (left instanceof Long leftLong && right instanceof Long rightLong) {
-      return Long.compare(leftLong, rightLong);
-    } else if (left instanceof Number leftNumber && right instanceof Number rightNumber) {
-      return Double.compare(leftNumber.doubleValue(), rightNumber.doubleValue());
+    if (left instanceof Number leftNumber && right instanceof Number rightNumber) {
+      return ValueOrder.compareNumbers(leftNumber, rightNumber);
     } else if (left instanceof String leftText && right instanceof String rightText) {
-      return compareCodePoints(leftText, rightText);
+      return ValueOrder.compareStrings(leftText, rightText);
     }
     throw WulanException.createIllegalArgument(
         "cannot sort on a field that is numeric in one index and a keyword in another");
-  }
-
-  /** Compares in code point order, which is Lucene's UTF-8 byte order. */
-  private static int compareCodePoints(String left, String right) {
-    int commonLength = Math.min(left.length(), right.length());
-    for (int i = 0; i < commonLength; i++) {
-      if (left.charAt(i) != right.charAt(i)) {
-        return Integer.compare(left.codePointAt(i), right.codePointAt(i));
-      }
-    }
-    return Integer.compare(left.length(), right.length());
   }
 }

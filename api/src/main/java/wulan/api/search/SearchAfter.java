@@ -6,13 +6,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A position in the order of hits, after which a page starts.
  *
- * @param sortValues one value for each sort key, or the score if there is no sort
+ * @param sortValues one value for each sort key, or the score if there is no sort. With fewer
+ *     values, the position is before or after all hits that tie on those leading keys
  * @param shardOrdinal with {@code seqNo}, the position among the hits that tie on every key
  */
 public record SearchAfter(List<@Nullable Object> sortValues, int shardOrdinal, long seqNo) {
   /** Returns the position after all hits with these values. */
   public static SearchAfter ofValues(List<@Nullable Object> sortValues) {
     return new SearchAfter(sortValues, Integer.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Returns the position before all hits with these values. */
+  public static SearchAfter beforeValues(List<@Nullable Object> sortValues) {
+    return new SearchAfter(sortValues, -1, -1);
   }
 
   /** Returns the position directly after {@code hit}. */

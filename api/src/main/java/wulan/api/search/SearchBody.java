@@ -35,7 +35,7 @@ public record SearchBody(
   public SearchBody toAggregationsOnly(List<Aggregation> newAggregations) {
     return new SearchBody(
         query,
-        null,
+        postFilter, // The hits of top_hits report its named queries.
         minScore,
         HitsRequest.NONE,
         null,

@@ -19,15 +19,15 @@ final class AggregationContext {
   private static final long BYTES_PER_RESULT_BUCKET = 160;
 
   final QueryCompiler compiler;
-  final wulan.api.query.Query query;
+  final HitLoader.Factory hitLoaders;
   final Supplier<Query> globalQuery;
   boolean needsScores;
   private long usedBytes;
   private final MemoryPool.Reservation reservation = MemoryPool.AGGREGATIONS.createReservation();
 
   AggregationContext(
-      QueryCompiler compiler, wulan.api.query.Query query, Supplier<Query> globalQuery) {
-    this.query = query;
+      QueryCompiler compiler, HitLoader.Factory hitLoaders, Supplier<Query> globalQuery) {
+    this.hitLoaders = hitLoaders;
     this.globalQuery = globalQuery;
     this.compiler = compiler;
   }

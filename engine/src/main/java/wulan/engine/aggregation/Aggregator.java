@@ -35,15 +35,15 @@ public final class Aggregator implements AutoCloseable {
   /**
    * Throws a 400 if an aggregation does not fit the mapping.
    *
-   * @param query the search's query, which {@code top_hits} highlights
+   * @param hitLoaders fetches the hits of {@code top_hits}
    * @param globalQuery supplies the query for the documents of a {@code global} aggregation
    */
   public Aggregator(
       List<Aggregation> aggregations,
       QueryCompiler compiler,
-      wulan.api.query.Query query,
+      HitLoader.Factory hitLoaders,
       Supplier<Query> globalQuery) {
-    context = new AggregationContext(compiler, query, globalQuery);
+    context = new AggregationContext(compiler, hitLoaders, globalQuery);
     try {
       collectors = new CollectorGroup(context, aggregations, null);
     } catch (RuntimeException exception) {

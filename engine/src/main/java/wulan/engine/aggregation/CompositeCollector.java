@@ -154,12 +154,14 @@ final class CompositeCollector implements BucketCollector {
   }
 
   private static Object parseAfterValue(CompositeSource source, ValueReader reader, Object value) {
-    if (reader.format.kind() == ValueFormat.Kind.DATE && value instanceof Long millis) {
-      // A response gives the key in milliseconds, whatever the format of the field.
-      return source.rounding() == null ? millis : (Object) millis.doubleValue();
+    if (reader.format.kind() == ValueFormat.Kind.DATE && value instanceof Number number) {
+      // A response gives the key in the source's format if it has one, and else in milliseconds.
+      return source.source().format() == null
+          ? number
+          : (Object) reader.parseNumber(Long.toString(number.longValue()), 0);
     }
     return source.rounding() == null
-        ? reader.toKey(reader.parseValue(value))
+        ? reader.parseKey(value)
         : (Object) reader.parseNumber(value, 0);
   }
 }

@@ -5,14 +5,26 @@ import java.util.function.ToDoubleBiFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.ValueFormat;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
+import wulan.engine.query.NumericQueries.SortableRange;
 
-/** Computes {@code range} and {@code date_range}. */
+/**
+ * Computes {@code range} and {@code date_range}. A bucket has the documents that a range query with
+ * the same bounds matches.
+ */
 final class RangeCollector extends FixedBucketsCollector {
   private final ValueReader reader;
+
+  /** The bounds that the response shows. */
   private final double[] from;
+
   private final double[] to;
+
+  /** For each bucket, its values in the form in which {@link #reader} returns them. */
+  private final SortableRange[] ranges;
+
   private @Nullable RangeCounter counter;
 
   RangeCollector(AggregationContext context, AggregationType.Range type, CollectorGroup children) {
@@ -25,12 +37,38 @@ final class RangeCollector extends FixedBucketsCollector {
             type.isDateRange() ? ValueReader.Usage.DATES : ValueReader.Usage.NUMBERS);
     from = new double[bucketsPerParent];
     to = new double[bucketsPerParent];
+    ranges = new SortableRange[bucketsPerParent];
     ToDoubleBiFunction<@Nullable Object, Double> parser =
         type.isDateRange() ? reader::parseDate : reader::parseNumber;
     for (int i = 0; i < bucketsPerParent; i++) {
-      from[i] = parser.applyAsDouble(type.intervals().get(i).from(), Double.NEGATIVE_INFINITY);
-      to[i] = parser.applyAsDouble(type.intervals().get(i).to(), Double.POSITIVE_INFINITY);
+      AggregationType.Interval interval = type.intervals().get(i);
+      from[i] = parser.applyAsDouble(interval.from(), Double.NEGATIVE_INFINITY);
+      to[i] = parser.applyAsDouble(interval.to(), Double.POSITIVE_INFINITY);
+      Long min = findCeiling(interval.from(), from[i]);
+      Long end = findCeiling(interval.to(), to[i]);
+      ranges[i] =
+          min == null || (end != null && end <= min)
+              ? SortableRange.EMPTY
+              : new SortableRange(min, end == null ? Long.MAX_VALUE : end - 1);
     }
+  }
+
+  /**
+   * Returns the least value that is not below a bound, or null if every value is below it.
+   *
+   * @param bound the request's form of {@code number}, which can have more digits
+   */
+  private @Nullable Long findCeiling(@Nullable Object bound, double number) {
+    if (!reader.hasIntegerValues()) {
+      return reader.encodeBound(number);
+    }
+    if (bound != null
+        && reader.format.kind() == ValueFormat.Kind.LONG
+        && Double.isFinite(number)
+        && reader.parseKey(bound) instanceof Long integer) {
+      return integer;
+    }
+    return number >= 0x1p63 ? null : (Long) (long) Math.ceil(number);
   }
 
   @Override
@@ -45,7 +83,7 @@ final class RangeCollector extends FixedBucketsCollector {
     if (field == null || !children.isEmpty()) {
       return false;
     } else if (counter == null) {
-      counter = new RangeCounter(field, from, to);
+      counter = new RangeCounter(field, ranges);
       counts = context.growArray(counts, bucketsPerParent);
     }
     return counter.countRanges(segment, docs, matchCount, counts);
@@ -56,18 +94,22 @@ final class RangeCollector extends FixedBucketsCollector {
     int valueCount = reader.readValues(batch);
     for (int i = 0; i < valueCount; i++) {
       int entry = reader.entries[i];
-      double value = reader.toDouble(reader.values[i]);
-      // A document's values ascend, so it is already in each range that has its previous value.
-      double previous =
-          i > 0 && reader.entries[i - 1] == entry
-              ? reader.toDouble(reader.values[i - 1])
-              : Double.NaN;
-      for (int range = 0; range < from.length; range++) {
-        if (value >= from[range] && value < to[range] && !(previous >= from[range])) {
-          addToBucket(batch, entry, range, batch.docs[entry]);
+      long value = reader.values[i];
+      boolean isFirstValue = i == 0 || reader.entries[i - 1] != entry;
+      for (int index = 0; index < ranges.length; index++) {
+        // A document's values ascend, so it is already in each range that has its previous value.
+        if (containsValue(index, value)
+            && (isFirstValue || !containsValue(index, reader.values[i - 1]))) {
+          addToBucket(batch, entry, index, batch.docs[entry]);
         }
       }
     }
+  }
+
+  private boolean containsValue(int index, long value) {
+    return reader.isUnroundedValue(value)
+        ? reader.toDouble(value) >= from[index] && reader.toDouble(value) < to[index]
+        : ranges[index].containsValue(value);
   }
 
   @Override

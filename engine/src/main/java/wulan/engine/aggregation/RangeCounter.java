@@ -1,12 +1,12 @@
 package wulan.engine.aggregation;
 
 import java.io.IOException;
-import org.apache.lucene.util.NumericUtils;
 import wulan.engine.column.DocBits;
 import wulan.engine.column.NumericColumn;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SortedColumn;
 import wulan.engine.document.SchemaField;
+import wulan.engine.query.NumericQueries.SortableRange;
 
 /**
  * Counts whole document sets into ranges: the fast path of a range facet on a single-valued field.
@@ -20,28 +20,15 @@ final class RangeCounter {
   private final NumericColumn.Key columnKey;
   private final SortedColumn.Key sortedKey;
 
-  /** The inclusive bounds of each range, as sortable longs. */
-  private final long[] min;
+  private final SortableRange[] ranges;
 
-  private final long[] max;
   private final long[] buffer = new long[BUFFER_LENGTH];
   private long[] rangeDocs = {};
 
-  /**
-   * Range {@code i} has the values from {@code from[i]}, inclusive, to {@code to[i]}, exclusive.
-   */
-  RangeCounter(SchemaField field, double[] from, double[] to) {
+  RangeCounter(SchemaField field, SortableRange[] ranges) {
     columnKey = new NumericColumn.Key(field.getPath());
     sortedKey = new SortedColumn.Key(field.getPath(), columnKey);
-    min = new long[from.length];
-    max = new long[from.length];
-    for (int i = 0; i < from.length; i++) {
-      long first = findFirstAtLeast(field, from[i]);
-      long end = findFirstAtLeast(field, to[i]);
-      boolean includesFirst = field.toDouble(first) >= from[i] && field.toDouble(first) < to[i];
-      min[i] = includesFirst ? first : 1;
-      max[i] = !includesFirst ? 0 : field.toDouble(end) < to[i] ? end : end - 1;
-    }
+    this.ranges = ranges;
   }
 
   /** Adds to {@code counts}, or returns false without counting if the segment has no column. */
@@ -52,17 +39,18 @@ final class RangeCounter {
       return false;
     }
     int wordCount = segment.getWordCount();
-    boolean isDense = matchCount > (long) min.length * segment.getMaxDoc() / DOCS_PER_SORTED_STEP;
+    boolean isDense =
+        matchCount > (long) ranges.length * segment.getMaxDoc() / DOCS_PER_SORTED_STEP;
     SortedColumn sorted = isDense ? sortedKey.findColumn(segment) : null;
     if (sorted == null) {
       countValues(column, docs, wordCount, counts);
       return true;
     }
     rangeDocs = rangeDocs.length < wordCount ? new long[wordCount] : rangeDocs;
-    for (int range = 0; range < min.length; range++) {
-      if (min[range] <= max[range]) {
+    for (int range = 0; range < ranges.length; range++) {
+      if (ranges[range].min() <= ranges[range].max()) {
         System.arraycopy(docs, 0, rangeDocs, 0, wordCount);
-        sorted.retainRange(rangeDocs, wordCount, min[range], max[range]);
+        sorted.retainRange(rangeDocs, wordCount, ranges[range].min(), ranges[range].max());
         counts[range] += DocBits.countDocs(rangeDocs, wordCount);
       }
     }
@@ -80,9 +68,11 @@ final class RangeCounter {
         buffer[length++] = values[i * Long.SIZE + Long.numberOfTrailingZeros(word)];
       }
       if (length > BUFFER_LENGTH - Long.SIZE || i == wordCount - 1) {
-        for (int range = 0; range < min.length; range++) {
+        for (int range = 0; range < ranges.length; range++) {
           counts[range] +=
-              min[range] <= max[range] ? countInRange(length, min[range], max[range]) : 0;
+              ranges[range].min() <= ranges[range].max()
+                  ? countInRange(length, ranges[range].min(), ranges[range].max())
+                  : 0;
         }
         length = 0;
       }
@@ -99,27 +89,5 @@ final class RangeCounter {
       outsideCount += ((~width & offset) | ((~width | offset) & (width - offset))) >>> 63;
     }
     return length - outsideCount;
-  }
-
-  /**
-   * Returns the least sortable long whose number is at least {@code bound}, or else the highest.
-   */
-  private static long findFirstAtLeast(SchemaField field, double bound) {
-    long high =
-        switch (field.getType()) {
-          case DOUBLE -> NumericUtils.doubleToSortableLong(Double.POSITIVE_INFINITY);
-          case FLOAT, HALF_FLOAT -> NumericUtils.floatToSortableInt(Float.POSITIVE_INFINITY);
-          default -> Long.MAX_VALUE;
-        };
-    long low = -high - 1;
-    while (low < high) {
-      long middle = low + ((high - low) >>> 1);
-      if (field.toDouble(middle) >= bound) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.automaton.Automaton;
@@ -62,9 +63,10 @@ final class TermPredicate implements LongPredicate {
                 == filter.partition());
   }
 
+  /** A text names the rounded number of indexed values, and the exact one of {@code missing}. */
   private static Set<Object> parseKeys(List<String> texts, ValueReader reader) {
     return texts.stream()
-        .map(text -> reader.toKey(reader.parseValue(text)))
+        .flatMap(text -> Stream.of(reader.parseKey(text), reader.parseIndexedKey(text)))
         .collect(Collectors.toSet());
   }
 

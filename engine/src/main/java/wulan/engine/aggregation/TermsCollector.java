@@ -114,6 +114,7 @@ final class TermsCollector implements BucketCollector {
     private final List<Candidate> selected = new ArrayList<>();
     private @Nullable PriorityQueue<Candidate> worstFirst;
     private final Map<Object, Candidate> required = new HashMap<>();
+    private final List<Bucket> omittedCounts = new ArrayList<>();
     private long otherDocCount;
     private long countError;
 
@@ -133,6 +134,9 @@ final class TermsCollector implements BucketCollector {
           worstFirst.add(candidate);
         }
         otherDocCount += omitted.count();
+        if (type.minDocCount() > 1 && omittedCounts.size() <= TermsRefinement.getMaxNodeSize()) {
+          omittedCounts.add(context.createBucket(omitted.key(), omitted.count(), 0, List.of()));
+        }
         if (!TermsRefinement.isOrderedByKey(type)) {
           countError =
               Math.max(
@@ -164,7 +168,12 @@ final class TermsCollector implements BucketCollector {
                 countError,
                 children.buildResults(candidate.ordinal())));
       }
-      return new AggregationResult.TermBuckets(reader.format, buckets, otherDocCount, countError);
+      if (omittedCounts.size() > TermsRefinement.getMaxNodeSize()) {
+        omittedCounts.clear();
+      }
+      omittedCounts.sort((left, right) -> BucketComparators.compareKeys(left.key(), right.key()));
+      return new AggregationResult.TermBuckets(
+          reader.format, buckets, otherDocCount, countError, omittedCounts);
     }
 
     private Comparator<Candidate> createComparator() {

@@ -1,13 +1,9 @@
 package wulan.engine.aggregation;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +11,9 @@ import wulan.api.aggregation.AggregationResult;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
-import wulan.engine.search.HitFetcher;
 import wulan.engine.search.HitRanker;
 import wulan.engine.search.SearchLimits;
 import wulan.engine.search.ShardHitsCollector;
-import wulan.engine.store.ShardSnapshot;
 
 /**
  * Computes {@code top_hits}. Each bucket buffers its matches and ranks them when the buffer is full
@@ -49,9 +43,9 @@ final class TopHitsCollector implements BucketCollector {
   private final AggregationContext context;
   private final HitsRequest request;
   private final HitRanker ranker;
-  private final HitFetcher fetcher;
+  private final HitLoader loader;
   private final List<Segment> segments = new ArrayList<>();
-  private final Map<Integer, ShardSnapshot> snapshotsByOrdinal = new HashMap<>();
+
   private BucketState[] buckets = {};
 
   TopHitsCollector(AggregationContext context, HitsRequest request, @Nullable String nestedPath) {
@@ -60,14 +54,13 @@ final class TopHitsCollector implements BucketCollector {
     this.request = request;
     SearchLimits.checkInnerWindow(context.compiler.getSchema(), request);
     ranker = new HitRanker(request, context.compiler);
-    fetcher = new HitFetcher(ranker, context.query, context.compiler, nestedPath);
+    loader = context.hitLoaders.createLoader(ranker, nestedPath);
     context.needsScores |= request.needsScores();
   }
 
   @Override
   public void beginSegment(Segment segment) {
     segments.add(segment);
-    snapshotsByOrdinal.put(segment.shardOrdinal(), segment.snapshot());
   }
 
   @Override
@@ -99,8 +92,7 @@ final class TopHitsCollector implements BucketCollector {
     rankMatches(buckets[parent]);
     List<Hit> hits = new ArrayList<>();
     for (Hit hit : buckets[parent].ranked.hits()) {
-      Hit fetched =
-          fetcher.fetchHit(requireNonNull(snapshotsByOrdinal.get(hit.shardOrdinal())), hit);
+      Hit fetched = loader.loadHit(hit);
       context.reserveBytes(fetched.estimateContentBytes());
       hits.add(fetched);
     }

@@ -28,6 +28,7 @@ import wulan.engine.column.EncodedPoints;
 import wulan.engine.column.NumericColumn;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
+import wulan.engine.query.NumericQueries;
 import wulan.engine.search.HitFetcher;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.WulanException;
@@ -70,8 +71,9 @@ final class ValueReader {
   private final boolean readsIds;
   private final @Nullable GeoFunction geoFunction;
   private final long missingValue;
+  private final boolean hasUnroundedMissingValue;
 
-  /** Whether integers become doubles, because {@code missing} has a fraction. */
+  /** Whether values become doubles, because the type of the field cannot hold {@code missing}. */
   private final boolean convertsToDouble;
 
   private final List<String> strings = new ArrayList<>();
@@ -114,7 +116,12 @@ final class ValueReader {
             ? context.compiler.getIndexName()
             : source.missing();
     Kind kind = ValueSources.resolveKind(field, source, missing, usage);
-    convertsToDouble = kind == Kind.LONG && missing != null && hasFraction(missing);
+    convertsToDouble =
+        missing != null
+            && !readsPoints
+            && (kind == Kind.LONG
+                ? findInteger(missing) == null
+                : kind == Kind.DOUBLE && field != null && field.getType() != FieldType.DOUBLE);
     String pattern = source.format();
     if (kind == Kind.DATE) {
       pattern =
@@ -140,12 +147,22 @@ final class ValueReader {
                     EncodedPoints.encodePoint(
                         GeoPoint.parsePoint(TextNode.valueOf(missing.toString()))))
                 : parseValue(missing);
+    hasUnroundedMissingValue =
+        missing != null
+            && format.kind() == Kind.DOUBLE
+            && !readsPoints
+            && !parseKey(missing).equals(parseIndexedKey(missing));
   }
 
   boolean hasStringKeys() {
     return format.kind() == Kind.STRING
         || format.kind() == Kind.IP
         || format.kind() == Kind.UNMAPPED;
+  }
+
+  /** Returns whether {@code value} is a {@code missing} number that the field cannot hold. */
+  boolean isUnroundedValue(long value) {
+    return hasUnroundedMissingValue && value == missingValue;
   }
 
   /** Returns the field if it is mapped and its values are used as they are, and null otherwise. */
@@ -328,23 +345,53 @@ final class ValueReader {
     return format.kind() == Kind.DOUBLE ? (Object) toDouble(value) : (Object) value;
   }
 
-  /** Converts a value of the request to the form in which {@link #readValues} returns it. */
-  long parseValue(Object value) {
+  /** Converts a value that the reader can return to the form in which {@link #readValues} does. */
+  private long parseValue(Object value) {
     String text = value.toString();
     return switch (format.kind()) {
       case STRING, UNMAPPED -> convertTerm(new BytesRef(text));
       case IP -> convertTerm(SchemaField.encodeAddress(text));
       case DATE -> (long) parseDate(value, 0);
       case BOOLEAN -> text.equals("1") ? 1 : text.equals("0") ? 0 : SchemaField.parseBoolean(text);
-      case LONG ->
-          value instanceof Long number
-              ? number
-              : text.matches("-?\\d{1,18}") ? Long.parseLong(text) : (long) parseNumber(value, 0);
-      case DOUBLE ->
-          field == null || convertsToDouble
-              ? NumericUtils.doubleToSortableLong(parseNumber(value, 0))
-              : field.toSortableLong(text);
+      case LONG -> requireNonNull(findInteger(value));
+      case DOUBLE -> NumericUtils.doubleToSortableLong(parseNumber(value, 0));
     };
+  }
+
+  /**
+   * Converts a value of the request to a bucket key without rounding it, so the key of an integer
+   * field is a {@code Double} if the value is a fraction or out of range.
+   */
+  Object parseKey(Object value) {
+    return switch (format.kind()) {
+      case LONG -> Objects.<Object>requireNonNullElse(findInteger(value), parseNumber(value, 0));
+      case DOUBLE -> parseNumber(value, 0);
+      default -> toKey(parseValue(value));
+    };
+  }
+
+  /** Returns the key of the documents that were indexed with {@code value}. */
+  Object parseIndexedKey(Object value) {
+    Object key = parseKey(value);
+    return key instanceof Double number && field != null && field.getType().isFloatingPoint()
+        ? (Object) NumericQueries.roundValue(field, number)
+        : key;
+  }
+
+  /** Returns whether {@link #readValues} returns integers, instead of the bits of other numbers. */
+  boolean hasIntegerValues() {
+    return format.kind() != Kind.DOUBLE && (field == null || !field.getType().isFloatingPoint());
+  }
+
+  /** Converts a bound to a floating-point value, with the rounding of a range query. */
+  long encodeBound(double bound) {
+    if (field == null || geoFunction != null) {
+      return NumericUtils.doubleToSortableLong(bound);
+    }
+    double rounded = NumericQueries.roundBound(field, bound);
+    return convertsToDouble || field.getType() == FieldType.DOUBLE
+        ? NumericUtils.doubleToSortableLong(rounded)
+        : NumericUtils.floatToSortableInt((float) rounded);
   }
 
   /**
@@ -377,17 +424,24 @@ final class ValueReader {
     throw WulanException.createIllegalArgument("failed to parse [" + value + "] as a number");
   }
 
-  private static boolean hasFraction(Object value) {
-    return value instanceof Number number
-        ? number.doubleValue() % 1 != 0
-        : value.toString().matches("-?\\d*\\.\\d*[1-9]\\d*");
+  /** Returns {@code value} as a long, or null if it is a fraction or out of range. */
+  private static @Nullable Long findInteger(Object value) {
+    try {
+      return value instanceof Long integer
+          ? integer
+          : NumericQueries.parseDecimal(value.toString()).longValueExact();
+    } catch (ArithmeticException _) {
+      return null;
+    }
   }
 
   private long convertNumber(long value) {
     if (geoFunction != null) {
       return GeoValues.applyFunction(geoFunction, value);
     }
-    return convertsToDouble ? NumericUtils.doubleToSortableLong((double) value) : value;
+    return convertsToDouble
+        ? NumericUtils.doubleToSortableLong(requireNonNull(field).toDouble(value))
+        : value;
   }
 
   private long lookUpTerm(long ordinal) throws IOException {

@@ -28,7 +28,11 @@ public final class NumericQueries {
 
   /** An inclusive range of sortable longs; empty if {@code min > max}. */
   public record SortableRange(long min, long max) {
-    static final SortableRange EMPTY = new SortableRange(1, 0);
+    public static final SortableRange EMPTY = new SortableRange(1, 0);
+
+    public boolean containsValue(long value) {
+      return value >= min && value <= max;
+    }
   }
 
   private NumericQueries() {}
@@ -52,6 +56,26 @@ public final class NumericQueries {
       max = range.includeUpper() ? bound.max() : bound.min() - 1;
     }
     return new SortableRange(min, max);
+  }
+
+  /** Returns the number that a floating-point field holds for {@code number}, if it is in range. */
+  public static double roundValue(SchemaField field, double number) {
+    return switch (field.getType()) {
+      case FLOAT -> (float) number;
+      case HALF_FLOAT -> Float.float16ToFloat(Float.floatToFloat16((float) number));
+      default ->
+          Double.isFinite(number)
+              ? field.toDouble(field.toSortableLong(Double.toString(number)))
+              : number;
+    };
+  }
+
+  /** Returns the number that a range query with {@code bound} compares the field's values with. */
+  public static double roundBound(SchemaField field, double bound) {
+    if (!field.getType().isFloatingPoint()) {
+      return bound;
+    }
+    return field.getType() == FieldType.HALF_FLOAT ? (float) bound : roundValue(field, bound);
   }
 
   static Query createRangeQuery(SchemaField field, Range range) {
@@ -154,7 +178,8 @@ public final class NumericQueries {
         number.setScale(0, RoundingMode.FLOOR).longValue());
   }
 
-  private static BigDecimal parseDecimal(String text) {
+  /** Parses a decimal number exactly; else a 400. */
+  public static BigDecimal parseDecimal(String text) {
     try {
       if (text.length() <= MAX_NUMBER_LENGTH) {
         return new BigDecimal(text.strip());

@@ -52,6 +52,11 @@ final class ClauseFetcher {
     }
   }
 
+  /** Keeps only the named queries of the clauses that were added. */
+  void removeInnerHits() {
+    innerHitsFetchers.clear();
+  }
+
   boolean isEmpty() {
     return namedQueries.isEmpty() && innerHitsFetchers.isEmpty();
   }

@@ -152,9 +152,7 @@ final class ColumnRanker {
       for (int i = 0; i < count; i++) {
         long value = cursor.values[i];
         if ((distanceBounds == null || distanceBounds.computeLowerBound(value) <= haversineLimit)
-            && topHits.offerHit(
-                cursor.docs[i],
-                sortColumn.toRankKey(sortColumn.encoding().toKey(reducer.toNumber(value, 0))))) {
+            && topHits.offerHit(cursor.docs[i], sortColumn.toRankKey(reducer.toKey(value, 0)))) {
           haversineLimit = computeHaversineLimit();
         }
       }

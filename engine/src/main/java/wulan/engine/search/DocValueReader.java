@@ -50,7 +50,7 @@ final class DocValueReader {
   /** Returns the document's values in ascending order. */
   List<Object> readValues(LeafReader reader, int doc) throws IOException {
     List<Object> result = new ArrayList<>();
-    if (field.getType() == FieldType.KEYWORD || field.getType() == FieldType.IP) {
+    if (SortColumn.hasTermValues(field)) {
       SortedSetDocValues values = DocValues.getSortedSet(reader, field.getPath());
       for (int count = values.advanceExact(doc) ? values.docValueCount() : 0; count > 0; count--) {
         result.add(field.formatValue(values.lookupOrd(values.nextOrd())));

@@ -1,7 +1,9 @@
 package wulan.engine.search;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.api.search.HitsRequest;
+import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchBody;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
@@ -27,6 +29,22 @@ public final class HitRanker {
   /** Returns the sort keys, or the score if the request has none. */
   List<SortColumn> getColumns() {
     return columns;
+  }
+
+  /**
+   * Returns the same position in terms of this index's keys. If no key equals one of the values, as
+   * for 0.7 on an integer field, the position is directly before or after all hits with the nearest
+   * key, and it has no values for the following sort keys.
+   */
+  @Nullable SearchAfter resolvePosition(@Nullable SearchAfter after) {
+    for (int i = 0; after != null && i < columns.size(); i++) {
+      int order = columns.get(i).compareNearestKey(after.sortValues().get(i));
+      if (order != 0) {
+        List<@Nullable Object> values = after.sortValues().subList(0, i + 1);
+        return order > 0 ? SearchAfter.beforeValues(values) : SearchAfter.ofValues(values);
+      }
+    }
+    return after;
   }
 
   /** Returns a collector of all matches of one shard, for {@code top_hits}. */

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
@@ -57,6 +59,27 @@ final class HitRescorer {
     }
     return new Hits(
         candidates.totalCount(), hits.isEmpty() ? Float.NaN : hits.getFirst().score(), hits);
+  }
+
+  /** Explains a rescored hit, whose score under the search's query {@code original} explains. */
+  Explanation explainDocument(IndexSearcher searcher, int doc, float score, Explanation original)
+      throws IOException {
+    List<Explanation> details = new ArrayList<>(List.of(original));
+    for (int i = 0; i < queries.size(); i++) {
+      Rescore.Stage stage = rescore.stages().get(i);
+      Explanation match = searcher.explain(queries.get(i), doc);
+      details.add(
+          Explanation.match(
+              match.getValue(),
+              "rescore query for the best %d hits, with score_mode [%s], query_weight [%s] and rescore_query_weight [%s]"
+                  .formatted(
+                      stage.windowSize(),
+                      stage.mode().name().toLowerCase(Locale.ROOT),
+                      stage.queryWeight(),
+                      stage.rescoreWeight()),
+              match));
+    }
+    return Explanation.match(score, "rescored, from:", details);
   }
 
   private static void applyStage(

@@ -3,6 +3,7 @@ package wulan.engine.search;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -20,14 +21,19 @@ import wulan.runtime.Json;
 
 /** Fetches the hits of one search in one index. Not thread-safe. */
 final class IndexFetch {
+  @FunctionalInterface
+  private interface Explainer {
+    Explanation explainDocument(IndexSearcher searcher, int doc, float score) throws IOException;
+  }
+
   private final SearchJob job;
   private final HitFetcher fetcher;
   private final ClauseFetcher clauses;
 
-  /** The query to explain, or null. */
-  private final @Nullable Query explainedQuery;
+  /** Null unless the request has {@code explain}. */
+  private final @Nullable Explainer explainer;
 
-  /** {@code shard} is any of the index's shards. */
+  /** Fetches the search's own hits. {@code shard} is any of the index's shards. */
   IndexFetch(SearchJob job, Shard shard, IndexSchemas schemas) {
     SearchBody body = job.body();
     IndexSchema schema = schemas.getSchema(shard.index());
@@ -35,8 +41,10 @@ final class IndexFetch {
     this.job = job;
     this.fetcher =
         new HitFetcher(new HitRanker(body.hits(), compiler), body.query(), compiler, null);
-    this.explainedQuery =
-        body.hits().fetch().explain() ? new IndexSearch(job, shard, schemas).getQuery() : null;
+    this.explainer =
+        body.hits().fetch().explain()
+            ? new IndexSearch(job, shard, schemas)::explainDocument
+            : null;
     this.clauses = new ClauseFetcher(compiler, null, body.hits().fetch().includeNamedQueryScores());
     clauses.addClauses(body.query());
     clauses.addClauses(body.postFilter());
@@ -49,18 +57,51 @@ final class IndexFetch {
     }
   }
 
+  /**
+   * Fetches the hits of a {@code top_hits} aggregation.
+   *
+   * @param nestedPath the level of the hits; null for top-level documents
+   * @param query the search's compiled query
+   */
+  IndexFetch(
+      SearchJob job,
+      QueryCompiler compiler,
+      HitRanker ranker,
+      @Nullable String nestedPath,
+      Query query) {
+    SearchBody body = job.body();
+    FetchOptions options = ranker.getRequest().fetch();
+    this.job = job;
+    this.fetcher = new HitFetcher(ranker, body.query(), compiler, nestedPath);
+    this.explainer = options.explain() ? (searcher, doc, _) -> searcher.explain(query, doc) : null;
+    this.clauses =
+        new ClauseFetcher(
+            compiler,
+            null,
+            options.includeNamedQueryScores() || body.hits().fetch().includeNamedQueryScores());
+    clauses.addClauses(body.query());
+    clauses.addClauses(body.postFilter());
+    if (nestedPath != null) {
+      clauses.removeInnerHits();
+    }
+  }
+
   Hit fetchHit(Shard shard, Hit hit) throws IOException {
     ShardSnapshot snapshot = LuceneNodeSearcher.getSnapshot(shard);
-    if (clauses.isEmpty() && explainedQuery == null) {
+    if (clauses.isEmpty() && explainer == null) {
       return fetcher.fetchHit(snapshot, hit);
     }
     IndexSearcher searcher = new StatisticsSearcher(snapshot.getReader(), job.statistics());
     ObjectNode extras = Json.createObject();
     clauses.addExtras(snapshot, searcher, hit, extras);
-    if (explainedQuery != null) {
+    if (explainer != null) {
       extras.put("_shard", "[" + shard.index().name() + "][" + shard.id().number() + "]");
+      // A nested hit of top_hits has the score of its top-level document.
+      LeafReaderContext leaf = HitFetcher.findLeaf(snapshot, hit.doc());
+      int rootDoc = leaf.docBase + HitFetcher.findRootDoc(snapshot, leaf, hit.doc() - leaf.docBase);
       writeExplanation(
-          searcher.explain(explainedQuery, hit.doc()), extras.putObject("_explanation"));
+          explainer.explainDocument(searcher, rootDoc, hit.score()),
+          extras.putObject("_explanation"));
     }
     return fetcher.fetchHit(snapshot, hit, extras);
   }

@@ -8,6 +8,7 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.CollectorManager;
+import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
@@ -68,8 +69,12 @@ final class IndexSearch {
     }
   }
 
-  Query getQuery() {
-    return query;
+  /** Explains the score of one of the search's hits. */
+  Explanation explainDocument(IndexSearcher searcher, int doc, float score) throws IOException {
+    Explanation explanation = searcher.explain(query, doc);
+    return rescorer == null
+        ? explanation
+        : rescorer.explainDocument(searcher, doc, score, explanation);
   }
 
   /** Returns a query with every term that the search scores with. */
@@ -80,7 +85,7 @@ final class IndexSearch {
   /** Returns null if the search needs {@link #searchWithLucene}. */
   @Nullable PartialResult searchArrays(
       SegmentCaches caches, List<Shard> shards, Runnable checkDeadline) throws IOException {
-    try (Aggregator aggregator = createAggregator()) {
+    try (Aggregator aggregator = createAggregator(shards)) {
       if (rescorer != null || !ArraySearch.supportsRequest(body, ranker, aggregator)) {
         return null;
       }
@@ -110,7 +115,7 @@ final class IndexSearch {
   }
 
   PartialResult searchWithLucene(List<Shard> shards, Runnable checkDeadline) throws IOException {
-    try (Aggregator aggregator = createAggregator()) {
+    try (Aggregator aggregator = createAggregator(shards)) {
       for (int i = 0; aggregator != null && i < shards.size(); i++) {
         checkDeadline.run();
         ShardSnapshot snapshot = LuceneNodeSearcher.getSnapshot(shards.get(i));
@@ -154,13 +159,16 @@ final class IndexSearch {
             .build();
   }
 
-  private @Nullable Aggregator createAggregator() {
+  private @Nullable Aggregator createAggregator(List<Shard> shards) {
     return body.aggregations().isEmpty()
         ? null
         : new Aggregator(
             body.aggregations(),
             compiler,
-            body.query(),
+            (topHitsRanker, nestedPath) -> {
+              IndexFetch fetch = new IndexFetch(job, compiler, topHitsRanker, nestedPath, query);
+              return hit -> fetch.fetchHit(LuceneNodeSearcher.findShard(shards, hit), hit);
+            },
             () -> restrictToSearchable(MatchAllDocsQuery.INSTANCE));
   }
 

@@ -18,8 +18,8 @@ import wulan.engine.store.ShardSnapshot;
 import wulan.state.mapping.FieldType;
 
 /**
- * A sort key on a keyword or ip field. A hit's value of an ip is its bytes in hexadecimal, which
- * sorts as the address does; the response shows {@link #formatValue}.
+ * A sort key on a keyword, ip or {@code fielddata} text field. A hit's value of an ip is its bytes
+ * in hexadecimal, which sorts as the address does; the response shows {@link #formatValue}.
  *
  * @param field null if the index does not map the key's field
  */

@@ -65,6 +65,11 @@ record NestedSortColumn(NumericSortColumn column, BitSetProducer children) imple
     return column.toLuceneValue(value, shardOrdinal);
   }
 
+  @Override
+  public int compareNearestKey(@Nullable Object value) {
+    return column.compareNearestKey(value);
+  }
+
   /** Gives each top-level document the values of its selected nested documents, unsorted. */
   private static final class BlockValues extends FilterSortedNumericDocValues {
     private final BitSet roots;

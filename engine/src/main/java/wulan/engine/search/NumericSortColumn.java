@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterNumericDocValues;
 import org.apache.lucene.index.LeafReader;
@@ -23,12 +24,15 @@ import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.SloppyMath;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
+import wulan.api.search.ValueOrder;
 import wulan.engine.column.DistanceBounds;
 import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
+import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.WulanException;
+import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 
 /**
@@ -37,7 +41,8 @@ import wulan.state.mapping.FieldType;
  * @param path the Lucene field with the doc values
  * @param missingKey the key of a document without a value
  * @param reducer computes the key from a document's values; null for their minimum or maximum
- * @param dateField parses a {@code search_after} string; null unless the field is a date or boolean
+ * @param textParser converts a {@code search_after} string; null unless the field is a date or
+ *     boolean
  */
 record NumericSortColumn(
     String path,
@@ -46,9 +51,12 @@ record NumericSortColumn(
     Encoding encoding,
     long missingKey,
     @Nullable Reducer reducer,
-    @Nullable SchemaField dateField)
+    @Nullable ToLongFunction<String> textParser)
     implements SortColumn {
   private static final int SHARD_SHIFT = 40;
+
+  /** The double nearest to both limits of a long, up to the sign. */
+  private static final double LONG_LIMIT = 0x1p63;
 
   /** What a key stands for. */
   enum Encoding {
@@ -72,6 +80,10 @@ record NumericSortColumn(
       return this == INT || this == FLOAT;
     }
 
+    boolean isIntegral() {
+      return this != FLOAT && this != DOUBLE;
+    }
+
     double toDouble(long key) {
       return switch (this) {
         case FLOAT -> NumericUtils.sortableIntToFloat((int) key);
@@ -91,27 +103,25 @@ record NumericSortColumn(
     }
   }
 
-  /** Computes a document's key. Stateless. */
+  /** Converts doc values to keys. Stateless. */
   sealed interface Reducer {
-    /**
-     * Returns the number that one doc value stands for, for one of {@link #getVariantCount}
-     * variants.
-     */
-    double toNumber(long docValue, int variant);
+    /** Returns the key of one doc value, for one of {@link #getVariantCount} variants. */
+    long toKey(long docValue, int variant);
 
     default int getVariantCount() {
       return 1;
     }
   }
 
-  /**
-   * Reads doc values of {@code source} encoding, and with {@code truncates} drops their fractions.
-   */
-  record NumberReducer(Encoding source, boolean truncates) implements Reducer {
+  /** Converts doc values of {@code source} encoding; an integral {@code target} drops fractions. */
+  record NumberReducer(Encoding source, Encoding target) implements Reducer {
     @Override
-    public double toNumber(long docValue, int variant) {
+    public long toKey(long docValue, int variant) {
+      if (source == target || (source.isIntegral() && target.isIntegral())) {
+        return docValue;
+      }
       double value = source.toDouble(docValue);
-      return truncates ? (double) (long) value : value;
+      return target.isIntegral() ? (long) value : target.toKey(value);
     }
   }
 
@@ -119,8 +129,11 @@ record NumericSortColumn(
   record DistanceReducer(SortKey.GeoDistance key) implements Reducer {
 
     @Override
-    public double toNumber(long docValue, int variant) {
-      SortKey.Point origin = key.origins().get(variant);
+    public long toKey(long docValue, int variant) {
+      return Encoding.DOUBLE.toKey(computeDistance(docValue, key.origins().get(variant)));
+    }
+
+    private double computeDistance(long docValue, SortKey.Point origin) {
       double latitude = EncodedPoints.decodeLatitude(docValue);
       double longitude = EncodedPoints.decodeLongitude(docValue);
       if (!key.planar()) {
@@ -163,34 +176,47 @@ record NumericSortColumn(
   }
 
   /** {@code field} is null if the index does not map the key's field. */
-  static NumericSortColumn ofField(SortKey.Field key, FieldType type, @Nullable SchemaField field) {
+  static NumericSortColumn ofField(
+      SortKey.Field key, FieldType type, @Nullable SchemaField field, QueryCompiler compiler) {
     Encoding source = Encoding.getEncoding(type);
     Encoding encoding =
         switch (key.numericType()) {
-          case null -> source;
+          case null ->
+              source == Encoding.INT && key.mode() == SortKey.Mode.SUM ? Encoding.LONG : source;
           case "double" -> Encoding.DOUBLE;
           default -> Encoding.LONG;
         };
     boolean selects = key.mode() == SortKey.Mode.MIN || key.mode() == SortKey.Mode.MAX;
-    SchemaField dateField = type.isNumeric() ? null : field;
-    long missingKey =
-        switch (key.missing()) {
-          case SortKey.MISSING_LAST, SortKey.MISSING_FIRST ->
-              encoding.toKey(
-                  key.descending() == key.missing().equals(SortKey.MISSING_LAST)
-                      ? Double.NEGATIVE_INFINITY
-                      : Double.POSITIVE_INFINITY);
-          default ->
-              parseKey(key.missing(), encoding, key.missing().matches("-?\\d+") ? null : dateField);
-        };
+    ToLongFunction<String> textParser = null;
+    if (type == FieldType.BOOLEAN) {
+      textParser = SchemaField::parseBoolean;
+    } else if (type == FieldType.DATE) {
+      DateFormat format =
+          field == null
+              ? DateFormat.compilePattern(DateFormat.DEFAULT_PATTERN)
+              : field.getDateFormat();
+      textParser = text -> compiler.parseDate(text, format, null, false);
+    }
     return new NumericSortColumn(
         field == null ? key.field() : field.getPath(),
         key.descending(),
         key.mode(),
         encoding,
-        missingKey,
-        selects && encoding == source ? null : new NumberReducer(source, encoding == Encoding.LONG),
-        dateField);
+        computeMissingKey(key, encoding, textParser),
+        selects && encoding == source ? null : new NumberReducer(source, encoding),
+        textParser);
+  }
+
+  private static long computeMissingKey(
+      SortKey.Field key, Encoding encoding, @Nullable ToLongFunction<String> textParser) {
+    boolean isLast = key.missing().equals(SortKey.MISSING_LAST);
+    if (isLast || key.missing().equals(SortKey.MISSING_FIRST)) {
+      return encoding.toKey(
+          key.descending() == isLast ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
+    }
+    Number number = parseNumber(key.missing(), key.missing().matches("-?\\d+") ? null : textParser);
+    // An integer field drops the fraction of a substitute, as it does that of an indexed value.
+    return toNearestKey(encoding.isIntegral() ? (Number) number.longValue() : number, encoding);
   }
 
   static double parseDouble(@Nullable Object value) {
@@ -206,52 +232,87 @@ record NumericSortColumn(
     }
   }
 
-  private static long parseKey(
-      @Nullable Object value, Encoding encoding, @Nullable SchemaField dateField) {
-    Long integer = value instanceof Long number ? number : null;
-    if (value instanceof String || value instanceof Boolean) {
+  /** Converts a value of the request to a {@code Long} or to a floating-point number. */
+  private static Number parseNumber(
+      @Nullable Object value, @Nullable ToLongFunction<String> textParser) {
+    if (value instanceof Long integer) {
+      return integer;
+    } else if (value instanceof String || value instanceof Boolean) {
       String text = value.toString();
-      if (dateField != null) {
-        integer = dateField.toSortableLong(text);
-      } else if (text.matches("-?\\d{1,19}")) {
-        integer =
-            new BigInteger(text)
-                .min(BigInteger.valueOf(Long.MAX_VALUE))
-                .max(BigInteger.valueOf(Long.MIN_VALUE))
-                .longValue();
+      // No date has 19 digits, but the sort value of a document without a date has.
+      if (textParser != null && !text.matches("-?\\d{19,}")) {
+        return textParser.applyAsLong(text);
+      } else if (text.matches("-?\\d{1,19}") && new BigInteger(text).bitLength() < Long.SIZE) {
+        return Long.parseLong(text);
       }
     }
-    if (integer == null) {
-      return encoding.toKey(parseDouble(value));
-    }
-    return encoding == Encoding.LONG || encoding == Encoding.SHARD_DOC
+    return parseDouble(value);
+  }
+
+  private static long toNearestKey(Number number, Encoding encoding) {
+    return number instanceof Long integer && encoding.isIntegral() && !encoding.is32Bit()
         ? integer
-        : encoding.toKey(integer.doubleValue());
+        : encoding.toKey(number.doubleValue());
+  }
+
+  /**
+   * Returns 0 if the {@code search_after} value stands for its nearest key. Otherwise the value is
+   * a fraction or out of range, and the result is positive if that key ranks after the value.
+   */
+  @Override
+  public int compareNearestKey(@Nullable Object value) {
+    Number number = parseNumber(value, textParser);
+    // A client whose numbers are doubles returns the key of a missing value as 2^63.
+    if (!encoding.isIntegral()
+        || (!encoding.is32Bit() && Math.abs(number.doubleValue()) == LONG_LIMIT)) {
+      return 0;
+    }
+    int order = ValueOrder.compareNumbers(toNearestKey(number, encoding), number);
+    return descending ? -order : order;
   }
 
   /** Returns the key of the document that {@code values} is positioned on. */
   long computeKey(SortedNumericDocValues values) throws IOException {
     Reducer valueReducer = requireNonNull(reducer);
     int variantCount = valueReducer.getVariantCount();
-    double[] numbers = new double[values.docValueCount() * variantCount];
-    for (int i = 0; i < numbers.length; ) {
+    long[] keys = new long[values.docValueCount() * variantCount];
+    for (int i = 0; i < keys.length; ) {
       long docValue = values.nextValue();
       for (int variant = 0; variant < variantCount; variant++) {
-        numbers[i++] = valueReducer.toNumber(docValue, variant);
+        keys[i++] = valueReducer.toKey(docValue, variant);
       }
     }
-    if (numbers.length == 1) {
-      return encoding.toKey(numbers[0]);
+    if (keys.length == 1) {
+      return keys[0];
     }
-    Arrays.sort(numbers);
-    return encoding.toKey(
-        switch (mode) {
-          case MIN -> numbers[0];
-          case MAX -> numbers[numbers.length - 1];
-          case SUM -> Arrays.stream(numbers).sum();
-          case AVG -> Arrays.stream(numbers).sum() / numbers.length;
-          case MEDIAN -> (numbers[(numbers.length - 1) / 2] + numbers[numbers.length / 2]) / 2;
-        });
+    Arrays.sort(keys);
+    return switch (mode) {
+      case MIN -> keys[0];
+      case MAX -> keys[keys.length - 1];
+      case SUM -> divideSum(1, keys);
+      case AVG -> divideSum(keys.length, keys);
+      case MEDIAN -> divideSum(2, keys[(keys.length - 1) / 2], keys[keys.length / 2]);
+    };
+  }
+
+  /** Returns the nearest key to the sum of {@code keys} divided by {@code divisor}. */
+  private long divideSum(int divisor, long... keys) {
+    if (!encoding.isIntegral()) {
+      return encoding.toKey(Arrays.stream(keys).mapToDouble(encoding::toDouble).sum() / divisor);
+    }
+    // The halves of the keys are added separately, so that neither sum can overflow.
+    long highSum = 0;
+    long lowSum = divisor / 2;
+    for (long key : keys) {
+      highSum += key >> Integer.SIZE;
+      lowSum += Integer.toUnsignedLong((int) key);
+    }
+    long low = (((long) Math.floorMod(highSum, divisor) << Integer.SIZE) + lowSum) / divisor;
+    long high = Math.floorDiv(highSum, divisor) + (low >> Integer.SIZE);
+    if (high != (int) high) {
+      return high < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    return (high << Integer.SIZE) | Integer.toUnsignedLong((int) low);
   }
 
   @Override
@@ -317,7 +378,7 @@ record NumericSortColumn(
   }
 
   long encodeKey(@Nullable Object value, int shardOrdinal) {
-    long key = parseKey(value, encoding, dateField);
+    long key = toNearestKey(parseNumber(value, textParser), encoding);
     return encoding == Encoding.SHARD_DOC
         ? Math.max(-1, key) - ((long) shardOrdinal << SHARD_SHIFT)
         : key;
@@ -338,8 +399,8 @@ record NumericSortColumn(
             mode,
             encoding,
             missingKey,
-            new NumberReducer(encoding, false),
-            dateField);
+            new NumberReducer(encoding, encoding),
+            textParser);
   }
 
   /** Returns a sort by other values than the document's own. The column has a reducer. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Collector;
@@ -32,6 +33,9 @@ import wulan.engine.store.ShardSnapshot;
 
 /** Collects the best hits of one shard with Lucene's collectors, and counts the matches. */
 public final class ShardHitsCollector implements Collector {
+  /** No document has a field with an empty name. */
+  private static final String ABSENT_FIELD = "";
+
   private final HitRanker ranker;
   private final ShardSnapshot snapshot;
   private final int shardOrdinal;
@@ -41,6 +45,9 @@ public final class ShardHitsCollector implements Collector {
   private final boolean tracksMaxScore;
 
   private float maxScore = Float.NaN;
+
+  /** The index of a sort field that was inserted among the request's keys, or -1. */
+  private int constantKeyIndex = -1;
 
   /** Counts matches exactly up to {@code totalHitsLimit}, and skips only beyond it. */
   ShardHitsCollector(
@@ -70,16 +77,25 @@ public final class ShardHitsCollector implements Collector {
    * Sorts by the request's keys, then by sequence number, then by a score that is only reported.
    */
   private Collector createSortingCollector(
-      int hitCount, @Nullable SearchAfter after, int threshold) {
+      int hitCount, @Nullable SearchAfter requestedPosition, int threshold) {
+    SearchAfter after = ranker.resolvePosition(requestedPosition);
     List<SortField> sortFields = new ArrayList<>();
     List<@Nullable Object> afterValues = new ArrayList<>();
     for (SortColumn column : ranker.getColumns()) {
-      if (after != null) {
+      if (requestedPosition != null) {
         afterValues.add(
-            column.toLuceneValue(after.sortValues().get(sortFields.size()), shardOrdinal));
+            column.toLuceneValue(
+                requestedPosition.sortValues().get(sortFields.size()), shardOrdinal));
       }
       sortFields.add(column.createSortField(snapshot));
     }
+    if (after != null && after.sortValues().size() < sortFields.size()) {
+      // A key that is 0 for every document puts the position before or after all ties so far.
+      constantKeyIndex = after.sortValues().size();
+      sortFields.add(constantKeyIndex, new SortField(ABSENT_FIELD, SortField.Type.LONG));
+      afterValues.add(constantKeyIndex, after.getLastSkippedSeqNo(shardOrdinal));
+    }
+
     sortFields.add(new SortField(MetaFields.SEQ_NO, SortField.Type.LONG));
     afterValues.add(after == null ? null : after.getLastSkippedSeqNo(shardOrdinal));
     if (ranker.getRequest().needsScores()) {
@@ -160,20 +176,18 @@ public final class ShardHitsCollector implements Collector {
   }
 
   private Hit toHit(FieldDoc fieldDoc) {
+    List<Object> keys = new ArrayList<>(Arrays.asList(fieldDoc.fields));
+    if (constantKeyIndex >= 0) {
+      keys.remove(constantKeyIndex);
+    }
     List<SortColumn> columns = ranker.getColumns();
     List<@Nullable Object> values = new ArrayList<>();
     for (int i = 0; i < ranker.getRequest().sort().size(); i++) {
-      values.add(columns.get(i).toHitValue(fieldDoc.fields[i], shardOrdinal));
+      values.add(columns.get(i).toHitValue(keys.get(i), shardOrdinal));
     }
     float score =
-        ranker.getRequest().needsScores() ? (Float) fieldDoc.fields[columns.size() + 1] : Float.NaN;
+        ranker.getRequest().needsScores() ? (Float) keys.get(columns.size() + 1) : Float.NaN;
     return new Hit(
-        shardOrdinal,
-        (Long) fieldDoc.fields[columns.size()],
-        fieldDoc.doc,
-        score,
-        values,
-        null,
-        null);
+        shardOrdinal, (Long) keys.get(columns.size()), fieldDoc.doc, score, values, null, null);
   }
 }

@@ -27,6 +27,11 @@ sealed interface SortColumn
   /** Converts a hit's or a client's {@code search_after} value to one of Lucene's comparator. */
   @Nullable Object toLuceneValue(@Nullable Object value, int shardOrdinal);
 
+  /** See {@link NumericSortColumn#compareNearestKey}. Only numeric keys can differ from a value. */
+  default int compareNearestKey(@Nullable Object value) {
+    return 0;
+  }
+
   /** Compiles {@code key}; a field that cannot be sorted on is a 400. */
   static SortColumn compileColumn(SortKey key, QueryCompiler compiler) {
     IndexSchema schema = compiler.getSchema();
@@ -41,7 +46,18 @@ sealed interface SortColumn
           new Id(field.descending());
       case SortKey.Field field when field.field().equals(MetaFields.SEQ_NO) ->
           NumericSortColumn.ofSeqNo(field.descending(), false);
-      case SortKey.Field field -> compileField(field, schema.findField(field.field()));
+      case SortKey.Field field when field.field().equals("_index") ->
+          // No document has such a field, so each one sorts by the substitute for a missing value.
+          new KeywordSortColumn(
+              new SortKey.Field(
+                  field.field(),
+                  field.descending(),
+                  SortKey.Mode.MIN,
+                  compiler.getIndexName(),
+                  null,
+                  null),
+              null);
+      case SortKey.Field field -> compileField(field, compiler);
     };
   }
 
@@ -57,7 +73,8 @@ sealed interface SortColumn
     return NumericSortColumn.ofDistance(key, field == null ? key.field() : field.getPath());
   }
 
-  private static SortColumn compileField(SortKey.Field key, @Nullable SchemaField field) {
+  private static SortColumn compileField(SortKey.Field key, QueryCompiler compiler) {
+    SchemaField field = compiler.getSchema().findField(key.field());
     FieldType type;
     if (field != null) {
       checkDocValues(field);
@@ -71,8 +88,8 @@ sealed interface SortColumn
           "query_shard_exception",
           "No mapping found for [" + key.field() + "] in order to sort on");
     } else if (type.isNumeric() || type == FieldType.DATE || type == FieldType.BOOLEAN) {
-      return NumericSortColumn.ofField(key, type, field);
-    } else if (field != null && type != FieldType.KEYWORD && type != FieldType.IP) {
+      return NumericSortColumn.ofField(key, type, field, compiler);
+    } else if (field != null && !hasTermValues(field)) {
       throw WulanException.createIllegalArgument(
           "cannot sort on field [" + key.field() + "] of type [" + type.getTypeName() + "]");
     } else if (key.numericType() != null
@@ -85,9 +102,15 @@ sealed interface SortColumn
     return new KeywordSortColumn(key, field);
   }
 
+  /** Returns whether the doc values of {@code field} are terms instead of numbers. */
+  static boolean hasTermValues(SchemaField field) {
+    FieldType type = field.getType();
+    return type == FieldType.KEYWORD || type == FieldType.TEXT || type == FieldType.IP;
+  }
+
   /** Throws a 400 unless {@code field} has doc values. */
   static void checkDocValues(SchemaField field) {
-    if (field.getType() == FieldType.TEXT) {
+    if (field.getType() == FieldType.TEXT && !field.hasDocValues()) {
       throw WulanException.createIllegalArgument(
           "Text fields are not optimised for operations that require per-document field data like aggregations and sorting. Please use a keyword field instead of ["
               + field.getPath()

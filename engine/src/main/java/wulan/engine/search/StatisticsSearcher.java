@@ -1,12 +1,17 @@
 package wulan.engine.search;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.util.BytesRef;
@@ -33,6 +38,20 @@ final class StatisticsSearcher extends IndexSearcher {
     recordedStatistics = statistics;
     Query rewritten = rewrite(query);
     createWeight(rewritten, ScoreMode.COMPLETE, 1);
+    // The rewrite drops the clauses that match nothing on this shard, but other shards score with
+    // their fields and terms.
+    ScoringTermCollector collector = new ScoringTermCollector();
+    query.visit(collector);
+    for (String field : collector.fields) {
+      collectionStatistics(field);
+    }
+    for (Term term : collector.terms) {
+      int docFreq =
+          statistics.terms().containsKey(toKey(term)) ? 0 : getIndexReader().docFreq(term);
+      if (docFreq > 0) {
+        termStatistics(term, docFreq, getIndexReader().totalTermFreq(term));
+      }
+    }
     return statistics;
   }
 
@@ -40,7 +59,16 @@ final class StatisticsSearcher extends IndexSearcher {
   public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq)
       throws IOException {
     if (recordedStatistics != null) {
-      recordedStatistics.terms().put(toKey(term), new TermCounts(docFreq, totalTermFreq));
+      // A term can occur with its own and with blended statistics, in any order.
+      recordedStatistics
+          .terms()
+          .merge(
+              toKey(term),
+              new TermCounts(docFreq, totalTermFreq),
+              (left, right) ->
+                  new TermCounts(
+                      Math.max(left.docFreq(), right.docFreq()),
+                      Math.max(left.totalTermFreq(), right.totalTermFreq())));
     }
     TermCounts counts = globalStatistics == null ? null : globalStatistics.terms().get(toKey(term));
     return counts == null
@@ -74,5 +102,27 @@ final class StatisticsSearcher extends IndexSearcher {
   private static FieldTerm toKey(Term term) {
     BytesRef bytes = term.bytes();
     return FieldTerm.createTerm(term.field(), bytes.bytes, bytes.offset, bytes.length);
+  }
+
+  /** Finds the fields and terms of the clauses that contribute to scores. */
+  private static final class ScoringTermCollector extends QueryVisitor {
+    final Set<String> fields = new LinkedHashSet<>();
+    final Set<Term> terms = new LinkedHashSet<>();
+
+    @Override
+    public boolean acceptField(String field) {
+      fields.add(field);
+      return true;
+    }
+
+    @Override
+    public void consumeTerms(Query query, Term... queryTerms) {
+      terms.addAll(Arrays.asList(queryTerms));
+    }
+
+    @Override
+    public QueryVisitor getSubVisitor(Occur occur, Query parent) {
+      return occur == Occur.MUST || occur == Occur.SHOULD ? this : EMPTY_VISITOR;
+    }
   }
 }

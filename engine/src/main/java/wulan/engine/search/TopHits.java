@@ -109,11 +109,11 @@ final class TopHits implements ScoreCollector {
   private @Nullable LeafReaderContext currentLeaf;
   private boolean inSeqNoOrder;
 
-  TopHits(HitRanker ranker, int limit, @Nullable SearchAfter after) {
+  TopHits(HitRanker ranker, int limit, @Nullable SearchAfter requestedPosition) {
     this.request = ranker.getRequest();
     this.columns = ranker.getColumns();
     this.limit = limit;
-    this.after = after;
+    this.after = ranker.resolvePosition(requestedPosition);
     this.heap = new Candidate[Math.min(limit, 128)];
     this.remainingReadCount = 10L * limit + EXTRA_SORT_VALUE_READS;
     if (after == null) {
@@ -125,7 +125,7 @@ final class TopHits implements ScoreCollector {
         columns.getFirst() instanceof NumericSortColumn column
             ? column.toRankKey(column.encodeKey(value, 0))
             : toRankKey((float) NumericSortColumn.parseDouble(value));
-    for (int i = 1; i < columns.size(); i++) {
+    for (int i = 1; i < after.sortValues().size(); i++) {
       furtherAfterValues.add(
           columns.get(i).toHitValue(columns.get(i).toLuceneValue(after.sortValues().get(i), 0), 0));
     }
@@ -289,7 +289,7 @@ final class TopHits implements ScoreCollector {
 
   private int compareFurtherValues(List<@Nullable Object> left, List<@Nullable Object> right) {
     int order = 0;
-    for (int i = 1; order == 0 && i < columns.size(); i++) {
+    for (int i = 1; order == 0 && i <= right.size(); i++) {
       order = HitComparator.compareByKey(request.sort().get(i), left.get(i - 1), right.get(i - 1));
     }
     return order;

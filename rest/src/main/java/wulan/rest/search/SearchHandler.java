@@ -25,7 +25,7 @@ final class SearchHandler implements RestHandler {
 
   @Override
   public Action prepareAction(RestRequest request) {
-    ObjectNode json = request.getJsonBody().setAll(SearchParameters.parseBodyOverrides(request));
+    ObjectNode json = SearchParameters.parseBodyWithParameters(request);
     return lookups.prepareSearch(request, List.of(json), () -> prepareSearch(request, json));
   }
 

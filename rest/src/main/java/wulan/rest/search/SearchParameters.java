@@ -14,6 +14,7 @@ import wulan.rest.document.SourceParameters;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
+import wulan.rest.query.JsonOptions;
 import wulan.rest.search.SearchBodyParser.ParsedBody;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
@@ -37,8 +38,11 @@ public final class SearchParameters {
 
   private SearchParameters() {}
 
-  /** Returns the parameters that replace keys of the body, in the body's format. */
-  static ObjectNode parseBodyOverrides(RestRequest request) {
+  /**
+   * Returns the body, in which parameters replace keys, and {@code sort} adds further sort keys.
+   */
+  static ObjectNode parseBodyWithParameters(RestRequest request) {
+    ObjectNode body = request.getJsonBody();
     ObjectNode overrides = Json.createObject();
     for (String key : SCALAR_BODY_KEYS) {
       String value = request.getString(key);
@@ -58,7 +62,10 @@ public final class SearchParameters {
     }
     List<String> sort = request.getList("sort");
     if (!sort.isEmpty()) {
-      overrides.set("sort", SortParser.convertParameter(sort));
+      overrides
+          .putArray("sort")
+          .addAll(JsonOptions.toList(body.hasNonNull("sort") ? body.get("sort") : null, key -> key))
+          .addAll(SortParser.convertParameter(sort));
     }
     SourceFilter source = SourceParameters.parseSourceFilter(request);
     if (source != null) {
@@ -69,7 +76,7 @@ public final class SearchParameters {
                   ? Map.of("includes", source.includes(), "excludes", source.excludes())
                   : false));
     }
-    return overrides;
+    return body.setAll(overrides);
   }
 
   public static SearchScope parseScope(RestRequest request) {

@@ -11,12 +11,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import wulan.engine.cases.JsonComparison;
+import wulan.engine.cases.Scenario;
 import wulan.server.TestCluster;
 
 /**
@@ -65,6 +68,33 @@ class DifferentialTest {
   @Test
   void highlightsAsThePeerDoes() {
     compareSearches(SINGLE_INDEX, RandomRequests::createHighlightSearch);
+  }
+
+  /** The engine's own tests run these cases on Wulan Search. */
+  @Test
+  void peerReturnsTheExpectedResultsOfTheScenarios() throws IOException {
+    List<String> differences = new ArrayList<>();
+    for (Scenario scenario : Scenario.readScenarios()) {
+      for (Scenario.Index index : scenario.indices()) {
+        peer.loadIndex(index.name(), index.definition().toString(), index.documents());
+      }
+      String names =
+          scenario.indices().stream().map(Scenario.Index::name).collect(Collectors.joining(","));
+      for (Scenario.Case testCase : scenario.cases()) {
+        JsonNode actual =
+            peer.summarizeSearch(names, testCase.body(), testCase.usesGlobalStatistics());
+        String difference = JsonComparison.findDifference("", testCase.expected(), actual, true);
+        if ((difference == null) != testCase.openSearchDifference().isEmpty()) {
+          differences.add(
+              testCase.name()
+                  + ": "
+                  + (difference == null ? "no difference" : difference)
+                  + " in "
+                  + actual);
+        }
+      }
+    }
+    assertThat(String.join("\n", differences)).isEmpty();
   }
 
   private static void compareSearches(

@@ -504,7 +504,8 @@ final class RandomRequests {
                       pickOrNull(true),
                       "ranges",
                       List.of(
-                          createObject("from", 2.1 * scale, "to", 4.3 * scale),
+                          // OpenSearch rounds a bound to a float in some executions only.
+                          createObject("from", 2.25 * scale, "to", 4.25 * scale),
                           createObject("to", 3 * scale, "key", pickOrNull("low")),
                           createObject("from", 3 * scale))));
           case 7 ->

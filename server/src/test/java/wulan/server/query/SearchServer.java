@@ -4,15 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
-import java.util.Map;
-import wulan.runtime.Json;
+import wulan.engine.cases.SearchSummary;
 
 /** A Wulan Search or OpenSearch node that tests load and search over HTTP. */
 record SearchServer(URI uri) {
@@ -48,53 +46,18 @@ record SearchServer(URI uri) {
     }
   }
 
-  /**
-   * Returns what is comparable between servers: {@code status} and {@code error} of a failure, or
-   * {@code total}, {@code aggregations}, and by ID the hits' {@code scores}, {@code sort} values,
-   * {@code highlight} and {@code matched} queries. With a sort, {@code order} lists the IDs.
-   */
+  /** Returns the {@link SearchSummary} of a search. */
+  JsonNode summarizeSearch(String index, JsonNode body, boolean usesGlobalStatistics) {
+    String searchType = usesGlobalStatistics ? "dfs_query_then_fetch" : "query_then_fetch";
+    return SearchSummary.summarizeResponse(
+        sendRequest(
+            "POST",
+            "/" + index + "/_search?typed_keys=true&search_type=" + searchType,
+            body.toString()));
+  }
+
   JsonNode summarizeSearch(String index, JsonNode body) {
-    JsonNode response =
-        sendRequest("POST", "/" + index + "/_search?typed_keys=true", body.toString());
-    ObjectNode summary = Json.createObject();
-    if (response.has("error")) {
-      return summary
-          .put("status", response.path("status").asInt())
-          .put(
-              "error",
-              response.at("/error/reason").asText()
-                  + " "
-                  + response.at("/error/root_cause/0/reason").asText());
-    }
-    summary.set("total", response.at("/hits/total/value"));
-    summary.set("failed", response.at("/_shards/failed"));
-    if (response.has("aggregations")) {
-      // OpenSearch adds an empty "meta" object to some filter aggregations.
-      response.findParents("meta").forEach(parent -> ((ObjectNode) parent).remove("meta"));
-      summary.set("aggregations", response.get("aggregations"));
-    }
-    for (JsonNode hit : response.at("/hits/hits")) {
-      String id = hit.get("_id").asText();
-      if (hit.has("sort")) {
-        summary.withArrayProperty("order").add(id);
-      }
-      Map.of(
-              "_score",
-              "scores",
-              "sort",
-              "sort",
-              "highlight",
-              "highlight",
-              "matched_queries",
-              "matched")
-          .forEach(
-              (key, section) -> {
-                if (hit.hasNonNull(key)) {
-                  summary.withObjectProperty(section).set(id, hit.get(key));
-                }
-              });
-    }
-    return summary;
+    return summarizeSearch(index, body, false);
   }
 
   JsonNode sendRequest(String method, String path, String body) {

@@ -1,4 +1,4 @@
-package wulan.server.query;
+package wulan.engine.cases;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.LinkedHashSet;
@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Compares search responses. */
-final class JsonComparison {
+public final class JsonComparison {
   private static final double RELATIVE_TOLERANCE = 1e-4;
 
   private JsonComparison() {}
@@ -18,7 +18,7 @@ final class JsonComparison {
    *
    * @param allowsExtraKeys whether {@code actual}'s objects can have keys that are not expected
    */
-  static String findDifference(
+  public static String findDifference(
       String path, JsonNode expected, JsonNode actual, boolean allowsExtraKeys) {
     if (expected.isContainerNode() && expected.getNodeType() == actual.getNodeType()) {
       Set<String> keys = new LinkedHashSet<>();

@@ -1,0 +1,36 @@
+package wulan.api.search;
+
+import java.math.BigDecimal;
+
+/** The ascending order of sort values and bucket keys. */
+public final class ValueOrder {
+  private ValueOrder() {}
+
+  /** Compares exactly, also a {@code Long} above 2^53 with a floating-point number. */
+  public static int compareNumbers(Number left, Number right) {
+    if (left instanceof Long leftLong && right instanceof Long rightLong) {
+      return Long.compare(leftLong, rightLong);
+    }
+    int order = Double.compare(left.doubleValue(), right.doubleValue());
+    return order == 0 && (left instanceof Long || right instanceof Long)
+        ? toDecimal(left).compareTo(toDecimal(right))
+        : order;
+  }
+
+  /** Compares in code point order, which is Lucene's UTF-8 byte order. */
+  public static int compareStrings(String left, String right) {
+    int commonLength = Math.min(left.length(), right.length());
+    for (int i = 0; i < commonLength; i++) {
+      if (left.charAt(i) != right.charAt(i)) {
+        return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+      }
+    }
+    return Integer.compare(left.length(), right.length());
+  }
+
+  private static BigDecimal toDecimal(Number number) {
+    return number instanceof Long integer
+        ? BigDecimal.valueOf(integer)
+        : new BigDecimal(number.doubleValue());
+  }
+}
