@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.coordinator.cluster.ClusterService;
 import wulan.coordinator.document.DocumentCoordinator;
+import wulan.coordinator.document.DrainingMasterClient;
 import wulan.coordinator.placement.SearchLoadReporter;
 import wulan.coordinator.search.NodeSearcher;
 import wulan.coordinator.search.SearchCoordinator;
@@ -67,6 +68,7 @@ public final class NodeServices {
   private final @Nullable ReplicationService replication;
   private final @Nullable ShardSearchService shardSearches;
   private final DocumentCoordinator documents;
+  private final MasterClient adminClient;
   private final SearchCoordinator searches;
 
   /** Reads the node's logs and starts to join the cluster. Blocks. */
@@ -123,6 +125,9 @@ public final class NodeServices {
       cluster.startService(replication::createNodeReport);
     }
     documents = new DocumentCoordinator(runtime, view, masterClient, dependencies.maxInFlightBytes);
+    adminClient =
+        new DrainingMasterClient(
+            runtime.getLane(Lane.Kind.DATA).scheduler(), masterClient, documents);
     searches =
         new SearchCoordinator(
             runtime,
@@ -157,6 +162,11 @@ public final class NodeServices {
 
   public DocumentCoordinator getDocumentCoordinator() {
     return documents;
+  }
+
+  /** Returns the master client for the requests of clients. */
+  public MasterClient getAdminClient() {
+    return adminClient;
   }
 
   public SearchCoordinator getSearchCoordinator() {

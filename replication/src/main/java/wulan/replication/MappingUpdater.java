@@ -103,7 +103,7 @@ final class MappingUpdater {
     context.masterClient.submitRequest(
         new PutMappingRequest(List.of(indexUuid), patch),
         MasterClient.Completion.APPLIED_LOCALLY,
-        Math.max(1, write.deadlineNanos - context.scheduler.getNanos()),
+        Math.max(1, write.call.deadlineNanos - context.scheduler.getNanos()),
         callback);
   }
 

@@ -1,13 +1,17 @@
 package wulan.replication;
 
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.Since;
 
 /**
  * One resolved write in a shard's history. Sequence numbers are contiguous from 0.
  *
  * @param source the whole document as JSON, or null for a delete
  * @param mappingVersion the mapping version that the primary validated {@code source} against
- * @param wallMillis the primary's wall clock, from which a tombstone's age is measured
+ * @param wallMillis the primary's wall clock in format 1, and 0 in later formats
+ * @param externalVersion the last external version that the ID was written with, or {@link
+ *     #NO_EXTERNAL_VERSION}. Format 1 has none, so there it is {@code version}
+ * @param elapsedMillis the time of the {@link ShardClock}, which is 0 in format 1
  */
 public record Operation(
     long primaryTerm,
@@ -17,8 +21,49 @@ public record Operation(
     long version,
     byte @Nullable [] source,
     long mappingVersion,
-    long wallMillis) {
+    long wallMillis,
+    @Since(value = 2, defaultValue = "-2") long externalVersion,
+    @Since(2) long elapsedMillis) {
+  /** The external version of an ID that has only had unversioned writes. */
+  public static final long NO_EXTERNAL_VERSION = -1;
+
+  private static final long FORMAT_1_EXTERNAL_VERSION = -2;
+
+  /** Creates an operation of the current format. */
+  public Operation(
+      long primaryTerm,
+      long seqNo,
+      String id,
+      @Nullable String routing,
+      long version,
+      byte @Nullable [] source,
+      long mappingVersion,
+      long externalVersion,
+      long elapsedMillis) {
+    this(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        source,
+        mappingVersion,
+        0,
+        externalVersion,
+        elapsedMillis);
+  }
+
+  @Override
+  public long externalVersion() {
+    return externalVersion == FORMAT_1_EXTERNAL_VERSION ? version : externalVersion;
+  }
+
   public boolean isDelete() {
     return source == null;
+  }
+
+  /** Returns whether a primary that wrote format 1 validated this operation. */
+  public boolean isFormat1() {
+    return wallMillis != 0;
   }
 }

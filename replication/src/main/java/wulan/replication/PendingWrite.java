@@ -1,47 +1,67 @@
 package wulan.replication;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
-import wulan.runtime.ResponseBudget;
+import wulan.runtime.Failure;
 
 /** One attempt of one request on one shard, from its arrival until its outcome. */
 final class PendingWrite {
   private static final int ITEM_OVERHEAD_BYTES = 300;
 
-  final long requestId;
+  final WriteCall call;
   WriteRequest.Shard request;
-  final RefreshPolicy refresh;
-  final long deadlineNanos;
   long bytes;
 
-  /** Counts the sources that the updates of all shards of the request return. */
-  final ResponseBudget responseBudget;
-
-  /** Results that need no resolution: recognized retries, and refused mapping changes. */
+  /**
+   * The results so far: of the items before {@link #nextItemIndex}, of those that another attempt
+   * has executed, and of refused mapping changes.
+   */
   final @Nullable WriteResult[] knownResults;
+
+  /** The first item that has not been resolved. */
+  int nextItemIndex;
+
+  /** How many operations this attempt has added to the log. */
+  int writtenCount;
+
+  /** The log has been searched for the operations of other attempts up to here. */
+  long filteredSeqNo = -1;
+
+  /**
+   * For each ID, the resolved items that wrote nothing and that no write of the ID has followed.
+   */
+  final Map<String, List<Integer>> unwrittenItemIndices = new HashMap<>();
 
   private final Consumer<WriteResponse.Outcome> onOutcome;
 
   PendingWrite(
-      WriteRequest parent,
-      WriteRequest.Shard request,
-      long deadlineNanos,
-      ResponseBudget responseBudget,
-      Consumer<WriteResponse.Outcome> onOutcome) {
-    this.requestId = parent.requestId();
+      WriteCall call, WriteRequest.Shard request, Consumer<WriteResponse.Outcome> onOutcome) {
+    this.call = call;
     this.request = request;
-    this.refresh = parent.refresh();
-    this.deadlineNanos = deadlineNanos;
-    this.responseBudget = responseBudget;
     this.bytes = estimateBytes(request);
     this.knownResults = new WriteResult[request.items().size()];
     this.onOutcome = onOutcome;
+  }
+
+  List<WriteItem> listRemainingItems() {
+    return request.items().subList(nextItemIndex, knownResults.length);
+  }
+
+  /** Gives {@code failure} to every item that has no result. */
+  void failRemainingItems(Failure failure) {
+    WriteResult failed = new WriteResult.Failed(failure);
+    for (; nextItemIndex < knownResults.length; nextItemIndex++) {
+      if (knownResults[nextItemIndex] == null) {
+        knownResults[nextItemIndex] = failed;
+      }
+    }
   }
 
   /** Drops the items of a committed write, and returns by how much that lowers {@link #bytes}. */

@@ -144,7 +144,7 @@ final class Primary {
       Operation operation = unapplied.get(i);
       StoredDocument document =
           operation != null
-              ? WriteResolver.toDocument(operation)
+              ? StoredDocument.fromOperation(operation, true)
               : store.getDocument(request.ids().get(i), request.includeSource());
       budget.reserveBytes(StoredDocument.countSourceBytes(document));
       documents.add(document == null || document.deleted() ? null : document);

@@ -1,19 +1,26 @@
 package wulan.replication;
 
-import java.util.HashSet;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.replication.log.LogEntry;
 import wulan.replication.log.RequestTable;
 import wulan.replication.log.ShardLog;
+import wulan.replication.log.UnwrittenItem;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Failure;
 import wulan.runtime.ShardId;
 
-/** Makes the attempts of one request take effect at most once on a primary. Data loop only. */
+/**
+ * Makes the attempts of one request take effect at most once on a primary, and in the order of the
+ * request's items. Data loop only.
+ */
 final class RetryFilter {
   private static final int MAX_ANSWERED_REQUESTS = 1024;
 
@@ -32,64 +39,104 @@ final class RetryFilter {
   }
 
   void recordAnswer(PendingWrite write) {
-    answeredAttempts.merge(write.requestId, write.request.attempt(), Math::max);
+    answeredAttempts.merge(write.call.requestId, write.request.attempt(), Math::max);
     if (answeredAttempts.size() > MAX_ANSWERED_REQUESTS) {
       answeredAttempts.pollFirstEntry();
     }
   }
 
+  /** Returns whether the log has an operation of any attempt of {@code write}. */
+  boolean hasWritten(PendingWrite write) {
+    return write.writtenCount > 0 || !log.getRequests().findMatches(write.call.requestId).isEmpty();
+  }
+
   /**
-   * Fills in the results of the items that the log already has. Returns null if the other items can
-   * be executed, and otherwise the outcome of the attempt.
+   * Fills in the results that the log has from other attempts. Returns null if the other items can
+   * be executed, and otherwise the outcome of the attempt. Call it before each part of the attempt.
    */
   WriteResponse.@Nullable Outcome filterAttempt(PendingWrite write, long nowNanos) {
-    Integer answeredAttempt =
-        answeredAttempts.isEmpty() ? null : answeredAttempts.get(write.requestId);
+    long requestId = write.call.requestId;
+    Integer answeredAttempt = answeredAttempts.isEmpty() ? null : answeredAttempts.get(requestId);
     if (answeredAttempt != null && answeredAttempt >= write.request.attempt()) {
       return new WriteResponse.Unknown(
           ShardFailures.createUnknownOutcome(
               shardId, "attempt " + answeredAttempt + " was already answered"));
     }
     RequestTable requests = log.getRequests();
-    List<RequestTable.Match> matches = requests.findMatches(write.requestId);
-    List<WriteItem> items = write.request.items();
+    List<RequestTable.Match> matches = requests.findMatches(requestId, write.filteredSeqNo);
     if (write.request.retry()
-        && matches.size() < items.size()
-        && write.request.knownCommitPoint() < requests.getHorizon()) {
+        && matches.size() < write.knownResults.length
+        && Math.max(write.request.knownCommitPoint(), write.filteredSeqNo)
+            < requests.getHorizon()) {
       return new WriteResponse.RetryUnverified(
           requests.getHorizon(), nowNanos - requests.getHorizonNanos());
     }
-    if (matches.isEmpty()) {
-      return null;
-    }
+    write.filteredSeqNo = log.getLastSeqNo();
     for (RequestTable.Match match : matches) {
+      WriteItem item = write.request.items().get(match.itemIndex());
       write.knownResults[match.itemIndex()] =
           new WriteResult.Success(
-              WriteResolver.getResultKind(items.get(match.itemIndex()), match.existed()),
+              WriteResolver.getResultKind(item, match.existed()),
               match.version(),
               match.seqNo(),
               log.getTerms().getTerm(match.seqNo()),
               0,
               0,
               null);
+      for (UnwrittenItem unwritten : match.unwrittenItems()) {
+        write.knownResults[unwritten.itemIndex()] = toResult(unwritten);
+      }
     }
-    failSupersededItems(write);
     return null;
   }
 
-  /** An item that wrote nothing cannot run again after a later item of the same ID has written. */
-  private void failSupersededItems(PendingWrite write) {
-    Set<String> writtenIds = new HashSet<>();
-    for (int itemIndex = write.knownResults.length - 1; itemIndex >= 0; itemIndex--) {
+  /**
+   * Stores the results of the next items in {@code write}, and adds their entries to {@code
+   * entries}. Each entry carries the results that a retry could no longer compute after it.
+   */
+  void recordResults(PendingWrite write, WriteResolver.Resolved resolved, List<LogEntry> entries) {
+    int entryIndex = 0;
+    for (WriteResult result : resolved.results()) {
+      int itemIndex = write.nextItemIndex++;
+      write.knownResults[itemIndex] = result;
       String id = write.request.items().get(itemIndex).id();
-      if (write.knownResults[itemIndex] instanceof WriteResult.Success) {
-        writtenIds.add(id);
-      } else if (write.knownResults[itemIndex] == null && writtenIds.contains(id)) {
-        write.knownResults[itemIndex] =
-            new WriteResult.Failed(
-                ShardFailures.createUnknownOutcome(
-                    shardId, "the result for [" + id + "] was lost in a failover"));
+      if (!(result instanceof WriteResult.Success success)
+          || success.kind() == WriteResult.Kind.NOOP) {
+        write.unwrittenItemIndices.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(itemIndex);
+        continue;
+      }
+      List<Integer> unwritten = write.unwrittenItemIndices.remove(id);
+      if (entryIndex < resolved.entries().size()
+          && resolved.entries().get(entryIndex).itemIndex() == itemIndex) {
+        LogEntry entry = resolved.entries().get(entryIndex++);
+        entries.add(unwritten == null ? entry : attachItems(entry, write, unwritten));
+        write.writtenCount++;
+        write.filteredSeqNo = entry.operation().seqNo();
       }
     }
+  }
+
+  private static LogEntry attachItems(LogEntry entry, PendingWrite write, List<Integer> indices) {
+    List<UnwrittenItem> items = new ArrayList<>(indices.size());
+    for (int itemIndex : indices) {
+      switch (requireNonNull(write.knownResults[itemIndex])) {
+        case WriteResult.Failed(Failure failure) ->
+            items.add(new UnwrittenItem(itemIndex, failure, 0, 0, 0));
+        case WriteResult.Success noop when noop.kind() == WriteResult.Kind.NOOP ->
+            items.add(
+                new UnwrittenItem(
+                    itemIndex, null, noop.version(), noop.seqNo(), noop.primaryTerm()));
+        case WriteResult.Success _ -> {} // Another attempt has written the item since.
+      }
+    }
+    return new LogEntry(
+        entry.operation(), entry.requestId(), entry.itemIndex(), entry.existed(), items);
+  }
+
+  private static WriteResult toResult(UnwrittenItem item) {
+    return item.failure() != null
+        ? new WriteResult.Failed(item.failure())
+        : new WriteResult.Success(
+            WriteResult.Kind.NOOP, item.version(), item.seqNo(), item.primaryTerm(), 0, 0, null);
   }
 }

@@ -89,20 +89,18 @@ final class ShardRequestHandlers {
 
   private void handleWrite(
       NodeIdentity sender, WriteRequest request, Callback<WriteResponse> reply) {
-    ResponseBudget budget = new ResponseBudget();
-    long deadlineNanos = computeDeadline(request.timeoutNanos());
+    WriteCall call = new WriteCall(request, computeDeadline(request.timeoutNanos()));
     gatherOutcomes(
         request.shards(),
         (WriteRequest.Shard shard, Consumer<WriteResponse.Outcome> done) ->
             awaitPrimary(
                 shard.shardId(),
                 request.stateVersion(),
-                deadlineNanos,
+                call.deadlineNanos,
                 Callback.createCallback(
                     primary -> {
                       if (primary.group.primaryTerm == shard.primaryTerm()) {
-                        primary.writes.submitWrite(
-                            new PendingWrite(request, shard, deadlineNanos, budget, done));
+                        primary.writes.submitWrite(new PendingWrite(call, shard, done));
                       } else {
                         refuseWrite(
                             request,
@@ -114,7 +112,7 @@ final class ShardRequestHandlers {
                     },
                     failure -> refuseWrite(request, shard, failure.getFailure(), done))),
         outcomes ->
-            budget
+            call.responseBudget
                 .closeAfterReply(context.dataLane, sender.address(), reply)
                 .onSuccess(new WriteResponse(outcomes)));
   }
@@ -194,6 +192,10 @@ final class ShardRequestHandlers {
           copy.awaitPrimary(
               deadlineNanos,
               callback.onResult(primary -> primary.refreshCopies(deadlineNanos, callback)));
+      case MaintenanceRequest.Drain _ ->
+          copy.awaitPrimary(
+              deadlineNanos,
+              callback.onResult(primary -> primary.writes.awaitDrain(deadlineNanos, oneCopy)));
       case MaintenanceRequest.Flush _ ->
           copy.awaitStore(deadlineNanos, callback.onResult(store -> store.awaitFlush(oneCopy)));
       case MaintenanceRequest.ForceMerge(int maxSegmentCount) ->

@@ -98,6 +98,12 @@ public interface ShardStore extends Closeable {
   Commit getLastCommit();
 
   /**
+   * Returns {@link Operation#elapsedMillis} of the last applied operation, which a commit keeps; 0
+   * for an empty store. Only this time expires tombstones; see {@link ShardClock}. Never blocks.
+   */
+  long getElapsedMillis();
+
+  /**
    * Opens the changes after {@code afterSeqNo}, up to the last applied operation. A copy that has
    * applied exactly {@code afterSeqNo} in the same history equals this store after receiving them.
    *

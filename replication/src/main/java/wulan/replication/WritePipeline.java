@@ -2,7 +2,6 @@ package wulan.replication;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,9 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import wulan.api.write.RefreshPolicy;
-import wulan.api.write.WriteItem;
-import wulan.api.write.WriteResult;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
 import wulan.replication.protocol.ShardFailures;
@@ -20,34 +16,37 @@ import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.MemoryPool;
-import wulan.runtime.WulanException;
+import wulan.runtime.Nanos;
+import wulan.runtime.Unit;
+import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
 
 /**
  * Executes the writes of one primary. One batch of requests is resolved at a time, off the loop;
- * any number of resolved requests wait for the commit point. Data loop only.
+ * any number of resolved requests wait for the commit point. A request that reads more stored
+ * documents than a batch can hold is executed in parts, between which other requests run. Data loop
+ * only.
  */
 final class WritePipeline {
   private static final long MAX_SHARED_TASK_BYTES = 16 << 10;
+
+  /** The size of the stored sources that one batch reads, which its requests' size omits. */
+  private static final long MAX_BATCH_READ_BYTES = 4 << 20;
+
+  private static final long MEMORY_POLL_NANOS = Nanos.ofMillis(10);
 
   private final ReplicationContext context;
   private final ReplicationGroup group;
   private final ShardLog log;
   private final StoreDriver store;
+  private final ShardClock clock;
+  private final WriteAdmission admission;
   private final RetryFilter retryFilter;
   private final MappingUpdater mappingUpdater;
+  private final WriteAcknowledger acknowledger;
+  private final UnappliedOperations unapplied = new UnappliedOperations();
   private final Deque<PendingWrite> queue = new ArrayDeque<>();
-
-  /** The operations that the store has not applied, in order, and the latest one of each ID. */
-  private final Deque<Operation> unappliedOperations = new ArrayDeque<>();
-
-  private final Map<String, Operation> unappliedById = new HashMap<>();
-
-  /** The memory of the documents that a batch rewrote, held until the store has {@code seqNo}. */
-  private record RewrittenBatch(long seqNo, MemoryPool.Reservation reservation) {}
-
-  private final Deque<RewrittenBatch> rewrittenBatches = new ArrayDeque<>();
-  private long inFlightBytes;
   private boolean batchScheduled;
   private boolean resolving;
   private boolean awaitingCapacity;
@@ -58,32 +57,21 @@ final class WritePipeline {
     this.group = group;
     this.log = group.log;
     this.store = store;
+    this.clock = new ShardClock(context.scheduler.getNanos());
+    this.admission = new WriteAdmission(context);
     this.retryFilter = new RetryFilter(group.shardId, log);
     this.mappingUpdater = new MappingUpdater(context, group.shardId.index());
+    this.acknowledger =
+        new WriteAcknowledger(context, group, store, admission, this::completeWrite);
   }
 
-  /** One shard gets at most half of the node's budget, so that a stalled one leaves room. */
   void submitWrite(PendingWrite write) {
-    long limit = context.options.maxInFlightBytes();
-    if (exceedsBudget(context.inFlightWriteBytes, write.bytes, limit)
-        || exceedsBudget(inFlightBytes, write.bytes, limit / 2)) {
-      context.rejectedWriteCount++;
+    Failure rejection = admission.admitWrite(write);
+    if (rejection != null) {
       retryFilter.recordAnswer(write);
-      write.completeWrite(
-          new WriteResponse.NotExecuted(
-              WulanException.createRejection(
-                      "a write of "
-                          + write.bytes
-                          + " bytes was rejected: the shard has "
-                          + inFlightBytes
-                          + " bytes in flight, and the node "
-                          + context.inFlightWriteBytes
-                          + " of at most "
-                          + limit)
-                  .getFailure()));
+      write.completeWrite(new WriteResponse.NotExecuted(rejection));
       return;
     }
-    addInFlightBytes(write.bytes);
     context.pacer.recordArrival();
     queue.add(write);
     if (write.bytes > MAX_SHARED_TASK_BYTES) {
@@ -95,7 +83,7 @@ final class WritePipeline {
 
   /** Returns the latest operation on {@code id}, committed or not, unless the store has it. */
   @Nullable Operation findUnapplied(String id) {
-    return unappliedById.get(id);
+    return unapplied.findLatest(id);
   }
 
   /** Stops or resumes the execution of queued writes. */
@@ -108,22 +96,24 @@ final class WritePipeline {
     return !resolving && log.getCommitPoint() == log.getLastSeqNo();
   }
 
+  /**
+   * Calls back once the whole current log is committed. If this node has applied a write block, no
+   * operation follows on any primary until the block is lifted: a later term begins in a later
+   * state, so its primary has applied the block too.
+   */
+  void awaitDrain(long deadlineNanos, Callback<Unit> callback) {
+    long seqNo = log.getLastSeqNo();
+    group.awaitCondition(
+        () -> group.isActive() && group.isAcknowledged(seqNo), deadlineNanos, callback);
+  }
+
   void handleStoreProgress() {
-    releaseRewrittenBatches(store.getAppliedSeqNo());
-    while (!unappliedOperations.isEmpty()
-        && unappliedOperations.getFirst().seqNo() <= store.getAppliedSeqNo()) {
-      Operation operation = unappliedOperations.removeFirst();
-      if (unappliedById.get(operation.id()) == operation) {
-        unappliedById.remove(operation.id());
-      }
-    }
+    unapplied.removeThrough(store.getAppliedSeqNo());
   }
 
   /** Releases the memory of the batches up to {@code seqNo}. */
   void releaseRewrittenBatches(long seqNo) {
-    while (!rewrittenBatches.isEmpty() && rewrittenBatches.getFirst().seqNo() <= seqNo) {
-      rewrittenBatches.removeFirst().reservation().close();
-    }
+    unapplied.releaseMemory(seqNo);
   }
 
   /** Refuses the queued writes whose deadline is at or before {@code nowNanos}. */
@@ -132,10 +122,9 @@ final class WritePipeline {
       return;
     }
     List<PendingWrite> expired =
-        queue.stream().filter(write -> write.deadlineNanos <= nowNanos).toList();
-    queue.removeIf(write -> write.deadlineNanos <= nowNanos);
-    expired.forEach(
-        write -> refuseWrite(write, ShardFailures.createNotPrimary(group.shardId, reason)));
+        queue.stream().filter(write -> write.call.deadlineNanos <= nowNanos).toList();
+    queue.removeIf(write -> write.call.deadlineNanos <= nowNanos);
+    expired.forEach(write -> refuseAsNotPrimary(write, reason));
   }
 
   private boolean hasCapacity() {
@@ -168,52 +157,41 @@ final class WritePipeline {
     resolving = true;
     List<PendingWrite> batch = takeBatch();
     long bytes = 0;
-    Map<String, Operation> unapplied = new HashMap<>();
+    Map<String, Operation> latestOperations = new HashMap<>();
     for (PendingWrite write : batch) {
       bytes += write.bytes;
-      for (WriteItem item : write.request.items()) {
-        Operation operation = unappliedById.get(item.id());
-        if (operation != null) {
-          unapplied.put(item.id(), operation);
-        }
-      }
+      unapplied.copyLatest(write.listRemainingItems(), latestOperations);
     }
     IndexMetadata index = store.getIndex();
+    long nextSeqNo = log.getLastSeqNo() + 1;
+    long nowNanos = context.scheduler.getNanos();
     MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
-    WriteResolver resolver =
-        new WriteResolver(
-            context.documents,
-            index,
-            group.shardId,
-            group.primaryTerm,
-            log.getLastSeqNo() + 1,
-            context.scheduler.getWallMillis(),
-            context.options.maxInFlightBytes() / 4,
-            rewrittenBytes,
-            unapplied);
     store.runTask(
         bytes <= MAX_SHARED_TASK_BYTES ? context.lookupExecutor : context.writeExecutor,
-        shardStore -> {
-          List<WriteResolver.Resolution> resolutions = new ArrayList<>(batch.size());
-          for (PendingWrite write : batch) {
-            resolutions.add(
-                resolver.resolveRequest(
-                    shardStore,
-                    write.requestId,
-                    write.request.items(),
-                    write.knownResults,
-                    write.responseBudget));
-          }
-          return resolutions;
-        },
+        shardStore ->
+            new WriteResolver(
+                    context.documents,
+                    new WriteResolver.ShardView(
+                        group.shardId,
+                        index,
+                        group.primaryTerm,
+                        clock.readMillis(shardStore, nowNanos),
+                        shardStore,
+                        latestOperations),
+                    nextSeqNo,
+                    Math.min(MAX_BATCH_READ_BYTES, context.options.maxInFlightBytes() / 4),
+                    rewrittenBytes)
+                .resolveBatch(batch),
         Callback.createCallback(
-            resolutions -> {
-              finishBatch(batch, resolutions, index.mapping().version());
+            result -> {
+              finishBatch(batch, result, index.mapping().version());
               holdUntilApplied(rewrittenBytes);
+              continueAfterBatch(result.memoryExhausted());
             },
             failure -> {
               rewrittenBytes.close();
               refuseBatch(batch, failure.getFailure());
+              continueAfterBatch(false);
             }));
   }
 
@@ -221,10 +199,22 @@ final class WritePipeline {
     if (reservation.isPooled()
         && !group.isClosed()
         && store.getAppliedSeqNo() < log.getLastSeqNo()) {
-      rewrittenBatches.add(new RewrittenBatch(log.getLastSeqNo(), reservation));
+      unapplied.holdMemory(log.getLastSeqNo(), reservation);
       store.requestApply(log.getLastSeqNo());
     } else {
       reservation.close();
+    }
+  }
+
+  /** Any shard of the node can release update memory, so a shortage is polled. */
+  private void continueAfterBatch(boolean memoryExhausted) {
+    resolving = false;
+    if (memoryExhausted) {
+      awaitingCapacity = true;
+      context.scheduler.scheduleTask(MEMORY_POLL_NANOS, this::resumeWithCapacity);
+    } else if (!batchScheduled
+        || (!queue.isEmpty() && queue.getFirst().bytes > MAX_SHARED_TASK_BYTES)) {
+      resolveNextBatch();
     }
   }
 
@@ -234,12 +224,13 @@ final class WritePipeline {
     group.awaitCondition(
         () -> queue.isEmpty() || hasCapacity(),
         Long.MAX_VALUE,
-        Callback.createCallback(
-            _ -> {
-              awaitingCapacity = false;
-              resolveNextBatch();
-            },
-            _ -> {})); // The term has ended, which refuses the queue.
+        // A failure means that the term has ended, which refuses the queue.
+        Callback.createCallback(_ -> resumeWithCapacity(), _ -> {}));
+  }
+
+  private void resumeWithCapacity() {
+    awaitingCapacity = false;
+    resolveNextBatch();
   }
 
   /**
@@ -249,17 +240,21 @@ final class WritePipeline {
     List<PendingWrite> batch = new ArrayList<>();
     Set<Long> requestIds = new HashSet<>();
     long nowNanos = context.scheduler.getNanos();
+    Failure block = findWriteBlock();
     long bytes = 0;
     while (!queue.isEmpty()
         && bytes < ShardLog.BATCH_BYTES
-        && requestIds.add(queue.getFirst().requestId)) {
+        && requestIds.add(queue.getFirst().call.requestId)) {
       PendingWrite write = queue.removeFirst();
       WriteResponse.Outcome outcome = retryFilter.filterAttempt(write, nowNanos);
       if (outcome != null) {
         completeWrite(write, outcome);
-      } else if (write.deadlineNanos <= nowNanos) {
-        refuseWrite(
-            write, ShardFailures.createNotPrimary(group.shardId, "timed out in the write queue"));
+      } else if (block != null) {
+        failRemainingItems(write, block);
+      } else if (write.call.deadlineNanos <= nowNanos) {
+        refuseAsNotPrimary(write, "timed out in the write queue");
+      } else if (!acknowledger.hasRequiredCopies(write)) {
+        refuseAsNotPrimary(write, acknowledger.describeShortage(write));
       } else {
         batch.add(write);
         bytes += write.bytes;
@@ -268,50 +263,61 @@ final class WritePipeline {
     return batch;
   }
 
-  private void refuseBatch(List<PendingWrite> batch, Failure failure) {
-    resolving = false;
-    for (PendingWrite write : batch) {
-      refuseWrite(
-          write,
-          group.isClosed()
-              ? ShardFailures.createNotPrimary(group.shardId, failure.reason())
-              : failure);
-    }
-    resolveNextBatch();
+  private @Nullable Failure findWriteBlock() {
+    IndexState index = context.clusterView.getState().getIndex(group.shardId.index());
+    return index == null ? null : IndexBlock.findWriteBlock(index.metadata());
   }
 
-  private void finishBatch(
-      List<PendingWrite> batch, List<WriteResolver.Resolution> resolutions, long mappingVersion) {
-    if (group.isClosed()) {
-      refuseBatch(
-          batch, ShardFailures.createNotPrimary(group.shardId, "the term has ended on this node"));
-      return;
+  /** The items that this attempt or an earlier one has executed keep their results. */
+  private void failRemainingItems(PendingWrite write, Failure failure) {
+    if (write.request.retry() || retryFilter.hasWritten(write)) {
+      write.failRemainingItems(failure);
+      acknowledgeWrite(write, true);
+    } else {
+      refuseWrite(write, failure);
     }
-    List<LogEntry> entries = new ArrayList<>();
-    for (WriteResolver.Resolution resolution : resolutions) {
-      if (resolution instanceof WriteResolver.Resolved resolved) {
-        entries.addAll(resolved.entries());
+  }
+
+  private void refuseBatch(List<PendingWrite> batch, Failure failure) {
+    for (PendingWrite write : batch) {
+      if (group.isClosed()) {
+        refuseAsNotPrimary(write, failure.reason());
+      } else {
+        refuseWrite(write, failure);
       }
     }
-    for (LogEntry entry : entries) {
-      unappliedOperations.add(entry.operation());
-      unappliedById.put(entry.operation().id(), entry.operation());
+  }
+
+  /** Appends the entries of a batch, unless a block has been applied since it was taken. */
+  private void finishBatch(
+      List<PendingWrite> batch, WriteResolver.BatchResult result, long mappingVersion) {
+    if (group.isClosed()) {
+      batch.forEach(write -> refuseAsNotPrimary(write, "the term has ended on this node"));
+      return;
+    }
+    List<WriteResolver.Resolution> resolutions =
+        findWriteBlock() == null ? result.resolutions() : List.of();
+    batch.subList(resolutions.size(), batch.size()).reversed().forEach(queue::addFirst);
+    List<LogEntry> entries = new ArrayList<>();
+    for (int i = 0; i < resolutions.size(); i++) {
+      if (resolutions.get(i) instanceof WriteResolver.Resolved resolved) {
+        retryFilter.recordResults(batch.get(i), resolved, entries);
+      }
     }
     if (!entries.isEmpty()) {
+      entries.forEach(entry -> unapplied.addOperation(entry.operation()));
       context.writtenOperationCount += entries.size();
       group.appendEntries(entries);
     }
-    for (int i = 0; i < batch.size(); i++) {
-      switch (resolutions.get(i)) {
-        case WriteResolver.Resolved resolved ->
-            awaitCommit(batch.get(i), resolved, entries.isEmpty());
-        case WriteResolver.MappingNeeded needed ->
-            updateMapping(batch.get(i), needed, mappingVersion);
+    for (int i = 0; i < resolutions.size(); i++) {
+      PendingWrite write = batch.get(i);
+      if (resolutions.get(i) instanceof WriteResolver.MappingNeeded needed) {
+        updateMapping(write, needed, mappingVersion);
+      } else if (write.listRemainingItems().isEmpty()) {
+        acknowledgeWrite(write, entries.isEmpty());
+      } else {
+        queue.addLast(write);
       }
-    }
-    resolving = false;
-    if (!batchScheduled || (!queue.isEmpty() && queue.getFirst().bytes > MAX_SHARED_TASK_BYTES)) {
-      resolveNextBatch();
     }
   }
 
@@ -324,10 +330,7 @@ final class WritePipeline {
         Callback.createCallback(
             _ -> {
               if (group.isClosed()) {
-                refuseWrite(
-                    write,
-                    ShardFailures.createNotPrimary(
-                        group.shardId, "the term has ended on this node"));
+                refuseAsNotPrimary(write, "the term has ended on this node");
               } else {
                 queue.addFirst(write);
                 resolveNextBatch();
@@ -336,105 +339,33 @@ final class WritePipeline {
             failure -> refuseWrite(write, failure.getFailure())));
   }
 
-  /**
-   * The results were resolved against uncommitted operations, so they wait for all of them. The
-   * commit of a new operation also confirms the term; a batch without one needs a barrier.
-   */
-  private void awaitCommit(
-      PendingWrite write, WriteResolver.Resolved resolved, boolean needsBarrier) {
-    if (resolved.entries().size() < resolved.results().length || write.request.retry()) {
+  private void acknowledgeWrite(PendingWrite write, boolean needsBarrier) {
+    if (write.writtenCount < write.knownResults.length || write.request.retry()) {
       retryFilter.recordAnswer(write);
     }
-    long seqNo = log.getLastSeqNo();
-    long stamp = needsBarrier ? group.startBarrier() : 0;
-    group.awaitCondition(
-        () -> group.isAcknowledged(seqNo) && (stamp == 0 || group.isConfirmed(stamp)),
-        write.deadlineNanos,
-        Callback.createCallback(
-            _ -> awaitRefresh(write, createCompleted(resolved.results()), seqNo),
-            failure -> completeAsUnknown(write, failure)));
+    acknowledger.acknowledgeWrite(write, needsBarrier);
   }
 
-  /** A {@code wait_for} that reaches its deadline, as with refreshes disabled, forces a refresh. */
-  private void awaitRefresh(PendingWrite write, WriteResponse.Completed outcome, long seqNo) {
-    if (write.refresh == RefreshPolicy.NONE) {
-      completeWrite(write, outcome);
-      return;
-    }
-    // The wait can take seconds, in which only the results take memory.
-    addInFlightBytes(-write.releaseItems());
-    Runnable forceRefresh =
-        () ->
-            group.awaitRefresh(
-                seqNo,
-                true,
-                Long.MAX_VALUE,
-                Callback.createCallback(
-                    _ -> completeWrite(write, outcome),
-                    failure -> completeAsUnknown(write, failure)));
-    if (write.refresh == RefreshPolicy.IMMEDIATE) {
-      forceRefresh.run();
-      return;
-    }
-    long nowNanos = context.scheduler.getNanos();
-    group.awaitRefresh(
-        seqNo,
-        false,
-        nowNanos + (write.deadlineNanos - nowNanos) * 9 / 10,
-        Callback.createCallback(_ -> completeWrite(write, outcome), _ -> forceRefresh.run()));
-  }
-
-  private WriteResponse.Completed createCompleted(WriteResult[] results) {
-    int successfulCount = group.inSync.countInSyncCopies();
-    int totalCount = Math.max(successfulCount, store.getIndex().replicaCount() + 1);
-    for (int i = 0; i < results.length; i++) {
-      if (results[i] instanceof WriteResult.Success result
-          && result.kind() != WriteResult.Kind.NOOP) {
-        results[i] =
-            new WriteResult.Success(
-                result.kind(),
-                result.version(),
-                result.seqNo(),
-                result.primaryTerm(),
-                totalCount,
-                successfulCount,
-                result.source());
-      }
-    }
-    return new WriteResponse.Completed(Arrays.asList(results));
-  }
-
-  private void completeAsUnknown(PendingWrite write, WulanException cause) {
-    completeWrite(
-        write,
-        new WriteResponse.Unknown(
-            ShardFailures.createUnknownOutcome(group.shardId, cause.getFailure().reason())));
+  private void refuseAsNotPrimary(PendingWrite write, String reason) {
+    refuseWrite(write, ShardFailures.createNotPrimary(group.shardId, reason));
   }
 
   /**
-   * An attempt that the log already has, because the network repeated it, is not "not executed".
+   * An attempt is not "not executed" if it has written a part, or if the log has it because the
+   * network repeated it.
    */
   private void refuseWrite(PendingWrite write, Failure failure) {
     retryFilter.recordAnswer(write);
-    if (log.getRequests().findMatches(write.requestId).isEmpty()) {
-      completeWrite(write, new WriteResponse.NotExecuted(failure));
+    if (retryFilter.hasWritten(write)) {
+      acknowledger.completeAsUnknown(write, failure.reason());
     } else {
-      completeAsUnknown(write, failure.toException());
+      completeWrite(write, new WriteResponse.NotExecuted(failure));
     }
   }
 
   private void completeWrite(PendingWrite write, WriteResponse.Outcome outcome) {
-    addInFlightBytes(-write.bytes);
+    admission.releaseBytes(write, write.bytes);
     context.pacer.recordCompletion();
     write.completeWrite(outcome);
-  }
-
-  private void addInFlightBytes(long bytes) {
-    inFlightBytes += bytes;
-    context.inFlightWriteBytes += bytes;
-  }
-
-  private static boolean exceedsBudget(long usedBytes, long requestedBytes, long limit) {
-    return usedBytes > 0 && usedBytes + requestedBytes > limit;
   }
 }

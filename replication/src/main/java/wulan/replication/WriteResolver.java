@@ -18,104 +18,84 @@ import wulan.replication.log.LogEntry;
 import wulan.runtime.Failure;
 import wulan.runtime.Limit;
 import wulan.runtime.MemoryPool;
-import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
 
 /**
  * Turns the write items of one shard into operations: checks versions, merges partial updates and
- * validates documents. One instance resolves one batch of requests in order, off the loop.
+ * validates documents. One instance resolves one batch of requests in order, off the loop, and
+ * changes none of them.
  */
 final class WriteResolver {
+  /**
+   * What a batch is resolved against.
+   *
+   * @param elapsedMillis the time of the {@link ShardClock}
+   * @param unappliedOperations the latest operation of each ID that the store may not have yet
+   */
+  record ShardView(
+      ShardId shardId,
+      IndexMetadata index,
+      long primaryTerm,
+      long elapsedMillis,
+      ShardStore store,
+      Map<String, Operation> unappliedOperations) {}
+
   /** What a request needs next. */
   sealed interface Resolution {}
 
-  /** The results, valid once {@code entries} and all earlier operations are committed. */
-  record Resolved(WriteResult[] results, List<LogEntry> entries) implements Resolution {}
+  /**
+   * The results of the request's next items, which need not be all that remain. They are valid once
+   * {@code entries} and all earlier operations are committed.
+   */
+  record Resolved(List<WriteResult> results, List<LogEntry> entries) implements Resolution {}
 
   /** Nothing is written until the mapping has the new fields, given by item index and combined. */
   record MappingNeeded(SortedMap<Integer, JsonNode> patches, JsonNode combinedPatch)
       implements Resolution {}
 
+  /**
+   * The outcome of a batch.
+   *
+   * @param resolutions one for each of the first requests; the batch had no room for the others
+   * @param memoryExhausted whether it ended because the node's update memory is in use
+   */
+  record BatchResult(List<Resolution> resolutions, boolean memoryExhausted) {}
+
   private final DocumentProcessor documents;
+  private final ShardView shard;
   private final IndexMetadata index;
-  private final ShardId shardId;
-  private final long primaryTerm;
-  private final long wallMillis;
-
-  /** The latest operation of each ID that the store may not have yet. */
-  private final Map<String, Operation> unappliedOperations;
-
-  private final long maxRewrittenBytes;
-  private long nextSeqNo;
+  private final long maxReadBytes;
 
   /** The size of the documents that this batch has updated, which its requests' size omits. */
   private final MemoryPool.Reservation rewrittenBytes;
 
-  /** Set once an update does not fit in memory. */
-  private @Nullable WulanException rejection;
+  private long nextSeqNo;
+  private long readBytes;
+  private boolean memoryExhausted;
 
+  /** The batch ends once it has read {@code maxReadBytes} of stored sources. */
   WriteResolver(
       DocumentProcessor documents,
-      IndexMetadata index,
-      ShardId shardId,
-      long primaryTerm,
+      ShardView shard,
       long nextSeqNo,
-      long wallMillis,
-      long maxRewrittenBytes,
-      MemoryPool.Reservation rewrittenBytes,
-      Map<String, Operation> unappliedOperations) {
-    this.maxRewrittenBytes = maxRewrittenBytes;
-    this.rewrittenBytes = rewrittenBytes;
+      long maxReadBytes,
+      MemoryPool.Reservation rewrittenBytes) {
     this.documents = documents;
-    this.index = index;
-    this.shardId = shardId;
-    this.primaryTerm = primaryTerm;
+    this.shard = shard;
+    this.index = shard.index();
     this.nextSeqNo = nextSeqNo;
-    this.wallMillis = wallMillis;
-    this.unappliedOperations = unappliedOperations;
+    this.maxReadBytes = maxReadBytes;
+    this.rewrittenBytes = rewrittenBytes;
   }
 
-  /** Resolves the items that have no result in {@code knownResults}. */
-  Resolution resolveRequest(
-      ShardStore store,
-      long requestId,
-      List<WriteItem> items,
-      @Nullable WriteResult[] knownResults,
-      ResponseBudget responseBudget)
-      throws IOException {
-    RequestResolution request = new RequestResolution(store, requestId, responseBudget);
-    WriteResult[] results = new WriteResult[items.size()];
-    for (int itemIndex = 0; itemIndex < results.length; itemIndex++) {
-      WriteResult known = knownResults[itemIndex];
-      try {
-        results[itemIndex] =
-            known != null
-                ? request.restoreSource(items.get(itemIndex), known)
-                : request.resolveItem(items.get(itemIndex), itemIndex);
-      } catch (WulanException failure) {
-        results[itemIndex] = new WriteResult.Failed(failure.getFailure());
-      }
+  BatchResult resolveBatch(List<PendingWrite> batch) throws IOException {
+    List<Resolution> resolutions = new ArrayList<>(batch.size());
+    while (resolutions.size() < batch.size() && hasRoom()) {
+      resolutions.add(new RequestResolution(batch.get(resolutions.size())).resolveRequest());
     }
-    if (!request.patches.isEmpty()) {
-      return new MappingNeeded(
-          request.patches,
-          documents.combineMappingPatches(index, List.copyOf(request.patches.values())));
-    }
-    unappliedOperations.putAll(request.operations);
-    nextSeqNo += request.entries.size();
-    return new Resolved(results, request.entries);
-  }
-
-  static StoredDocument toDocument(Operation operation) {
-    return new StoredDocument(
-        operation.primaryTerm(),
-        operation.seqNo(),
-        operation.version(),
-        operation.isDelete(),
-        operation.routing(),
-        operation.source());
+    return new BatchResult(resolutions, memoryExhausted);
   }
 
   static Kind getResultKind(WriteItem item, boolean existed) {
@@ -125,31 +105,67 @@ final class WriteResolver {
     return existed ? Kind.UPDATED : Kind.CREATED;
   }
 
+  private boolean hasRoom() {
+    return !memoryExhausted && readBytes < maxReadBytes;
+  }
+
   /** The operations of one request, kept apart until it is known that the mapping covers them. */
   private final class RequestResolution {
-    private final ShardStore store;
-    private final long requestId;
-    private final ResponseBudget responseBudget;
+    private final PendingWrite write;
     private final List<LogEntry> entries = new ArrayList<>();
     private final Map<String, Operation> operations = new HashMap<>();
     private final SortedMap<Integer, JsonNode> patches = new TreeMap<>();
+    private long responseBytes;
 
-    RequestResolution(ShardStore store, long requestId, ResponseBudget responseBudget) {
-      this.responseBudget = responseBudget;
-      this.store = store;
-      this.requestId = requestId;
+    /** Set once the response is full. */
+    private @Nullable Failure rejection;
+
+    RequestResolution(PendingWrite write) {
+      this.write = write;
     }
 
-    WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
+    Resolution resolveRequest() throws IOException {
+      List<WriteItem> items = write.request.items();
+      List<WriteResult> results = new ArrayList<>();
+      for (int itemIndex = write.nextItemIndex;
+          itemIndex < items.size() && (rejection != null || hasRoom());
+          itemIndex++) {
+        WriteResult result = computeResult(items.get(itemIndex), itemIndex);
+        if (result != null) {
+          results.add(result);
+        }
+      }
+      if (!patches.isEmpty()) {
+        write.call.responseBudget.releaseBytes(responseBytes);
+        return new MappingNeeded(
+            patches, documents.combineMappingPatches(index, List.copyOf(patches.values())));
+      }
+      shard.unappliedOperations().putAll(operations);
+      nextSeqNo += entries.size();
+      return new Resolved(results, entries);
+    }
+
+    /** Returns null if the item has to wait for memory. */
+    private @Nullable WriteResult computeResult(WriteItem item, int itemIndex) throws IOException {
+      WriteResult known = write.knownResults[itemIndex];
+      if (known != null) {
+        return rejection == null ? restoreSource(item, known) : known;
+      }
       // Every later item is rejected too, so that a client's retry keeps their order.
       if (rejection != null) {
-        throw rejection;
-      } else if (rewrittenBytes.getHeldBytes() > maxRewrittenBytes) {
-        throw WulanException.createRejection(
-            "the updates before this item rewrite more than "
-                + maxRewrittenBytes
-                + " bytes of one shard; send the item again");
+        return new WriteResult.Failed(rejection);
       }
+      try {
+        return resolveItem(item, itemIndex);
+      } catch (WulanException failure) {
+        if (failure.getFailure().status() == 429 || failure.getFailure().status() >= 502) {
+          rejection = failure.getFailure();
+        }
+        return new WriteResult.Failed(failure.getFailure());
+      }
+    }
+
+    private @Nullable WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
       StoredDocument latest = findLatest(item.id(), item.action() instanceof WriteItem.Update);
       StoredDocument live = latest == null || latest.deleted() ? null : latest;
       return switch (item.action()) {
@@ -165,18 +181,20 @@ final class WriteResolver {
         case WriteItem.Delete _ -> resolveWrite(item, itemIndex, latest, item.routing(), null);
         case WriteItem.Update update when live != null ->
             resolveUpdate(item, itemIndex, update, live);
-        case WriteItem.Update update -> {
-          if (update.upsert() == null) {
-            throw createFailure(
-                404, "document_missing_exception", "[" + item.id() + "]: document missing");
+        case WriteItem.Update update when update.upsert() != null ->
+            resolveWrite(item, itemIndex, latest, item.routing(), update.upsert());
+        case WriteItem.Update _ -> {
+          if (item.condition() instanceof WriteItem.ExternalVersion) {
+            checkCondition(item, latest);
           }
-          yield resolveWrite(item, itemIndex, latest, item.routing(), update.upsert());
+          throw createFailure(
+              404, "document_missing_exception", "[" + item.id() + "]: document missing");
         }
       };
     }
 
     /** Adds the source to the result of a recognized retry, if the document still has it. */
-    WriteResult restoreSource(WriteItem item, WriteResult known) throws IOException {
+    private WriteResult restoreSource(WriteItem item, WriteResult known) throws IOException {
       if (returnsSource(item) && known instanceof WriteResult.Success success) {
         StoredDocument latest = findLatest(item.id(), true);
         if (latest != null && latest.seqNo() == success.seqNo()) {
@@ -186,26 +204,37 @@ final class WriteResolver {
       return known;
     }
 
-    private WriteResult resolveUpdate(
+    private @Nullable WriteResult resolveUpdate(
         WriteItem item, int itemIndex, WriteItem.Update update, StoredDocument live) {
-      computeVersion(item, live);
+      checkCondition(item, live);
       byte[] source = requireNonNull(live.source());
-      try {
-        // Capped, so that every stored document can be updated by itself.
-        rewrittenBytes.reserveBytes(Math.min(source.length, Limit.UPDATE_MEMORY.getValue()));
-        if (update.returnSource()) {
-          responseBudget.reserveBytes(source.length);
-        }
-      } catch (WulanException failure) {
-        rejection = WulanException.createRejection(failure.getFailure().reason());
-        throw rejection;
+      // Capped, so that every stored document can be updated by itself.
+      if (!rewrittenBytes.tryReserveBytes(
+          Math.min(source.length, Limit.UPDATE_MEMORY.getValue()))) {
+        memoryExhausted = true;
+        return null;
+      }
+      if (update.returnSource()) {
+        reserveResponseBytes(source.length);
       }
       byte[] merged = documents.mergeSource(source, update.partial());
-      if (merged == null && update.detectNoop()) {
+      // An event that changes nothing still has to store its version, or an older one would win.
+      if (merged == null
+          && update.detectNoop()
+          && !(item.condition() instanceof WriteItem.ExternalVersion)) {
         return createSuccess(item, Kind.NOOP, live);
       }
       String routing = item.routing() != null ? item.routing() : live.routing();
       return resolveWrite(item, itemIndex, live, routing, merged != null ? merged : source);
+    }
+
+    private void reserveResponseBytes(int byteCount) {
+      try {
+        write.call.responseBudget.reserveBytes(byteCount);
+      } catch (WulanException failure) {
+        throw WulanException.createRejection(failure.getFailure().reason());
+      }
+      responseBytes += byteCount;
     }
 
     private WriteResult resolveWrite(
@@ -215,79 +244,52 @@ final class WriteResolver {
         @Nullable String routing,
         byte @Nullable [] source) {
       JsonNode patch = source == null ? null : documents.validateDocument(index, item.id(), source);
-      long version = computeVersion(item, latest);
+      checkCondition(item, latest);
       if (patch != null) {
         patches.put(itemIndex, patch);
       }
       Operation operation =
           new Operation(
-              primaryTerm,
+              shard.primaryTerm(),
               nextSeqNo + entries.size(),
               item.id(),
               routing,
-              version,
+              DocumentVersions.computeVersion(item.condition(), latest),
               source,
               index.mapping().version(),
-              wallMillis);
+              DocumentVersions.computeExternalVersion(item.condition(), latest),
+              shard.elapsedMillis());
       boolean existed = latest != null && !latest.deleted();
-      entries.add(new LogEntry(operation, requestId, itemIndex, existed));
+      entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
       operations.put(item.id(), operation);
-      return createSuccess(item, getResultKind(item, existed), toDocument(operation));
+      return createSuccess(
+          item, getResultKind(item, existed), StoredDocument.fromOperation(operation, true));
     }
 
+    /** Ignores an expired tombstone, so that the answer does not depend on when merges run. */
     private @Nullable StoredDocument findLatest(String id, boolean includeSource)
         throws IOException {
       Operation operation = operations.get(id);
-      operation = operation != null ? operation : unappliedOperations.get(id);
-      return operation != null ? toDocument(operation) : store.getDocument(id, includeSource);
+      operation = operation != null ? operation : shard.unappliedOperations().get(id);
+      StoredDocument latest =
+          operation != null
+              ? StoredDocument.fromOperation(operation, includeSource)
+              : shard.store().getDocument(id, includeSource);
+      readBytes += StoredDocument.countSourceBytes(latest);
+      boolean expired =
+          latest != null
+              && latest.deleted()
+              && latest.elapsedMillis()
+                  < ShardClock.computeExpiryMillis(index, shard.elapsedMillis());
+      return expired ? null : latest;
     }
   }
 
-  /** Checks the item's condition, and returns the version that it writes. */
-  private long computeVersion(WriteItem item, @Nullable StoredDocument latest) {
-    switch (item.condition()) {
-      case WriteItem.Unconditional _ -> {}
-      case WriteItem.IfSeqNo(long seqNo, long term) -> {
-        if (latest == null
-            || latest.deleted()
-            || latest.seqNo() != seqNo
-            || latest.primaryTerm() != term) {
-          throw createConflict(
-              item,
-              "required seqNo ["
-                  + seqNo
-                  + "], primary term ["
-                  + term
-                  + "]. "
-                  + (latest == null || latest.deleted()
-                      ? "but no document was found"
-                      : "current document has seqNo ["
-                          + latest.seqNo()
-                          + "] and primary term ["
-                          + latest.primaryTerm()
-                          + "]"));
-        }
-      }
-      case WriteItem.ExternalVersion(long version, boolean allowEqual) -> {
-        if (latest != null
-            && (allowEqual ? latest.version() > version : latest.version() >= version)) {
-          throw createConflict(
-              item,
-              "current version ["
-                  + latest.version()
-                  + "] is higher "
-                  + (allowEqual ? "than" : "or equal to")
-                  + " the one provided ["
-                  + version
-                  + "]");
-        }
-        return version;
-      }
+  private void checkCondition(WriteItem item, @Nullable StoredDocument latest) {
+    String conflict = DocumentVersions.findConflict(item.condition(), latest);
+    if (conflict != null) {
+      throw createConflict(item, conflict);
     }
-    if (latest != null && latest.version() == Long.MAX_VALUE) {
-      throw createConflict(item, "current version [" + Long.MAX_VALUE + "] cannot be incremented");
-    }
-    return latest == null ? 1 : latest.version() + 1;
   }
 
   private static boolean returnsSource(WriteItem item) {
@@ -316,7 +318,7 @@ final class WriteResolver {
   private WulanException createFailure(int status, String type, String reason) {
     return new Failure(status, type, reason)
         .withDetail("index", index.name())
-        .withDetail("shard", Integer.toString(shardId.number()))
+        .withDetail("shard", Integer.toString(shard.shardId().number()))
         .withDetail("index_uuid", index.uuid().toString())
         .toException();
   }

@@ -158,29 +158,41 @@ final class RandomFaultTest {
         });
   }
 
-  /** Writes the same count with an external version, which either succeeds or finds it written. */
+  /**
+   * Reads the document, and writes the same count by compare-and-set unless it has been written.
+   */
   private void resolveUnknownOutcome(int writer, long count) {
     DataNode node = chooseNode();
     if (node == null) {
       scheduleAction(() -> resolveUnknownOutcome(writer, count));
       return;
     }
-    WriteItem item =
-        new WriteItem(
-            "writer-" + writer,
-            null,
-            new WriteItem.Index(ShardFixture.toSource(count + " ")),
-            new WriteItem.ExternalVersion(count, true));
     addCompletionHandler(
-        fixture.startWrite(node, item),
+        fixture.startGet(node, "writer-" + writer),
         outcome -> {
-          if (outcome instanceof WriteResponse.Completed(List<WriteResult> results)) {
-            assertThat(results.getFirst()).isInstanceOf(WriteResult.Success.class);
+          if (!(outcome instanceof GetResponse.Completed(List<StoredDocument> documents))) {
+            resolveUnknownOutcome(writer, count);
+            return;
+          }
+          StoredDocument document = documents.getFirst();
+          long version = document == null ? 0 : document.version();
+          assertThat(version).isBetween(count - 1, count);
+          if (version == count) {
             acknowledgedCounts[writer] = count;
             startWrite(writer, fixture.createRequestId(), 1, -1, fixture.simulation.getNanos());
-          } else {
-            resolveUnknownOutcome(writer, count);
+            return;
           }
+          byte[] source = ShardFixture.toSource(count + " ");
+          WriteItem item =
+              document == null
+                  ? ShardFixture.createItem("writer-" + writer, new WriteItem.Create(source))
+                  : new WriteItem(
+                      "writer-" + writer,
+                      null,
+                      new WriteItem.Index(source),
+                      new WriteItem.IfSeqNo(document.seqNo(), document.primaryTerm()));
+          addCompletionHandler(
+              fixture.startWrite(node, item), _ -> resolveUnknownOutcome(writer, count));
         });
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
@@ -174,8 +175,30 @@ final class ShardFixture {
     return callNode(
         node,
         new WriteRequest(
-            requestId, getKnownState(node).version(), TIMEOUT_NANOS, refresh, List.of(shard)),
+            requestId,
+            getKnownState(node).version(),
+            TIMEOUT_NANOS,
+            refresh,
+            WriteOptions.INDEX_DEFAULT,
+            List.of(shard)),
         response -> response.shards().getFirst());
+  }
+
+  /** Sends one request with {@code item} for each of {@code shardIds}. */
+  Reply<WriteResponse> startWriteToShards(DataNode node, List<ShardId> shardIds, WriteItem item) {
+    ClusterState state = getKnownState(node);
+    List<WriteRequest.Shard> shards =
+        shardIds.stream()
+            .map(
+                id ->
+                    new WriteRequest.Shard(
+                        id, state.getShard(id).primaryTerm(), 1, false, -1, List.of(item)))
+            .toList();
+    return callNode(
+        node,
+        new WriteRequest(
+            createRequestId(), state.version(), TIMEOUT_NANOS, RefreshPolicy.NONE, 1, shards),
+        response -> response);
   }
 
   List<WriteResult> writeItems(WriteItem... items) {

@@ -152,7 +152,7 @@ final class NodeAssembly implements Closeable {
 
   private void registerRoutes(ProcessRuntime runtime, NodeOptions options, IndexSchemas schemas) {
     ClusterView view = clusterService.getClusterView();
-    MasterClient masterClient = clusterService.getMasterClient();
+    MasterClient masterClient = services.getAdminClient();
     AdminContext adminContext =
         new AdminContext(runtime, view, masterClient, clusterService::getStats);
     SearchCoordinator searches = services.getSearchCoordinator();

@@ -150,6 +150,7 @@ class ArraySearchEquivalenceTest {
               seqNo + 1,
               source,
               index.mapping().version(),
+              Operation.NO_EXTERNAL_VERSION,
               0));
     }
     ShardStore store = stores.get(shard);

@@ -217,6 +217,7 @@ final class StoreBenchmark {
         1,
         source,
         index.mapping().version(),
+        Operation.NO_EXTERNAL_VERSION,
         seqNo);
   }
 

@@ -1,8 +1,8 @@
 package wulan.state;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
-import wulan.runtime.WulanException;
 
 /** The blocks that an operator can set on an index. Each is a boolean index setting. */
 public enum IndexBlock {
@@ -19,6 +19,8 @@ public enum IndexBlock {
   CLOSED(4, "index closed", "index.verified_before_close", "read,write");
 
   public static final String KEY_PREFIX = "index.blocks.";
+
+  private static final List<IndexBlock> WRITE_BLOCKS = List.of(CLOSED, WRITE, READ_ONLY);
 
   private final int id;
   private final String description;
@@ -55,34 +57,49 @@ public enum IndexBlock {
   }
 
   public boolean isSet(IndexMetadata index) {
-    return "true".equalsIgnoreCase(index.settings().getString(key));
+    return isSet(index.settings());
   }
 
   /** Throws a 403, or for a closed index a 400, if {@code index} has this block. */
   public void checkNotSet(IndexMetadata index) {
     if (isSet(index)) {
-      throw this == CLOSED
-          ? new Failure(400, "index_closed_exception", "closed")
-              .withDetail("index", index.name())
-              .withDetail("index_uuid", index.uuid().toString())
-              .toException()
-          : new WulanException(
-              403,
-              "cluster_block_exception",
-              "index [%s] blocked by: [FORBIDDEN/%d/%s];".formatted(index.name(), id, description));
+      throw createFailure(index).toException();
     }
   }
 
-  /** Throws if documents cannot be written to {@code index}. */
-  public static void checkWritable(IndexMetadata index) {
-    CLOSED.checkNotSet(index);
-    WRITE.checkNotSet(index);
-    READ_ONLY.checkNotSet(index);
+  /** Returns why documents cannot be written to {@code index}, or null if they can. */
+  public static @Nullable Failure findWriteBlock(IndexMetadata index) {
+    for (IndexBlock block : WRITE_BLOCKS) {
+      if (block.isSet(index)) {
+        return block.createFailure(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether applying {@code changes} to an index sets a block that refuses writes. */
+  public static boolean setsWriteBlock(Settings changes) {
+    return WRITE_BLOCKS.stream().anyMatch(block -> block.isSet(changes));
   }
 
   /** Throws if documents cannot be read from {@code index}. */
   public static void checkReadable(IndexMetadata index) {
     CLOSED.checkNotSet(index);
     READ.checkNotSet(index);
+  }
+
+  private boolean isSet(Settings settings) {
+    return "true".equalsIgnoreCase(settings.getString(key));
+  }
+
+  private Failure createFailure(IndexMetadata index) {
+    return this == CLOSED
+        ? new Failure(400, "index_closed_exception", "closed")
+            .withDetail("index", index.name())
+            .withDetail("index_uuid", index.uuid().toString())
+        : new Failure(
+            403,
+            "cluster_block_exception",
+            "index [%s] blocked by: [FORBIDDEN/%d/%s];".formatted(index.name(), id, description));
   }
 }

@@ -9,6 +9,8 @@ import static wulan.state.Setting.ofNanos;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.OptionalInt;
+import wulan.runtime.WulanException;
 
 /** Every index setting. A key that is not defined here is refused. */
 public final class IndexSettings {
@@ -43,6 +45,10 @@ public final class IndexSettings {
       REGISTRY.registerSetting(ofNanos("index.refresh_interval", "1s"));
   public static final Setting<Long> TOMBSTONE_RETENTION =
       REGISTRY.registerSetting(ofNanos("index.gc_deletes", "7d"));
+
+  /** How many copies must hold a write unless the request says otherwise; empty for all. */
+  public static final Setting<OptionalInt> REQUIRED_COPY_COUNT =
+      REGISTRY.registerSetting(ofCountOrAll("index.write.wait_for_active_shards", 1));
 
   public static final Setting<List<String>> SORT_FIELDS =
       REGISTRY.registerSetting(ofList("index.sort.field", "").asStatic());
@@ -117,7 +123,6 @@ public final class IndexSettings {
     REGISTRY.registerSetting(ofChoice("index.blocks.read_only_allow_delete", "false", "false"));
     REGISTRY.registerSetting(ofChoice("index.codec", "default", "default"));
     REGISTRY.registerSetting(ofChoice("index.auto_expand_replicas", "false", "false"));
-    REGISTRY.registerSetting(ofChoice("index.write.wait_for_active_shards", "1", "1"));
   }
 
   // Tuning of mechanisms that this server does not have. No value can change a result.
@@ -131,4 +136,27 @@ public final class IndexSettings {
   }
 
   private IndexSettings() {}
+
+  /** Throws a 400 if {@code settings} require more copies of a write than the index has. */
+  public static void checkRequiredCopyCount(Settings settings) {
+    int copyCount = REPLICA_COUNT.getValue(settings) + 1;
+    int requiredCount = REQUIRED_COPY_COUNT.getValue(settings).orElse(copyCount);
+    if (requiredCount > copyCount) {
+      throw WulanException.createIllegalArgument(
+          "invalid %s[%d]: cannot be greater than number of shard copies [%d]"
+              .formatted(REQUIRED_COPY_COUNT.key(), requiredCount, copyCount));
+    }
+  }
+
+  private static Setting<OptionalInt> ofCountOrAll(String key, int defaultValue) {
+    Setting<Integer> count = ofInt(key, defaultValue, 0);
+    return new Setting<>(
+        key,
+        count.defaultText(),
+        true,
+        value ->
+            value.asText().equals("all")
+                ? OptionalInt.empty()
+                : OptionalInt.of(count.parser().apply(value)));
+  }
 }

@@ -8,7 +8,8 @@ import wulan.api.write.WriteItem;
  *
  * @param index an index or alias name
  * @param id null to generate one
- * @param requireAlias whether {@code index} must be an alias
+ * @param requireAlias whether {@code index} must be an alias. A delete with it only never creates
+ *     an index
  */
 public record DocumentWrite(
     String index,

@@ -8,7 +8,9 @@ import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.WriteItem;
+import wulan.replication.protocol.MaintenanceRequest;
 import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
@@ -111,7 +113,20 @@ public final class DocumentCoordinator {
     clusterView.awaitLease(
         READ_TIMEOUT_NANOS,
         callback.onResult(
-            _ -> new RefreshDispatch(context, deadlineNanos, callback).startRefresh(reads)));
+            _ ->
+                new MaintenanceDispatch(
+                        context, deadlineNanos, new MaintenanceRequest.Refresh(), callback)
+                    .startForReads(reads)));
+  }
+
+  /**
+   * Calls back once every primary of {@code indices} has applied this node's state and committed
+   * the writes that it began before. Fails if a shard cannot confirm that within the timeout.
+   */
+  public void drainIndices(List<IndexUuid> indices, long timeoutNanos, Callback<Unit> callback) {
+    long deadlineNanos = context.scheduler().getNanos() + timeoutNanos;
+    new MaintenanceDispatch(context, deadlineNanos, new MaintenanceRequest.Drain(), callback)
+        .startForIndices(indices);
   }
 
   /**

@@ -54,7 +54,14 @@ final class IndexAutoCreator {
         missingNames.add(write.index());
       }
     }
-    if (missingNames == null) {
+    if (missingNames != null) {
+      // No item creates an index under a name that another item requires to be an alias.
+      writes.stream()
+          .filter(DocumentWrite::requireAlias)
+          .map(DocumentWrite::index)
+          .forEach(missingNames::remove);
+    }
+    if (missingNames == null || missingNames.isEmpty()) {
       next.accept(Map.of());
       return;
     }
@@ -88,9 +95,8 @@ final class IndexAutoCreator {
 
   /** A delete creates an index only to keep the tombstone of an external version. */
   private static boolean createsIndex(DocumentWrite write) {
-    return !write.requireAlias()
-        && (!(write.action() instanceof WriteItem.Delete)
-            || write.condition() instanceof WriteItem.ExternalVersion);
+    return !(write.action() instanceof WriteItem.Delete)
+        || write.condition() instanceof WriteItem.ExternalVersion;
   }
 
   private void createIndex(

@@ -103,12 +103,16 @@ abstract class PrimaryDispatch<I, R extends Message> {
   protected final void addItem(
       IndexResolver.DocumentTarget target, String id, int itemIndex, I item) {
     IndexMetadata index = target.index().metadata();
-    ShardId shardId =
-        new ShardId(
-            index.uuid(), DocumentRouting.computeShardNumber(index, getRoutingValue(target, id)));
-    ShardBatch<I> batch = batches.computeIfAbsent(shardId, _ -> new ShardBatch<>(shardId, index));
+    ShardBatch<I> batch =
+        addShard(index, DocumentRouting.computeShardNumber(index, getRoutingValue(target, id)));
     batch.items.add(item);
     batch.itemIndices.add(itemIndex);
+  }
+
+  /** Returns the batch of a shard, which is delivered even if it gets no item. */
+  protected final ShardBatch<I> addShard(IndexMetadata index, int shardNumber) {
+    return batches.computeIfAbsent(
+        new ShardId(index.uuid(), shardNumber), shardId -> new ShardBatch<>(shardId, index));
   }
 
   /** Starts the delivery, after all items have been added. */

@@ -16,6 +16,7 @@ import wulan.coordinator.search.Preference;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
+import wulan.replication.Operation;
 import wulan.replication.StoredDocument;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
@@ -120,6 +121,7 @@ public final class RefreshedReader {
             failure -> next.accept(new ReadOutcome(index, null, failure.getFailure()))));
   }
 
+  /** A hit lacks the components that only a primary uses. */
   private static StoredDocument toDocument(Hit hit) {
     HitContent content = requireNonNull(hit.content());
     return new StoredDocument(
@@ -128,6 +130,9 @@ public final class RefreshedReader {
         content.version(),
         false,
         content.routing(),
-        content.source());
+        content.source(),
+        0,
+        Operation.NO_EXTERNAL_VERSION,
+        0);
   }
 }

@@ -14,6 +14,7 @@ import wulan.api.document.WriteOutcome;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.replication.protocol.RequiredCopies;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
@@ -23,6 +24,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexBlock;
+import wulan.state.IndexMetadata;
 import wulan.state.IndexResolver;
 import wulan.state.ShardRouting;
 
@@ -77,7 +79,10 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private static IndexResolver.DocumentTarget resolveTarget(
       ClusterState state, DocumentWrite write, Map<String, Failure> creationFailures) {
     String name = write.index();
-    if (write.requireAlias() && state.getAliasedIndices(name).isEmpty()) {
+    // As in OpenSearch, a delete can name an index that exists.
+    if (write.requireAlias()
+        && !(write.action() instanceof WriteItem.Delete)
+        && state.getAliasedIndices(name).isEmpty()) {
       throw new Failure(
               404,
               IndexResolver.INDEX_NOT_FOUND,
@@ -91,14 +96,17 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     }
     IndexResolver.DocumentTarget target =
         IndexResolver.findWriteTarget(state, name, write.routing());
-    if (target != null) {
-      IndexBlock.checkWritable(target.index().metadata());
-    }
+
     if (target == null) {
       Failure creationFailure = creationFailures.get(name);
       throw creationFailure != null
           ? creationFailure.toException()
           : IndexResolver.createIndexNotFound(name);
+    }
+    // The primary decides; this only spares it the request.
+    Failure block = IndexBlock.findWriteBlock(target.index().metadata());
+    if (block != null) {
+      throw block.toException();
     }
     return target;
   }
@@ -112,23 +120,16 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   @Override
   protected @Nullable String findDelayReason(
       ShardBatch<WriteItem> batch, ShardRouting shard, ClusterState state) {
-    if (options.activeCopyCount() == 1 || batch.possiblyExecuted) {
+    IndexMetadata index = requireNonNull(state.getIndex(batch.shardId.index())).metadata();
+    int requiredCount = RequiredCopies.resolveCount(options.requiredCopyCount(), index);
+    // A blocked index refuses the write without its copies.
+    if (requiredCount <= 1 || IndexBlock.findWriteBlock(index) != null) {
       return null;
     }
     long activeCount = shard.copies().stream().filter(copy -> copy.isActive(state)).count();
-    int requiredCount =
-        options.activeCopyCount() != WriteOptions.ALL_COPIES
-            ? options.activeCopyCount()
-            : requireNonNull(state.getIndex(batch.shardId.index())).metadata().replicaCount() + 1;
     return activeCount >= requiredCount
         ? null
-        : "Not enough active copies to meet shard count of ["
-            + requiredCount
-            + "] (have "
-            + activeCount
-            + ", needed "
-            + requiredCount
-            + ")";
+        : RequiredCopies.describeShortage(requiredCount, activeCount);
   }
 
   @Override
@@ -150,7 +151,13 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               batch.knownCommitPoint,
               batch.items));
     }
-    return new WriteRequest(requestId, stateVersion, timeoutNanos, options.refresh(), shards);
+    return new WriteRequest(
+        requestId,
+        stateVersion,
+        timeoutNanos,
+        options.refresh(),
+        options.requiredCopyCount(),
+        shards);
   }
 
   @Override

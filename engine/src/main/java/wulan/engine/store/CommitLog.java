@@ -55,12 +55,12 @@ final class CommitLog {
   /**
    * The content of a commit file.
    *
-   * @param wallMillis the wall time of the last operation, against which tombstones expire
+   * @param elapsedMillis the shard's time at the last operation, against which tombstones expire
    */
-  record Manifest(long seqNo, long wallMillis, byte[] metadata, List<SegmentEntry> segments) {}
+  record Manifest(long seqNo, long elapsedMillis, byte[] metadata, List<SegmentEntry> segments) {}
 
   private static final String FORMAT_NAME = "WulanCommit";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String FILE_PREFIX = "commit-";
   private static final String PENDING_PREFIX = "pending-";
   private static final Codec<Manifest> CODEC = RecordCodec.getCodec(Manifest.class);
@@ -182,12 +182,16 @@ final class CommitLog {
   private static Manifest readManifest(Directory directory, long generation) throws IOException {
     try (IndexInput input = directory.openInput(FILE_PREFIX + generation, IOContext.READONCE)) {
       CodecUtil.checksumEntireFile(input);
-      CodecUtil.checkHeader(input, FORMAT_NAME, FORMAT_VERSION, FORMAT_VERSION);
+      int version = CodecUtil.checkHeader(input, FORMAT_NAME, 1, FORMAT_VERSION);
       byte[] bytes =
           new byte
               [Math.toIntExact(input.length() - input.getFilePointer() - CodecUtil.footerLength())];
       input.readBytes(bytes, 0, bytes.length);
-      return CODEC.decodeValue(bytes);
+      Manifest manifest = CODEC.decodeValue(bytes);
+      // Version 1 has a wall time in the position of the elapsed time.
+      return version == 1
+          ? new Manifest(manifest.seqNo(), 0, manifest.metadata(), manifest.segments())
+          : manifest;
     }
   }
 

@@ -19,11 +19,11 @@ import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
+import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
 import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
 
 /**
  * A shard store of sealed segment files and a mutable tail segment. Operations are indexed into the
@@ -74,7 +74,7 @@ final class LuceneShardStore implements ShardStore {
           new StoreState(
               segments,
               manifest.seqNo(),
-              manifest.wallMillis(),
+              manifest.elapsedMillis(),
               schemas.getSchema(index).getIndexSort());
     } catch (IOException | RuntimeException exception) {
       IOUtils.closeWhileHandlingException(files);
@@ -83,7 +83,7 @@ final class LuceneShardStore implements ShardStore {
       segments.forEach(Segment::releaseReference);
     }
     usage = nodeMaintenance.createUsage();
-    compactor = new SegmentCompactor(state, files, usage, this::getRetentionMillis);
+    compactor = new SegmentCompactor(state, files, usage, this::computeExpiryMillis);
     maintenance = nodeMaintenance.registerShard(compactor, usage, this::recommitIdleStore);
   }
 
@@ -115,7 +115,7 @@ final class LuceneShardStore implements ShardStore {
               .toList();
       commitLog.writeCommit(
           new CommitLog.Manifest(
-              manifest.seqNo(), manifest.wallMillis(), manifest.metadata(), entries));
+              manifest.seqNo(), manifest.elapsedMillis(), manifest.metadata(), entries));
     }
   }
 
@@ -140,13 +140,7 @@ final class LuceneShardStore implements ShardStore {
         return null;
       }
       Operation record = location.segment().readRecord(location.record(), includeSource);
-      return new StoredDocument(
-          record.primaryTerm(),
-          record.seqNo(),
-          record.version(),
-          record.isDelete(),
-          record.routing(),
-          includeSource ? record.source() : null);
+      return StoredDocument.fromOperation(record, includeSource);
     }
   }
 
@@ -218,7 +212,7 @@ final class LuceneShardStore implements ShardStore {
       if (condition.test(flushed.seqNo())) {
         commitLog.writeCommit(
             new CommitLog.Manifest(
-                flushed.seqNo(), flushed.wallMillis(), metadata, flushed.segments()));
+                flushed.seqNo(), flushed.elapsedMillis(), metadata, flushed.segments()));
       }
     } catch (IOException exception) {
       // A second fsync can succeed without writing anything, so the commit is never retried.
@@ -226,6 +220,11 @@ final class LuceneShardStore implements ShardStore {
     } finally {
       compactor.releaseFiles(flushed);
     }
+  }
+
+  @Override
+  public long getElapsedMillis() {
+    return state.getElapsedMillis();
   }
 
   @Override
@@ -380,8 +379,7 @@ final class LuceneShardStore implements ShardStore {
     }
   }
 
-  private long getRetentionMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(
-        IndexSettings.TOMBSTONE_RETENTION.getValue(index.settings()));
+  private long computeExpiryMillis(long nowMillis) {
+    return ShardClock.computeExpiryMillis(index, nowMillis);
   }
 }

@@ -17,7 +17,7 @@ import wulan.replication.Operation;
  * verifies, so that reading an ID never touches the source.
  */
 final class RecordFormat {
-  private static final int MAX_FIXED_HEADER_LENGTH = 80;
+  private static final int MAX_FIXED_HEADER_LENGTH = 100;
   private static final int MAX_HEADER_LENGTH = 1 << 24;
 
   /** A longer source is requested in one read, because records are mapped without read-ahead. */
@@ -43,6 +43,8 @@ final class RecordFormat {
     fields.writeZInt(routing == null ? -1 : routingBytes.length);
     fields.writeBytes(id, id.length);
     fields.writeBytes(routingBytes, routingBytes.length);
+    fields.writeZLong(operation.externalVersion());
+    fields.writeZLong(operation.elapsedMillis());
     output.writeInt(fields.getPosition());
     output.writeInt(computeChecksum(header, fields.getPosition()));
     output.writeBytes(header, fields.getPosition());
@@ -72,6 +74,10 @@ final class RecordFormat {
         routingLength < 0
             ? null
             : new String(header, fields.getPosition() + idLength, routingLength, UTF_8);
+    fields.skipBytes((long) idLength + Math.max(0, routingLength));
+    // A header of format 1 ends here.
+    long externalVersion = fields.eof() ? version : fields.readZLong();
+    long elapsedMillis = fields.eof() ? 0 : fields.readZLong();
     byte[] source = null;
     if (sourceLength >= 0) {
       source =
@@ -80,7 +86,16 @@ final class RecordFormat {
               : Segment.OMITTED_SOURCE;
     }
     return new Operation(
-        primaryTerm, seqNo, id, routing, version, source, mappingVersion, wallMillis);
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        source,
+        mappingVersion,
+        wallMillis,
+        externalVersion,
+        elapsedMillis);
   }
 
   /** Reads the source of the document {@code id}, or a header if that is null. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.CommitLog.SegmentEntry;
@@ -28,7 +28,7 @@ import wulan.replication.StoreRefusedException;
  */
 final class SegmentCompactor {
   /** Segment files that hold exactly the operations up to {@code seqNo}. */
-  record FlushedFiles(long seqNo, long wallMillis, List<SegmentEntry> segments) {}
+  record FlushedFiles(long seqNo, long elapsedMillis, List<SegmentEntry> segments) {}
 
   /** Chooses the inputs of a merge among the sealed segments. */
   interface RangeSelector {
@@ -38,7 +38,7 @@ final class SegmentCompactor {
   private final StoreState state;
   private final SegmentFiles files;
   private final TailUsage usage;
-  private final LongSupplier retentionMillis;
+  private final LongUnaryOperator expiryFunction;
 
   /** Taken before {@link #flushLock} where both are held. */
   private final ReentrantLock mergeLock = new ReentrantLock();
@@ -50,11 +50,11 @@ final class SegmentCompactor {
   private volatile List<Segment> mergingSegments = List.of();
 
   SegmentCompactor(
-      StoreState state, SegmentFiles files, TailUsage usage, LongSupplier retentionMillis) {
+      StoreState state, SegmentFiles files, TailUsage usage, LongUnaryOperator expiryFunction) {
     this.state = state;
     this.files = files;
     this.usage = usage;
-    this.retentionMillis = retentionMillis;
+    this.expiryFunction = expiryFunction;
   }
 
   /** Flushes the tail, unless {@code isDue} is false once a running flush has ended. */
@@ -105,7 +105,7 @@ final class SegmentCompactor {
       }
       entries.forEach(entry -> files.retainFile(entry.name()));
       releaseSegment(flushed);
-      return new FlushedFiles(checkpoint.seqNo(), checkpoint.wallMillis(), entries);
+      return new FlushedFiles(checkpoint.seqNo(), checkpoint.elapsedMillis(), entries);
     } catch (IOException exception) {
       // The sealed tail can be neither dropped nor committed.
       throw state.failStore(exception);
@@ -212,7 +212,7 @@ final class SegmentCompactor {
             checkpoint.views().subList(0, range.from()),
             inputs,
             state.getSort(),
-            checkpoint.wallMillis() - retentionMillis.getAsLong());
+            expiryFunction.applyAsLong(checkpoint.elapsedMillis()));
     DiskSegment merged = null;
     try {
       merged = new SegmentWriter(task, state::ensureOpen).writeSegment(files);

@@ -117,7 +117,8 @@ final class SegmentWriter {
     List<SegmentView> newerInputs = task.inputs().subList(inputIndex + 1, task.inputs().size());
     return segment.findRecord(id) == record
         && !containsId(newerInputs, id)
-        && (tombstone.wallMillis() >= task.expiryMillis() || containsId(task.olderSegments(), id));
+        && (tombstone.elapsedMillis() >= task.expiryMillis()
+            || containsId(task.olderSegments(), id));
   }
 
   private static boolean containsId(List<SegmentView> views, String id) throws IOException {

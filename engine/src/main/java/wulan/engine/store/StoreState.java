@@ -30,7 +30,7 @@ import wulan.runtime.CorruptDataException;
  */
 final class StoreState {
   /** Every segment as of one sequence number. Closing it releases them. */
-  record Checkpoint(SegmentList segments, List<SegmentView> views, long seqNo, long wallMillis)
+  record Checkpoint(SegmentList segments, List<SegmentView> views, long seqNo, long elapsedMillis)
       implements AutoCloseable {
     @Override
     public void close() {
@@ -47,12 +47,13 @@ final class StoreState {
   private volatile boolean closed;
   private TailSegment tail = new TailSegment();
   private long appliedSeqNo;
-  private long wallMillis;
+  private volatile long elapsedMillis;
 
   /** Takes its own references to {@code committed}. */
-  StoreState(List<DiskSegment> committed, long seqNo, long wallMillis, @Nullable Sort indexSort) {
+  StoreState(
+      List<DiskSegment> committed, long seqNo, long elapsedMillis, @Nullable Sort indexSort) {
     appliedSeqNo = seqNo;
-    this.wallMillis = wallMillis;
+    this.elapsedMillis = elapsedMillis;
     sort = appendSeqNo(indexSort);
     List<Segment> initial = new ArrayList<>(committed);
     initial.add(tail);
@@ -124,12 +125,16 @@ final class StoreState {
           }
         }
         appliedSeqNo = operation.seqNo();
-        wallMillis = operation.wallMillis();
+        elapsedMillis = operation.elapsedMillis();
       }
     } catch (IOException | RuntimeException exception) {
       throw failStore(exception);
     }
     usage.updateTail(tail.getMemoryBytes(), tail.getDocCount());
+  }
+
+  long getElapsedMillis() {
+    return elapsedMillis;
   }
 
   synchronized void refreshSnapshot() throws IOException {
@@ -143,7 +148,7 @@ final class StoreState {
   synchronized Checkpoint createCheckpoint() throws IOException {
     ensureOpen();
     return new Checkpoint(
-        segments.retainSegments(), createViews(segments), appliedSeqNo, wallMillis);
+        segments.retainSegments(), createViews(segments), appliedSeqNo, elapsedMillis);
   }
 
   /** Like {@link #createCheckpoint}, but later operations go to a new tail if this one has any. */

@@ -60,13 +60,24 @@ class LuceneStoreProviderTest {
     assertThat(store.getDocument("a7", true))
         .usingRecursiveComparison()
         .isEqualTo(
-            new StoredDocument(2, 0, 10, false, "seller-a7", "{\"price\":1}".getBytes(UTF_8)));
+            new StoredDocument(
+                2,
+                0,
+                10,
+                false,
+                "seller-a7",
+                "{\"price\":1}".getBytes(UTF_8),
+                index.mapping().version(),
+                5,
+                0));
     store.commitStore(new byte[0]);
     assertThat(listVisibleIds(provider)).isEmpty();
     store.refreshReader();
     assertThat(listVisibleIds(provider)).containsExactly("a7");
     assertThat(store.getDocument("a7", false))
-        .isEqualTo(new StoredDocument(2, 0, 10, false, "seller-a7", null));
+        .isEqualTo(
+            new StoredDocument(
+                2, 0, 10, false, "seller-a7", null, index.mapping().version(), 5, 0));
     assertThat(store.getDocument("b", true)).isNull();
   }
 
@@ -137,7 +148,8 @@ class LuceneStoreProviderTest {
     store.commitStore(new byte[0]);
     reopenStore();
     assertThat(store.getDocument("a", true))
-        .isEqualTo(new StoredDocument(2, 1, 11, true, null, null));
+        .isEqualTo(
+            new StoredDocument(2, 1, 11, true, null, null, index.mapping().version(), 6, 1000));
     try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
       assertThat(new IndexSearcher(snapshot.getReader()).count(MatchAllDocsQuery.INSTANCE))
           .isZero();
@@ -157,6 +169,7 @@ class LuceneStoreProviderTest {
     reopenStore();
     assertThat(store.getDocument("a", false)).isNull();
     assertThat(store.getDocument("b", false).deleted()).isTrue();
+    assertThat(store.getElapsedMillis()).isEqualTo(3000);
   }
 
   @Test

@@ -61,6 +61,7 @@ final class TestIndices {
         seqNo + 10,
         source == null ? null : source.getBytes(UTF_8),
         index.mapping().version(),
+        seqNo + 5,
         seqNo * 1000);
   }
 

@@ -49,6 +49,7 @@ final class IndexSettingsUpdate {
                 .formatted(key, metadata.name()));
       }
     }
+    IndexSettings.checkRequiredCopyCount(updated);
     int replicaCount = IndexSettings.REPLICA_COUNT.getValue(updated);
     return new IndexMetadata(
         metadata.uuid(),

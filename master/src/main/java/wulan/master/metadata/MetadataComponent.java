@@ -125,6 +125,7 @@ public final class MetadataComponent implements MasterComponent {
     String name = request.name();
     Settings settings = Settings.EMPTY.applyChanges(request.settings());
     IndexSettings.REGISTRY.validateSettings(settings);
+    IndexSettings.checkRequiredCopyCount(settings);
     if (settings.getString(IndexSettings.CREATION_DATE.key()) == null) {
       settings =
           settings.withSetting(

@@ -1,18 +1,33 @@
 package wulan.replication.log;
 
+import java.util.List;
 import wulan.replication.Operation;
+import wulan.runtime.codec.Since;
 
 /**
  * An operation with the request item that caused it.
  *
  * @param existed whether a live document had the ID before the operation
+ * @param unwrittenItems the request's items for this ID since the last one that wrote it
  */
-public record LogEntry(Operation operation, long requestId, int itemIndex, boolean existed) {
+public record LogEntry(
+    Operation operation,
+    long requestId,
+    int itemIndex,
+    boolean existed,
+    @Since(2) List<UnwrittenItem> unwrittenItems) {
   private static final int OVERHEAD_BYTES = 200;
+  private static final int UNWRITTEN_ITEM_BYTES = 400;
+
+  public LogEntry(Operation operation, long requestId, int itemIndex, boolean existed) {
+    this(operation, requestId, itemIndex, existed, List.of());
+  }
 
   /** Returns the approximate heap size. */
   public int estimateBytes() {
     byte[] source = operation.source();
-    return OVERHEAD_BYTES + (source == null ? 0 : source.length);
+    return OVERHEAD_BYTES
+        + (source == null ? 0 : source.length)
+        + UNWRITTEN_ITEM_BYTES * unwrittenItems.size();
   }
 }

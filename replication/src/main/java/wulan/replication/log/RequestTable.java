@@ -3,6 +3,9 @@ package wulan.replication.log;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import wulan.runtime.Nanos;
 
 /**
@@ -18,7 +21,12 @@ public final class RequestTable {
   private static final int MIN_BUCKET_COUNT = 16;
 
   /** An operation that a request has already caused. */
-  public record Match(long seqNo, int itemIndex, boolean existed, long version) {}
+  public record Match(
+      long seqNo,
+      int itemIndex,
+      boolean existed,
+      long version,
+      List<UnwrittenItem> unwrittenItems) {}
 
   private final LongWindow requestIds = new LongWindow();
   private final LongWindow items = new LongWindow();
@@ -31,6 +39,11 @@ public final class RequestTable {
   private long[] latestSeqNos = new long[MIN_BUCKET_COUNT];
   private final List<LongWindow> columns =
       List.of(requestIds, items, versions, arrivalNanos, previousSeqNos);
+
+  /** By sequence number, for the few operations that have any. Each counts toward the size. */
+  private final NavigableMap<Long, List<UnwrittenItem>> unwrittenItems = new TreeMap<>();
+
+  private long unwrittenItemCount;
   private long horizonNanos;
 
   RequestTable() {
@@ -49,13 +62,24 @@ public final class RequestTable {
 
   /** Returns the operations of {@code requestId}, latest first. */
   public List<Match> findMatches(long requestId) {
+    return findMatches(requestId, -1);
+  }
+
+  /** Returns the operations of {@code requestId} after {@code afterSeqNo}, latest first. */
+  public List<Match> findMatches(long requestId, long afterSeqNo) {
     List<Match> matches = new ArrayList<>();
     for (long seqNo = latestSeqNos[computeBucket(requestId)];
-        seqNo > getHorizon();
+        seqNo > Math.max(getHorizon(), afterSeqNo);
         seqNo = previousSeqNos.getValue(seqNo)) {
       if (requestIds.getValue(seqNo) == requestId) {
         long item = items.getValue(seqNo);
-        matches.add(new Match(seqNo, (int) (item >> 1), (item & 1) != 0, versions.getValue(seqNo)));
+        matches.add(
+            new Match(
+                seqNo,
+                (int) (item >> 1),
+                (item & 1) != 0,
+                versions.getValue(seqNo),
+                unwrittenItems.getOrDefault(seqNo, List.of())));
       }
     }
     return matches;
@@ -67,6 +91,10 @@ public final class RequestTable {
     items.addValue(((long) entry.itemIndex() << 1) | (entry.existed() ? 1 : 0));
     versions.addValue(entry.operation().version());
     arrivalNanos.addValue(nowNanos);
+    if (!entry.unwrittenItems().isEmpty()) {
+      unwrittenItems.put(entry.operation().seqNo(), entry.unwrittenItems());
+      unwrittenItemCount += entry.unwrittenItems().size();
+    }
     long firstUnlinked = entry.operation().seqNo();
     if (requestIds.getEnd() - requestIds.getStart() > 2L * latestSeqNos.length) {
       latestSeqNos = new long[latestSeqNos.length * 2];
@@ -90,6 +118,7 @@ public final class RequestTable {
       return;
     }
     while (exceedsLimits(start, MAX_SIZE - EVICTION_STEP_SIZE, nowNanos - RETENTION_NANOS)) {
+      removeUnwrittenItems(unwrittenItems.headMap(start, true));
       horizonNanos = arrivalNanos.getValue(start++);
     }
     for (LongWindow column : columns) {
@@ -106,17 +135,25 @@ public final class RequestTable {
       latestSeqNos[computeBucket(requestIds.getValue(seqNo))] = previousSeqNos.getValue(seqNo);
     }
     columns.forEach(column -> column.removeFrom(lastSeqNo + 1));
+    removeUnwrittenItems(unwrittenItems.tailMap(lastSeqNo, false));
   }
 
   void restartAt(long seqNo, long nowNanos) {
     columns.forEach(column -> column.restartAt(seqNo));
+    removeUnwrittenItems(unwrittenItems);
     Arrays.fill(latestSeqNos, -1);
     horizonNanos = nowNanos;
   }
 
+  private void removeUnwrittenItems(Map<Long, List<UnwrittenItem>> range) {
+    range.values().forEach(items -> unwrittenItemCount -= items.size());
+    range.clear();
+  }
+
   private boolean exceedsLimits(long start, int maxSize, long minArrivalNanos) {
     long size = requestIds.getEnd() - start;
-    return size > maxSize || (size > MIN_SIZE && arrivalNanos.getValue(start) < minArrivalNanos);
+    return size + unwrittenItemCount > maxSize
+        || (size > MIN_SIZE && arrivalNanos.getValue(start) < minArrivalNanos);
   }
 
   private int computeBucket(long requestId) {

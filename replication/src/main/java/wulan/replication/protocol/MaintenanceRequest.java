@@ -6,9 +6,9 @@ import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
 
 /**
- * Refreshes, flushes or merges shards on one node. Sent over the data lane, and safe to repeat.
- * Send a {@link Refresh} to the primary's node, which refreshes every copy. Send the other actions
- * to the node of each active copy.
+ * Refreshes, drains, flushes or merges shards on one node. Sent over the data lane, and safe to
+ * repeat. Send a {@link Refresh} or a {@link Drain} to the primary's node, which acts for every
+ * copy. Send the other actions to the node of each active copy.
  */
 @TypeId(616)
 public record MaintenanceRequest(
@@ -20,6 +20,13 @@ public record MaintenanceRequest(
   /** Makes every write acknowledged so far visible to every later search. */
   @TypeId(1)
   public record Refresh() implements Action {}
+
+  /**
+   * Waits until the primary has committed every write that it began before it applied {@code
+   * stateVersion}. If that state blocks writes, the shard no longer changes afterwards.
+   */
+  @TypeId(4)
+  public record Drain() implements Action {}
 
   /** Commits the local store, so that the WAL can be released. */
   @TypeId(2)

@@ -1,6 +1,7 @@
 package wulan.replication.protocol;
 
 import java.util.List;
+import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.runtime.Request;
@@ -18,10 +19,16 @@ import wulan.runtime.codec.TypeId;
  * @param stateVersion the coordinator's state version, which the node waits for
  * @param timeoutNanos the time left until the client's deadline; the node answers within it, unless
  *     it is waiting for the refresh of committed writes
+ * @param requiredCopyCount a value of {@link WriteOptions#requiredCopyCount}
  */
 @TypeId(618)
 public record WriteRequest(
-    long requestId, long stateVersion, long timeoutNanos, RefreshPolicy refresh, List<Shard> shards)
+    long requestId,
+    long stateVersion,
+    long timeoutNanos,
+    RefreshPolicy refresh,
+    int requiredCopyCount,
+    List<Shard> shards)
     implements Request<WriteResponse> {
   /**
    * The items of one shard, executed in order.

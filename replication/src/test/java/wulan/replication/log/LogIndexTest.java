@@ -97,6 +97,7 @@ final class LogIndexTest {
   }
 
   private static LogEntry createEntry(long term, long seqNo, long requestId) {
-    return new LogEntry(new Operation(term, seqNo, "id", null, 1, null, 0, 0), requestId, 0, false);
+    return new LogEntry(
+        new Operation(term, seqNo, "id", null, 1, null, 0, 1, 0), requestId, 0, false);
   }
 }

@@ -14,15 +14,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
+import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
 import wulan.runtime.Invariants;
-import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.RecordCodec;
 import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
 
 /**
  * A shard store that keeps its documents in memory and each commit in one file. It throws if its
@@ -122,7 +121,7 @@ public final class MemoryStore implements ShardStore {
   public @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException {
     beginOperation();
     Operation operation = documents.get(id);
-    return operation == null ? null : toDocument(operation, includeSource);
+    return operation == null ? null : StoredDocument.fromOperation(operation, includeSource);
   }
 
   @Override
@@ -156,6 +155,12 @@ public final class MemoryStore implements ShardStore {
   @Override
   public Commit getLastCommit() {
     return committed.commit;
+  }
+
+  /** The last operation is never dropped, because it cannot have expired. */
+  @Override
+  public long getElapsedMillis() {
+    return documents.values().stream().mapToLong(Operation::elapsedMillis).max().orElse(0);
   }
 
   @Override
@@ -307,13 +312,11 @@ public final class MemoryStore implements ShardStore {
   public void forceMerge(int maxSegmentCount) throws IOException {
     beginWrite();
     provider.checkFreeSpace(provider.getPaddingBytes(committed));
-    long expiryMillis =
-        documents.values().stream().mapToLong(Operation::wallMillis).max().orElse(0)
-            - Nanos.toMillis(IndexSettings.TOMBSTONE_RETENTION.getValue(index.settings()));
+    long expiryMillis = ShardClock.computeExpiryMillis(index, getElapsedMillis());
     long maxSeqNo = leasedSeqNos.stream().min(Long::compare).orElse(Long.MAX_VALUE);
     for (Operation operation : List.copyOf(documents.values())) {
       if (operation.isDelete()
-          && operation.wallMillis() < expiryMillis
+          && operation.elapsedMillis() < expiryMillis
           && operation.seqNo() <= maxSeqNo) {
         documents.remove(operation.id());
         droppedSeqNo = Math.max(droppedSeqNo, operation.seqNo());
@@ -337,18 +340,9 @@ public final class MemoryStore implements ShardStore {
   private static SortedMap<String, StoredDocument> toDocuments(
       SortedMap<String, Operation> operations) {
     SortedMap<String, StoredDocument> converted = new TreeMap<>();
-    operations.forEach((id, operation) -> converted.put(id, toDocument(operation, true)));
+    operations.forEach(
+        (id, operation) -> converted.put(id, StoredDocument.fromOperation(operation, true)));
     return converted;
-  }
-
-  private static StoredDocument toDocument(Operation operation, boolean includeSource) {
-    return new StoredDocument(
-        operation.primaryTerm(),
-        operation.seqNo(),
-        operation.version(),
-        operation.isDelete(),
-        operation.routing(),
-        includeSource ? operation.source() : null);
   }
 
   private void putOperation(IndexMetadata newIndex, Operation operation) {

@@ -20,17 +20,25 @@ final class WriteParameters {
               throw WulanException.createIllegalArgument(
                   "Unknown value for refresh: [" + request.getString("refresh") + "].");
         };
-    boolean allCopies = "all".equals(request.getString("wait_for_active_shards"));
-    int activeCopyCount =
-        allCopies ? WriteOptions.ALL_COPIES : request.getInt("wait_for_active_shards", 1);
-    if (!allCopies && activeCopyCount < 0) {
-      throw WulanException.createIllegalArgument(
-          "[wait_for_active_shards] must be [all] or at least 0, but was ["
-              + activeCopyCount
-              + "]");
-    }
     long timeoutNanos = request.getNanos("timeout", WriteOptions.DEFAULT.timeoutNanos());
     return new WriteOptions(
-        timeoutNanos < 0 ? Units.MAX_NANOS : timeoutNanos, refresh, activeCopyCount);
+        timeoutNanos < 0 ? Units.MAX_NANOS : timeoutNanos,
+        refresh,
+        parseRequiredCopyCount(request));
+  }
+
+  private static int parseRequiredCopyCount(RestRequest request) {
+    String text = request.getString("wait_for_active_shards");
+    if (text == null) {
+      return WriteOptions.INDEX_DEFAULT;
+    } else if (text.equals("all")) {
+      return WriteOptions.ALL_COPIES;
+    }
+    int count = request.getInt("wait_for_active_shards", 1);
+    if (count < 0) {
+      throw WulanException.createIllegalArgument(
+          "[wait_for_active_shards] must be [all] or at least 0, but was [" + count + "]");
+    }
+    return count;
   }
 }

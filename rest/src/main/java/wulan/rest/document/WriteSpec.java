@@ -114,8 +114,7 @@ final class WriteSpec {
               + (retriesOnConflict ? "retried" : "used with upsert"));
     }
     checkId(condition);
-    return new DocumentWrite(
-        index, id, routing, action, condition, requireAlias && !operation.equals("delete"));
+    return new DocumentWrite(index, id, routing, action, condition, requireAlias);
   }
 
   private void checkId(Condition condition) {
@@ -165,7 +164,7 @@ final class WriteSpec {
               : compareAndSet
                   ? "create operations do not support compare and set. use index instead"
                   : "create operations do not support explicit versions. use index instead";
-    } else if (version != UNSET && (!external || operation.equals("update"))) {
+    } else if (version != UNSET && !external) {
       problem =
           "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead";
     } else if (external && compareAndSet) {

@@ -14,7 +14,8 @@ final class DocumentModel {
   sealed interface Effect {}
 
   /** A new operation; {@code source} is null for a delete. */
-  record Written(WriteResult.Kind kind, long version, @Nullable JsonNode source)
+  record Written(
+      WriteResult.Kind kind, long version, long externalVersion, @Nullable JsonNode source)
       implements Effect {}
 
   /** An update that changes nothing. */
@@ -28,15 +29,18 @@ final class DocumentModel {
   /** {@code latest} is the last operation on the document, or null. */
   static Effect computeEffect(WriteItem item, @Nullable Operation latest) {
     ObjectNode live = latest == null ? null : parseSource(latest.source());
-    if (live == null
-        && item.action() instanceof WriteItem.Update update
-        && update.upsert() == null) {
-      return new Refused(404);
+    long previousVersion = latest == null ? 0 : latest.version();
+    long previousExternal = latest == null ? -1 : latest.externalVersion();
+    long version = previousVersion + 1;
+    long externalVersion = previousExternal;
+    if (item.condition() instanceof WriteItem.ExternalVersion external) {
+      externalVersion = external.version();
+      boolean repeated = externalVersion == previousExternal && previousExternal == previousVersion;
+      version = repeated ? previousVersion : Math.max(version, externalVersion);
     }
-    long version =
-        item.condition() instanceof WriteItem.ExternalVersion external
-            ? external.version()
-            : latest == null ? 1 : latest.version() + 1;
+    boolean versioned = item.condition() instanceof WriteItem.ExternalVersion;
+    boolean missing =
+        live == null && item.action() instanceof WriteItem.Update update && update.upsert() == null;
     boolean conditionHolds =
         switch (item.condition()) {
           case WriteItem.Unconditional _ -> true;
@@ -46,28 +50,36 @@ final class DocumentModel {
                   && latest.seqNo() == seqNo
                   && latest.primaryTerm() == term;
           case WriteItem.ExternalVersion external ->
-              latest == null
-                  || version > latest.version()
-                  || (version == latest.version() && external.allowEqual());
+              externalVersion > previousExternal
+                  || (externalVersion == previousExternal && external.allowEqual());
         };
-    if (!conditionHolds) {
+    if (missing && (conditionHolds || !versioned)) {
+      return new Refused(404);
+    } else if (!conditionHolds) {
       return new Refused(409);
     }
     WriteResult.Kind kind = live == null ? WriteResult.Kind.CREATED : WriteResult.Kind.UPDATED;
     return switch (item.action()) {
-      case WriteItem.Index(byte[] source) -> new Written(kind, version, parseSource(source));
+      case WriteItem.Index(byte[] source) ->
+          new Written(kind, version, externalVersion, parseSource(source));
       case WriteItem.Create(byte[] source) ->
-          live == null ? new Written(kind, version, parseSource(source)) : new Refused(409);
+          live == null
+              ? new Written(kind, version, externalVersion, parseSource(source))
+              : new Refused(409);
       case WriteItem.Delete _ ->
           new Written(
-              live == null ? WriteResult.Kind.NOT_FOUND : WriteResult.Kind.DELETED, version, null);
+              live == null ? WriteResult.Kind.NOT_FOUND : WriteResult.Kind.DELETED,
+              version,
+              externalVersion,
+              null);
       case WriteItem.Update update when live != null -> {
         ObjectNode merged = live.deepCopy().setAll(parseSource(update.partial()));
-        yield update.detectNoop() && merged.equals(live)
+        yield update.detectNoop() && !versioned && merged.equals(live)
             ? new Unchanged()
-            : new Written(kind, version, merged);
+            : new Written(kind, version, externalVersion, merged);
       }
-      case WriteItem.Update update -> new Written(kind, version, parseSource(update.upsert()));
+      case WriteItem.Update update ->
+          new Written(kind, version, externalVersion, parseSource(update.upsert()));
     };
   }
 

@@ -122,6 +122,7 @@ final class LinearizabilityChecker {
     DocumentModel.Effect effect = DocumentModel.computeEffect(write.getItem(), getLatest(index));
     if (!(effect instanceof DocumentModel.Written written
         && written.version() == operation.version()
+        && written.externalVersion() == operation.externalVersion()
         && Objects.equals(written.source(), DocumentModel.parseSource(operation.source())))) {
       throw new AssertionError(describeViolation("the model expects " + effect, write));
     }

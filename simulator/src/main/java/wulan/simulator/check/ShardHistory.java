@@ -59,6 +59,9 @@ final class ShardHistory {
       return false;
     }
     if (operation.seqNo() == operations.size()) {
+      checkCondition(
+          operations.isEmpty() || operations.getLast().elapsedMillis() <= operation.elapsedMillis(),
+          () -> "the clock of shard " + shardId + " falls at " + describeOperation(operation));
       return operations.add(operation);
     }
     Operation known = operations.get((int) operation.seqNo());

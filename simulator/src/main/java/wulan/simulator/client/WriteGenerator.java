@@ -65,7 +65,7 @@ final class WriteGenerator {
               id,
               token,
               new WriteItem.Update(flag, null, true, false),
-              random.nextInt(4) == 0 ? compareAndSet : none);
+              random.nextBoolean() ? none : random.nextBoolean() ? compareAndSet : external);
       case 11, 12 -> new WriteItem(id, token, new WriteItem.Delete(), none);
       default ->
           new WriteItem(

@@ -24,7 +24,7 @@ public record NodeProcess(
   }
 
   public MasterClient getMasterClient() {
-    return services.getClusterService().getMasterClient();
+    return services.getAdminClient();
   }
 
   public ClusterState getState() {

@@ -91,8 +91,10 @@ class LinearizabilityCheckerTest {
 
   private static String findViolation(ClientCall... calls) {
     ShardHistory history = new ShardHistory(new ShardId(INDEX.uuid(), 0));
-    history.addOperation(new Operation(1, 0, "id", "first", 1, SOURCE, 0, 0));
-    history.addOperation(new Operation(1, 1, "id", "second", 2, SOURCE, 0, 0));
+    history.addOperation(
+        new Operation(1, 0, "id", "first", 1, SOURCE, 0, Operation.NO_EXTERNAL_VERSION, 0));
+    history.addOperation(
+        new Operation(1, 1, "id", "second", 2, SOURCE, 0, Operation.NO_EXTERNAL_VERSION, 0));
     try {
       new LinearizabilityChecker(history, "id").checkCalls(List.of(calls));
       return null;
@@ -119,6 +121,7 @@ class LinearizabilityCheckerTest {
         startTick,
         endTick,
         "id",
-        new StoredDocument(1, seqNo, seqNo + 1, false, null, SOURCE));
+        new StoredDocument(
+            1, seqNo, seqNo + 1, false, null, SOURCE, 0, Operation.NO_EXTERNAL_VERSION, 0));
   }
 }

@@ -7,21 +7,42 @@ import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.MaintenanceResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.IndexResolver;
+import wulan.state.IndexState;
 
-/** Refreshes the shards that some gets address, for their {@code refresh} parameter. */
-final class RefreshDispatch extends PrimaryDispatch<DocumentRead, MaintenanceResponse> {
+/** Runs an action that is safe to repeat on the primaries of some shards. */
+final class MaintenanceDispatch extends PrimaryDispatch<DocumentRead, MaintenanceResponse> {
+  private final MaintenanceRequest.Action action;
   private final Callback<Unit> callback;
   private @Nullable Failure lastFailure;
 
-  RefreshDispatch(DispatchContext context, long deadlineNanos, Callback<Unit> callback) {
+  /** {@code callback} fails if any shard does. */
+  MaintenanceDispatch(
+      DispatchContext context,
+      long deadlineNanos,
+      MaintenanceRequest.Action action,
+      Callback<Unit> callback) {
     super(context, deadlineNanos);
+    this.action = action;
     this.callback = callback;
   }
 
-  void startRefresh(List<DocumentRead> reads) {
+  /** Addresses every shard of those of {@code indices} that exist. */
+  void startForIndices(List<IndexUuid> indices) {
+    for (IndexUuid uuid : indices) {
+      IndexState index = context.clusterView().getState().getIndex(uuid);
+      for (int number = 0; index != null && number < index.shards().size(); number++) {
+        addShard(index.metadata(), number);
+      }
+    }
+    startDelivery();
+  }
+
+  /** Addresses the shards of {@code reads}. */
+  void startForReads(List<DocumentRead> reads) {
     for (DocumentRead read : reads) {
       try {
         addItem(
@@ -43,7 +64,7 @@ final class RefreshDispatch extends PrimaryDispatch<DocumentRead, MaintenanceRes
     return new MaintenanceRequest(
         stateVersion,
         timeoutNanos,
-        new MaintenanceRequest.Refresh(),
+        action,
         nodeBatches.stream().map(batch -> batch.shardId).toList());
   }
 

@@ -1,0 +1,85 @@
+package wulan.replication;
+
+import org.jspecify.annotations.Nullable;
+import wulan.api.write.WriteItem;
+
+/**
+ * The rules for a document's two versions. Every write can raise {@code _version}, which never
+ * falls. The external version belongs to the client's feed, and only a write that carries one
+ * changes it. In each method, {@code latest} is the document or its tombstone, or null.
+ */
+final class DocumentVersions {
+  private DocumentVersions() {}
+
+  /** Returns why a write with {@code condition} is a version conflict, or null if it is none. */
+  static @Nullable String findConflict(
+      WriteItem.Condition condition, @Nullable StoredDocument latest) {
+    String conflict =
+        switch (condition) {
+          case WriteItem.Unconditional _ -> null;
+          case WriteItem.IfSeqNo required -> findSeqNoConflict(required, latest);
+          case WriteItem.ExternalVersion external -> findExternalConflict(external, latest);
+        };
+    boolean overflows =
+        latest != null
+            && latest.version() == Long.MAX_VALUE
+            && !(condition instanceof WriteItem.ExternalVersion);
+    return conflict == null && overflows
+        ? "current version [" + Long.MAX_VALUE + "] cannot be incremented"
+        : conflict;
+  }
+
+  /** Returns the {@code _version} after a write that has no conflict. */
+  static long computeVersion(WriteItem.Condition condition, @Nullable StoredDocument latest) {
+    if (condition instanceof WriteItem.ExternalVersion(long version, _)) {
+      if (latest == null || version > latest.version()) {
+        return version;
+      }
+      boolean repeatsLastWrite = version == latest.version() && version == latest.externalVersion();
+      if (repeatsLastWrite || latest.version() == Long.MAX_VALUE) {
+        return latest.version();
+      }
+    }
+    return latest == null ? 1 : latest.version() + 1;
+  }
+
+  /** Returns the external version after a write that has no conflict. */
+  static long computeExternalVersion(
+      WriteItem.Condition condition, @Nullable StoredDocument latest) {
+    if (condition instanceof WriteItem.ExternalVersion(long version, _)) {
+      return version;
+    }
+    return latest == null ? Operation.NO_EXTERNAL_VERSION : latest.externalVersion();
+  }
+
+  private static @Nullable String findSeqNoConflict(
+      WriteItem.IfSeqNo required, @Nullable StoredDocument latest) {
+    String actual;
+    if (latest == null || latest.deleted()) {
+      actual = "but no document was found";
+    } else if (latest.seqNo() != required.seqNo()
+        || latest.primaryTerm() != required.primaryTerm()) {
+      actual =
+          "current document has seqNo [%d] and primary term [%d]"
+              .formatted(latest.seqNo(), latest.primaryTerm());
+    } else {
+      return null;
+    }
+    return "required seqNo [%d], primary term [%d]. %s"
+        .formatted(required.seqNo(), required.primaryTerm(), actual);
+  }
+
+  private static @Nullable String findExternalConflict(
+      WriteItem.ExternalVersion provided, @Nullable StoredDocument latest) {
+    if (latest == null
+        || provided.version() > latest.externalVersion()
+        || (provided.allowEqual() && provided.version() == latest.externalVersion())) {
+      return null;
+    }
+    return "current version [%d] is higher %s the one provided [%d]"
+        .formatted(
+            latest.externalVersion(),
+            provided.allowEqual() ? "than" : "or equal to",
+            provided.version());
+  }
+}

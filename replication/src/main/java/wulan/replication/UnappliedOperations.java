@@ -1,0 +1,66 @@
+package wulan.replication;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.api.write.WriteItem;
+import wulan.runtime.MemoryPool;
+
+/** The operations of a primary that its store has not applied, and their memory. Data loop only. */
+final class UnappliedOperations {
+  /** The memory of the documents that a batch rewrote, held until the store has {@code seqNo}. */
+  private record HeldMemory(long seqNo, MemoryPool.Reservation reservation) {}
+
+  private final Deque<Operation> operations = new ArrayDeque<>();
+  private final Map<String, Operation> latestById = new HashMap<>();
+  private final Deque<HeldMemory> heldMemory = new ArrayDeque<>();
+
+  void addOperation(Operation operation) {
+    operations.add(operation);
+    latestById.put(operation.id(), operation);
+  }
+
+  /** Closes {@code reservation} once the operation {@code seqNo} is removed. */
+  void holdMemory(long seqNo, MemoryPool.Reservation reservation) {
+    heldMemory.add(new HeldMemory(seqNo, reservation));
+  }
+
+  @Nullable Operation findLatest(String id) {
+    return latestById.get(id);
+  }
+
+  /** Adds to {@code target} at least the latest operation of each ID in {@code items}. */
+  void copyLatest(List<WriteItem> items, Map<String, Operation> target) {
+    if (latestById.size() < items.size()) {
+      target.putAll(latestById);
+      return;
+    }
+    for (WriteItem item : items) {
+      Operation operation = latestById.get(item.id());
+      if (operation != null) {
+        target.put(item.id(), operation);
+      }
+    }
+  }
+
+  /** Removes the operations up to {@code seqNo}. */
+  void removeThrough(long seqNo) {
+    releaseMemory(seqNo);
+    while (!operations.isEmpty() && operations.getFirst().seqNo() <= seqNo) {
+      Operation operation = operations.removeFirst();
+      if (latestById.get(operation.id()) == operation) {
+        latestById.remove(operation.id());
+      }
+    }
+  }
+
+  /** Closes the reservations of the operations up to {@code seqNo}. */
+  void releaseMemory(long seqNo) {
+    while (!heldMemory.isEmpty() && heldMemory.getFirst().seqNo() <= seqNo) {
+      heldMemory.removeFirst().reservation().close();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package wulan.replication;
+
+import wulan.api.write.RefreshPolicy;
+import wulan.replication.protocol.WriteRequest;
+import wulan.runtime.ResponseBudget;
+
+/** What the shards of one {@link WriteRequest} share. It does not retain their items. */
+final class WriteCall {
+  final long requestId;
+  final RefreshPolicy refresh;
+  final int requiredCopyCount;
+  final long deadlineNanos;
+
+  /** Counts the sources that the updates return. */
+  final ResponseBudget responseBudget = new ResponseBudget();
+
+  /** The part of the node's in-flight bytes that this call holds. Data loop only. */
+  long inFlightBytes;
+
+  WriteCall(WriteRequest request, long deadlineNanos) {
+    this.requestId = request.requestId();
+    this.refresh = request.refresh();
+    this.requiredCopyCount = request.requiredCopyCount();
+    this.deadlineNanos = deadlineNanos;
+  }
+}

@@ -1,0 +1,86 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.replication.ShardFixture.createIndexItem;
+import static wulan.replication.ShardFixture.createItem;
+import static wulan.replication.ShardFixture.getResults;
+import static wulan.replication.ShardFixture.toBytes;
+import static wulan.replication.ShardFixture.toSource;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+
+/** A retry returns the first results of the items that a later write of their document follows. */
+final class RetriedBulkTest extends WriteTestBase {
+  private final long requestId = fixture.createRequestId();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void everyKindOfUnwrittenItemKeepsItsResultAfterFailover(boolean replaysWal) {
+    writeItems(createIndexItem("a", "active"), withVersion(createIndexItem("b", "active"), 5));
+    WriteItem[] items = {
+      createUpdate("a", "active"),
+      createItem("a", new WriteItem.Create(toSource("active"))),
+      createItem("a", new WriteItem.Index(toBytes("{'value':1}"))),
+      withVersion(createIndexItem("b", "late"), 4),
+      createUpdate("c", "early"),
+      createUpdate("a", "sold"),
+      createUpdate("a", "sold"),
+      createIndexItem("c", "active"),
+      createDelete("a"),
+      createDelete("b")
+    };
+    List<WriteResult> original =
+        getResults(fixture.awaitReply(startAttempt(primary, requestId, 1, items)));
+    primary.crashNode();
+    if (replaysWal) {
+      fixture.putDocument("d", "1");
+      replica.crashNode();
+      replica.startNode();
+      assertThat(fixture.getDocument("d")).isEqualTo("1");
+    }
+
+    List<WriteResult> retried =
+        getResults(fixture.awaitReply(startAttempt(replica, requestId, 2, items)));
+
+    assertThat(describeResults(retried))
+        .containsExactly(
+            "NOOP 1",
+            "409",
+            "400",
+            "409",
+            "404",
+            "UPDATED 2",
+            "NOOP 2",
+            "CREATED 1",
+            "DELETED 3",
+            "DELETED 6");
+    assertThat(retried)
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("successfulCopyCount")
+        .isEqualTo(original);
+    assertThat(fixture.getDocument("a")).isNull();
+    assertThat(fixture.getDocument("b")).isNull();
+    assertThat(fixture.getDocument("c")).isEqualTo("active");
+  }
+
+  @Test
+  void noOpKeepsItsResultWhenLaterPartOfRequestWrites() {
+    fixture.putDocument("a", "active");
+    writeItems(
+        createItem(
+            "large", new WriteItem.Index(toBytes("{'text':'" + "x".repeat(1_100_000) + "'}"))));
+    WriteItem[] items = {
+      createUpdate("a", "active"), createUpdate("large", "1"), createUpdate("a", "sold")
+    };
+    awaitResults(startAttempt(primary, requestId, 1, items));
+    primary.crashNode();
+
+    assertThat(awaitResults(startAttempt(replica, requestId, 2, items)))
+        .containsExactly("NOOP 1", "UPDATED 2", "UPDATED 2");
+    assertThat(fixture.getDocument("a")).isEqualTo("sold");
+  }
+}
