@@ -1,7 +1,7 @@
 package wulan.replication;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.state.IndexMetadata;
 
@@ -10,14 +10,16 @@ public interface DocumentProcessor {
   /**
    * Parses {@code source} so completely that indexing it cannot fail on any copy. Returns null if
    * the mapping covers it, or else a mapping patch with its new fields. Throws a 400 if invalid.
+   *
+   * @param storedSource gives the source that the document has now, or null. It is called only if a
+   *     limit or a value would refuse {@code source}: what is stored already is accepted again.
    */
-  @Nullable JsonNode validateDocument(IndexMetadata index, String id, byte[] source);
+  @Nullable JsonNode validateDocument(
+      IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource);
 
   /**
-   * Combines the patches of one request; where two give a field different types, the first wins.
+   * Replaces the fields of {@code source} that {@code partial} has, in whichever notation. Returns
+   * null if that changes nothing.
    */
-  JsonNode combineMappingPatches(IndexMetadata index, List<JsonNode> patches);
-
-  /** Deep-merges {@code partial} into {@code source}; returns null if that changes nothing. */
-  byte @Nullable [] mergeSource(byte[] source, byte[] partial);
+  byte @Nullable [] mergeSource(IndexMetadata index, byte[] source, byte[] partial);
 }

@@ -1,6 +1,7 @@
 package wulan.replication;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -12,6 +13,7 @@ import wulan.api.write.WriteResult;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -27,6 +29,14 @@ final class MappingUpdater {
   MappingUpdater(ReplicationContext context, IndexUuid indexUuid) {
     this.context = context;
     this.indexUuid = indexUuid;
+  }
+
+  /** Returns the union of patches, each of which adds to the mapping that the earlier ones give. */
+  static JsonNode combinePatches(Collection<JsonNode> patches) {
+    ObjectNode combined = Json.createObject();
+    ObjectNode fields = combined.putObject("properties");
+    patches.forEach(patch -> patch.path("properties").forEachEntry(fields::set));
+    return combined;
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -120,6 +121,9 @@ final class WriteResolver {
     /** Set once the response is full. */
     private @Nullable Failure rejection;
 
+    /** The index with {@link #patches} applied, which later items are validated against. */
+    private IndexMetadata patchedIndex = index;
+
     RequestResolution(PendingWrite write) {
       this.write = write;
     }
@@ -137,8 +141,7 @@ final class WriteResolver {
       }
       if (!patches.isEmpty()) {
         write.call.responseBudget.releaseBytes(responseBytes);
-        return new MappingNeeded(
-            patches, documents.combineMappingPatches(index, List.copyOf(patches.values())));
+        return new MappingNeeded(patches, MappingUpdater.combinePatches(patches.values()));
       }
       shard.unappliedOperations().putAll(operations);
       nextSeqNo += entries.size();
@@ -162,6 +165,8 @@ final class WriteResolver {
           rejection = failure.getFailure();
         }
         return new WriteResult.Failed(failure.getFailure());
+      } catch (UncheckedIOException exception) {
+        throw exception.getCause();
       }
     }
 
@@ -217,7 +222,7 @@ final class WriteResolver {
       if (update.returnSource()) {
         reserveResponseBytes(source.length);
       }
-      byte[] merged = documents.mergeSource(source, update.partial());
+      byte[] merged = documents.mergeSource(patchedIndex, source, update.partial());
       // An event that changes nothing still has to store its version, or an older one would win.
       if (merged == null
           && update.detectNoop()
@@ -243,9 +248,14 @@ final class WriteResolver {
         @Nullable StoredDocument latest,
         @Nullable String routing,
         byte @Nullable [] source) {
-      JsonNode patch = source == null ? null : documents.validateDocument(index, item.id(), source);
+      JsonNode patch =
+          source == null
+              ? null
+              : documents.validateDocument(
+                  patchedIndex, item.id(), source, () -> findLiveSource(item.id()));
       checkCondition(item, latest);
       if (patch != null) {
+        patchedIndex = patchedIndex.withMapping(patchedIndex.mapping().mergePatch(patch));
         patches.put(itemIndex, patch);
       }
       Operation operation =
@@ -267,6 +277,15 @@ final class WriteResolver {
     }
 
     /** Ignores an expired tombstone, so that the answer does not depend on when merges run. */
+    private byte @Nullable [] findLiveSource(String id) {
+      try {
+        StoredDocument latest = findLatest(id, true);
+        return latest == null ? null : latest.source();
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+
     private @Nullable StoredDocument findLatest(String id, boolean includeSource)
         throws IOException {
       Operation operation = operations.get(id);

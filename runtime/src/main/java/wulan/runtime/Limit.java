@@ -25,6 +25,10 @@ public final class Limit {
   public static final Limit AGGREGATION_MEMORY =
       defineMemory("search.max_aggregation_memory", "25%");
   public static final Limit UPDATE_MEMORY = defineMemory("document.max_update_memory", "10%");
+
+  /** Not a share of the heap by default, because a replica can have less heap than its primary. */
+  public static final Limit INDEXING_MEMORY = defineMemory("document.max_indexing_memory", "64mb");
+
   public static final Limit TRANSFER_TIMEOUT = defineTimeout("http.transfer_timeout", "120s");
   public static final Limit IDLE_TIMEOUT = defineTimeout("http.idle_timeout", "10m");
   public static final Limit KEEP_ALIVE = defineTimeout("search.max_keep_alive", "24h");

@@ -130,7 +130,7 @@ public final class IndexAnalyzers {
                     options.getStopWords("stopwords", language.getStopWords(), false),
                     new CharArraySet(options.getList("stem_exclusion"), false));
             yield new NamedAnalyzer(
-                name, languageAnalyzer, _ -> true, DEFAULT_POSITION_INCREMENT_GAP);
+                name, languageAnalyzer, _ -> true, 1, DEFAULT_POSITION_INCREMENT_GAP);
           }
         };
     int gap = options.getInt("position_increment_gap", DEFAULT_POSITION_INCREMENT_GAP);
@@ -139,7 +139,8 @@ public final class IndexAnalyzers {
           "option [position_increment_gap] must not be negative, but was [" + gap + "]");
     }
     options.checkFullyRead();
-    return new NamedAnalyzer(name, analyzer.analyzer(), analyzer.knownIndexable(), gap);
+    return new NamedAnalyzer(
+        name, analyzer.analyzer(), analyzer.knownIndexable(), analyzer.expansionFactor(), gap);
   }
 
   private NamedAnalyzer createBuiltIn(
@@ -271,6 +272,7 @@ public final class IndexAnalyzers {
           name,
           analyzer,
           alwaysIndexable ? text -> containsNone(text, triggerCharacters) : _ -> false,
+          Expansion.estimateFactor(settings, tokenizer, tokenFilters),
           DEFAULT_POSITION_INCREMENT_GAP);
     } catch (IllegalArgumentException | IOException exception) {
       throw WulanException.createIllegalArgument(

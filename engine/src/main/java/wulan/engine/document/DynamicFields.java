@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
@@ -19,6 +18,7 @@ import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DynamicTemplate;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldNames;
+import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
 
 /**
@@ -30,17 +30,56 @@ final class DynamicFields {
       List.of(
           DateFormat.DEFAULT,
           DateFormat.compilePattern("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"));
-  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,18}");
-  private static final Pattern DECIMAL =
-      Pattern.compile("[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
 
   private final IndexSchema schema;
   private final Map<String, SchemaField> newFields = new HashMap<>();
   private final Map<String, JsonNode> definitions = new LinkedHashMap<>();
+  private final NumberKinds numberKinds;
+
+  /** The type that was inferred for each new field that started with a number. */
+  private final Map<String, FieldType> inferredNumberTypes = new HashMap<>();
+
+  private @Nullable List<DynamicTemplate> templates;
   private int addedFieldCount;
 
-  DynamicFields(IndexSchema schema) {
+  DynamicFields(IndexSchema schema, NumberKinds numberKinds) {
     this.schema = schema;
+    this.numberKinds = numberKinds;
+  }
+
+  /** Takes note of the parser's current token, if it is a value of a new numeric field. */
+  void recordValue(SchemaField field, JsonParser parser) throws IOException {
+    if (!inferredNumberTypes.isEmpty() && inferredNumberTypes.containsKey(field.getPath())) {
+      String text = parser.getText();
+      // A string that may have a thousands separator is refused, and must not make a fraction.
+      if (parser.currentToken().isNumeric() || !Numbers.hasDigitGroups(text)) {
+        numberKinds.recordValue(field.getPath(), text);
+      }
+    }
+  }
+
+  /** Returns whether a later value needs another type than was inferred from a field's first. */
+  boolean isOutdated() {
+    return !inferredNumberTypes.isEmpty()
+        && inferredNumberTypes.entrySet().stream()
+            .anyMatch(field -> field.getValue() != numberKinds.inferType(field.getKey()));
+  }
+
+  /**
+   * Maps a field whose value is an array, if a template makes it a {@code geo_point}, for which an
+   * array can be one value. Otherwise returns null, and the elements decide the type.
+   */
+  @Nullable SchemaField tryAddGeoPoint(SchemaField parent, String name) {
+    ObjectNode definition =
+        applyTemplates(
+            FieldNames.joinPath(parent.getPath(), name),
+            name,
+            "object",
+            createDefinition(FieldType.OBJECT));
+    return definition != null
+            && definition.path("type").asText().equals(FieldType.GEO_POINT.getTypeName())
+        ? addObject(parent, name)
+        : null;
   }
 
   @Nullable SchemaField findField(SchemaField parent, String name) {
@@ -61,7 +100,7 @@ final class DynamicFields {
   }
 
   @Nullable SchemaField addObject(SchemaField parent, String name) {
-    return addField(parent, name, "object", Json.createObject().put("type", "object"));
+    return addField(parent, name, "object", createDefinition(FieldType.OBJECT));
   }
 
   /**
@@ -72,12 +111,9 @@ final class DynamicFields {
       throws IOException {
     return switch (parser.currentToken()) {
       case START_OBJECT -> addObject(parent, name);
-      case VALUE_NUMBER_INT ->
-          addField(parent, name, "long", Json.createObject().put("type", "long"));
-      case VALUE_NUMBER_FLOAT ->
-          addField(parent, name, "double", Json.createObject().put("type", "float"));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> addNumber(parent, name, parser.getText());
       case VALUE_TRUE, VALUE_FALSE ->
-          addField(parent, name, "boolean", Json.createObject().put("type", "boolean"));
+          addField(parent, name, "boolean", createDefinition(FieldType.BOOLEAN));
       default -> addString(parent, name, parser.getText());
     };
   }
@@ -95,16 +131,25 @@ final class DynamicFields {
     return patch;
   }
 
+  private static ObjectNode createDefinition(FieldType type) {
+    return Json.createObject().put("type", type.getTypeName());
+  }
+
+  private @Nullable SchemaField addNumber(SchemaField parent, String name, String text) {
+    String path = FieldNames.joinPath(parent.getPath(), name);
+    numberKinds.recordValue(path, text);
+    FieldType type = numberKinds.inferType(path);
+    inferredNumberTypes.put(path, type);
+    return addField(parent, name, type.isIntegral() ? "long" : "double", createDefinition(type));
+  }
+
   private @Nullable SchemaField addString(SchemaField parent, String name, String text) {
     FieldMapping root = schema.getMapping().root();
-    boolean number = DECIMAL.matcher(text).matches();
-    if (number && root.getBoolean("numeric_detection", false)) {
-      boolean integer = INTEGER.matcher(text).matches();
-      return addField(
-          parent,
-          name,
-          integer ? "long" : "double",
-          Json.createObject().put("type", integer ? "long" : "float"));
+    boolean number = NumberKinds.isNumber(text);
+    if (number
+        && root.getBoolean("numeric_detection", false)
+        && !NumberKinds.isOversizedInteger(text)) {
+      return addNumber(parent, name, text);
     }
     if (!number && root.getBoolean("date_detection", true)) {
       for (DateFormat format :
@@ -118,11 +163,11 @@ final class DynamicFields {
               parent,
               name,
               "date",
-              Json.createObject().put("type", "date").put("format", format.getPattern()));
+              createDefinition(FieldType.DATE).put("format", format.getPattern()));
         }
       }
     }
-    ObjectNode definition = Json.createObject().put("type", "text");
+    ObjectNode definition = createDefinition(FieldType.TEXT);
     definition
         .putObject("fields")
         .putObject("keyword")
@@ -166,11 +211,11 @@ final class DynamicFields {
 
   private @Nullable ObjectNode applyTemplates(
       String path, String name, String jsonType, ObjectNode defaultDefinition) {
-    JsonNode templates = schema.getMapping().root().findParameter("dynamic_templates");
-    for (DynamicTemplate template :
-        templates == null
-            ? List.<DynamicTemplate>of()
-            : DynamicTemplate.parseTemplates(templates)) {
+    if (templates == null) {
+      JsonNode json = schema.getMapping().root().findParameter("dynamic_templates");
+      templates = json == null ? List.of() : DynamicTemplate.parseTemplates(json);
+    }
+    for (DynamicTemplate template : templates) {
       if (template.matchesField(path, name, jsonType)) {
         ObjectNode definition =
             template.createDefinition(name, defaultDefinition.path("type").asText());

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.document.Document;
@@ -15,6 +17,7 @@ import org.apache.lucene.search.Sort;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.analysis.NamedAnalyzer;
+import wulan.replication.Operation;
 import wulan.runtime.Wildcards;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
@@ -41,6 +44,8 @@ public final class IndexSchema {
   private final boolean nestedFields;
   private final boolean ignoresMalformed;
   private final int maxNestedObjectCount;
+  private final int maxFieldCount;
+  private final long maxBytesPerSourceByte;
   private final @Nullable Sort indexSort;
   private final Analyzer indexAnalyzer = new PerFieldAnalyzer(SchemaField::getIndexAnalyzer);
   private final Analyzer searchAnalyzer = new PerFieldAnalyzer(SchemaField::getSearchAnalyzer);
@@ -60,8 +65,11 @@ public final class IndexSchema {
       fields.put(definition.path(), field);
     }
     nestedFields = mapping.hasNestedFields();
-    ignoresMalformed = fields.values().stream().anyMatch(field -> field.ignoreMalformed);
+    ignoresMalformed = fields.values().stream().anyMatch(field -> field.ignoresObjects);
     maxNestedObjectCount = IndexSettings.MAX_NESTED_OBJECT_COUNT.getValue(settings);
+    maxFieldCount = Math.max(fields.size(), IndexSettings.MAX_FIELD_COUNT.getValue(settings));
+    maxBytesPerSourceByte =
+        fields.values().stream().mapToLong(this::estimateBytesPerSourceByte).max().orElse(1);
     indexSort = IndexSorts.createSort(mapping, settings);
   }
 
@@ -149,17 +157,22 @@ public final class IndexSchema {
   }
 
   /**
-   * Converts a source that was validated against {@code mappingVersion} into a block of Lucene
-   * documents with only that version's fields: nested documents first, the root last. Text is
-   * analyzed later, by {@link #getIndexAnalyzer}.
+   * Converts a write into a block of Lucene documents with only the fields of its mapping version:
+   * nested documents first, the root last. Text is analyzed later, by {@link #getIndexAnalyzer}.
    */
-  public List<Document> parseDocument(byte[] source, long mappingVersion) {
+  public List<Document> parseDocument(Operation operation) {
+    long mappingVersion = operation.mappingVersion();
     IndexSchema schema = mappingVersion >= mapping.version() ? this : earlierSchema;
     if (schema == null || (schema != this && schema.mapping.version() != mappingVersion)) {
       schema = new IndexSchema(mapping.getAtVersion(mappingVersion), settings, analyzers);
       earlierSchema = schema;
     }
-    return SourceParser.parseDocuments(schema, source);
+    return SourceIndexer.parseDocuments(
+        schema,
+        operation.id(),
+        requireNonNull(operation.source()),
+        operation.isFormat1(),
+        SourceIndexer.getMaxDocumentBytes());
   }
 
   SchemaField getRoot() {
@@ -168,6 +181,34 @@ public final class IndexSchema {
 
   int getMaxNestedObjectCount() {
     return maxNestedObjectCount;
+  }
+
+  /** Returns the most fields that the mapping can have once a document has added its own. */
+  int getMaxFieldCount() {
+    return maxFieldCount;
+  }
+
+  /** Returns a coarse bound on the heap that indexing takes for each byte of a source. */
+  long getMaxBytesPerSourceByte() {
+    return maxBytesPerSourceByte;
+  }
+
+  /** A value or a nested object takes at least two bytes of the source. */
+  private long estimateBytesPerSourceByte(SchemaField field) {
+    if (field.getType().isContainer()) {
+      return field.getType() == FieldType.NESTED
+          ? (IndexingCost.VALUE_BYTES + (long) fields.size() * IndexingCost.CELL_BYTES) / 2
+          : 1;
+    }
+    return Stream.concat(
+            Stream.of(field), field.copyToPaths.stream().map(fields::get).filter(Objects::nonNull))
+        .mapToLong(IndexSchema::estimateLeafBytesPerSourceByte)
+        .sum();
+  }
+
+  private static long estimateLeafBytesPerSourceByte(SchemaField field) {
+    return Math.max(IndexingCost.VALUE_BYTES / 2, IndexingCost.estimateCharacterBytes(field))
+        + field.multiFields.stream().mapToLong(IndexSchema::estimateLeafBytesPerSourceByte).sum();
   }
 
   private final class PerFieldAnalyzer extends DelegatingAnalyzerWrapper {

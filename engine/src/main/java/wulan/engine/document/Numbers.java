@@ -1,6 +1,7 @@
 package wulan.engine.document;
 
 import java.math.BigDecimal;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.NumericUtils;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
@@ -9,7 +10,24 @@ import wulan.state.mapping.FieldType;
 final class Numbers {
   private static final int MAX_TEXT_LENGTH = 1000;
 
+  /** Digits in groups of three, as in {@code 15.000}, {@code 1,500,000} and {@code 1.500,50}. */
+  private static final Pattern DIGIT_GROUPS =
+      Pattern.compile(
+          "[+-]?[1-9]\\d{0,2}(?:(?:\\.\\d{3})++(?:,\\d*+)?|(?:,\\d{3})++(?:\\.\\d*+)?)");
+
   private Numbers() {}
+
+  /** Returns whether a separator in {@code text} may be a thousands separator. */
+  static boolean hasDigitGroups(String text) {
+    return text.length() <= MAX_TEXT_LENGTH && DIGIT_GROUPS.matcher(text.strip()).matches();
+  }
+
+  static WulanException createAmbiguityError(String text) {
+    return WulanException.createIllegalArgument(
+        "Value [\""
+            + text
+            + "\"] is ambiguous, because its separator marks thousands in some locales and decimals in others; send the number without thousands separators, or as a JSON number");
+  }
 
   /** {@code truncate} allows a fraction in a value of an integral type, and drops it. */
   static long parseSortableLong(FieldType type, String text, boolean truncate) {
@@ -27,7 +45,9 @@ final class Numbers {
         default -> checkRange(type, parseIntegral(type, text, truncate));
       };
     } catch (NumberFormatException _) {
-      throw WulanException.createIllegalArgument("For input string: \"" + text + "\"");
+      throw hasDigitGroups(text)
+          ? createAmbiguityError(text)
+          : WulanException.createIllegalArgument("For input string: \"" + text + "\"");
     }
   }
 

@@ -56,6 +56,10 @@ public final class SchemaField {
   final boolean enabled;
   final boolean coerce;
   final boolean ignoreMalformed;
+
+  /** Whether an object in place of a value is skipped, which also applies to text and keywords. */
+  final boolean ignoresObjects;
+
   final boolean normalized;
   final boolean listedInFieldNames;
   final int ignoreAbove;
@@ -90,11 +94,9 @@ public final class SchemaField {
     ignoreMalformed =
         mapping.getBoolean(
             "ignore_malformed",
-            IndexSettings.IGNORE_MALFORMED.getValue(settings)
-                && (getType().isNumeric()
-                    || getType() == FieldType.DATE
-                    || getType() == FieldType.IP
-                    || getType() == FieldType.GEO_POINT));
+            IndexSettings.IGNORE_MALFORMED.getValue(settings) && canIgnoreMalformed(getType()));
+    ignoresObjects =
+        mapping.getBoolean("ignore_malformed", IndexSettings.IGNORE_MALFORMED.getValue(settings));
     ignoreAbove = mapping.getInt("ignore_above", Integer.MAX_VALUE);
     JsonNode factor = mapping.findParameter("scaling_factor");
     scalingFactor = factor == null ? 0 : factor.asDouble();
@@ -145,6 +147,25 @@ public final class SchemaField {
     postingsType.freeze();
   }
 
+  private static boolean canIgnoreMalformed(FieldType type) {
+    return switch (type) {
+      case LONG,
+          INTEGER,
+          SHORT,
+          BYTE,
+          DOUBLE,
+          FLOAT,
+          HALF_FLOAT,
+          BOOLEAN,
+          DATE,
+          IP,
+          BINARY,
+          GEO_POINT ->
+          true;
+      case TEXT, KEYWORD, OBJECT, NESTED, ALIAS -> false;
+    };
+  }
+
   private NamedAnalyzer selectAnalyzer(
       IndexAnalyzers analyzers,
       String parameter,
@@ -192,6 +213,22 @@ public final class SchemaField {
 
   public boolean hasDocValues() {
     return docValues;
+  }
+
+  /** Returns whether values are split into tokens at index time. */
+  boolean isAnalyzed() {
+    return getType() == FieldType.TEXT && (indexed || docValues);
+  }
+
+  /** Returns the failure of code that has been given a field whose type has no {@code subject}. */
+  public IllegalStateException createTypeMismatch(String subject) {
+    return new IllegalStateException(
+        "field ["
+            + getPath()
+            + "] of type ["
+            + getType().getTypeName()
+            + "] cannot have "
+            + subject);
   }
 
   public DateFormat getDateFormat() {

@@ -41,7 +41,8 @@ public final class SchemaValidator implements IndexValidator {
               + "]");
     }
     try {
-      new ValueParser().parseNullValue(field, null);
+      new ValueParser(IndexingCost.createUpperBound(Long.MAX_VALUE, 0), true)
+          .parseNullValue(field, null);
     } catch (WulanException cause) {
       throw MappingErrors.createParsingError(
           "Error parsing [null_value] on field [" + field.getPath() + "]", cause);

@@ -1,27 +1,42 @@
 package wulan.engine.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.JsonBuffer;
 import wulan.api.document.JsonCursor;
 import wulan.runtime.Json;
+import wulan.state.mapping.FieldNames;
+import wulan.state.mapping.FieldType;
 
 /**
- * Applies a partial update by copying byte ranges, so that numbers keep their spelling. Single use.
+ * Applies a partial update by copying byte ranges, so that numbers keep their spelling. The mapping
+ * decides what one field is, and which values are equal. Single use.
  */
 final class SourceMerger {
-  /** The byte offsets of one member of the partial document. */
+  private static final Pattern INTEGER = Pattern.compile("-?\\d++");
+
+  /** The byte offsets of one member of an object or an array. */
   private record Member(int start, int valueStart, int end) {}
 
+  private final IndexSchema schema;
   private final byte[] source;
   private final byte[] partial;
   private final JsonBuffer output;
   private boolean changed;
 
-  private SourceMerger(byte[] source, byte[] partial) {
+  /** Two notations of one field differ in a key with a dot, at a level that the merge visits. */
+  private boolean hasDottedKey;
+
+  private SourceMerger(IndexSchema schema, byte[] source, byte[] partial) {
+    this.schema = schema;
     this.source = source;
     this.partial = partial;
     output = new JsonBuffer(source.length + partial.length);
@@ -30,31 +45,40 @@ final class SourceMerger {
   /**
    * Returns null if nothing changes. {@code source} is valid; a malformed {@code partial} is a 400.
    */
-  static byte @Nullable [] mergeSource(byte[] source, byte[] partial) {
+  static byte @Nullable [] mergeSource(IndexSchema schema, byte[] source, byte[] partial) {
     SourceJson.readSource(Json.MAPPER, partial, JsonParser::skipChildren);
-    SourceMerger merger = new SourceMerger(source, partial);
-    merger.mergeObjects(0, 0);
+    SourceMerger merger = new SourceMerger(schema, source, partial);
+    merger.mergeObjects(schema.getRoot(), 0, 0);
+    NotationAligner.Aligned aligned =
+        merger.hasDottedKey ? NotationAligner.alignNotations(schema, source, partial) : null;
+    if (aligned != null) {
+      merger = new SourceMerger(schema, aligned.source(), aligned.partial());
+      merger.changed = aligned.sourceChanged();
+      merger.mergeObjects(schema.getRoot(), 0, 0);
+    }
     return merger.changed ? merger.output.toByteArray() : null;
   }
 
-  private void mergeObjects(int sourceOffset, int partialOffset) {
-    Map<String, Member> updates = new LinkedHashMap<>();
-    for (JsonCursor cursor = new JsonCursor(partial, partialOffset); cursor.advanceToken(); ) {
-      updates.put(
-          cursor.getKey(),
-          new Member(cursor.getMemberStart(), cursor.getValueStart(), cursor.getValueEnd()));
-    }
+  /** {@code object} is null if the objects are unmapped. */
+  private void mergeObjects(@Nullable SchemaField object, int sourceOffset, int partialOffset) {
+    Map<String, Member> updates = readMembers(partial, partialOffset);
+    updates.keySet().forEach(this::recordKey);
     output.appendJson('{');
     for (JsonCursor cursor = new JsonCursor(source, sourceOffset); cursor.advanceToken(); ) {
-      Member update = updates.isEmpty() ? null : updates.remove(cursor.getKey());
+      String key = cursor.getKey();
+      recordKey(key);
+      Member update = updates.remove(key);
       output.startMember();
       if (update == null) {
         output.appendJson(source, cursor.getMemberStart(), cursor.getValueEnd());
-      } else if (cursor.isObjectValue() && partial[update.valueStart()] == '{') {
+        continue;
+      }
+      SchemaField field = findChild(object, key);
+      if (cursor.isObjectValue() && isMergeable(field, cursor.getValueStart(), update)) {
         output.appendJson(source, cursor.getMemberStart(), cursor.getValueStart());
-        mergeObjects(cursor.getValueStart(), update.valueStart());
+        mergeObjects(field, cursor.getValueStart(), update.valueStart());
       } else {
-        changed = changed || !isEqualValue(cursor.getValueStart(), cursor.getValueEnd(), update);
+        changed = changed || !isEqualValue(field, toMember(cursor), update);
         output.appendJson(partial, update.start(), update.end());
       }
     }
@@ -66,27 +90,116 @@ final class SourceMerger {
     output.appendJson('}');
   }
 
-  private boolean isEqualValue(int start, int end, Member update) {
-    if (Arrays.equals(source, start, end, partial, update.valueStart(), update.end())) {
-      return true;
-    }
-    if (hasOneSpelling(source, start, end)
-        && hasOneSpelling(partial, update.valueStart(), update.end())) {
-      return false;
-    }
-    return Json.parseJson(source, start, end - start)
-        .equals(Json.parseJson(partial, update.valueStart(), update.end() - update.valueStart()));
+  private void recordKey(String key) {
+    hasDottedKey |= key.indexOf('.') >= 0;
   }
 
-  /** Returns true for a literal, an integer, or a string without escapes. */
-  private static boolean hasOneSpelling(byte[] json, int start, int end) {
-    byte first = json[start];
-    boolean number = first == '-' || (first >= '0' && first <= '9');
-    for (int i = start + 1; i < end; i++) {
-      if (number ? json[i] < '0' || json[i] > '9' : json[i] == '\\') {
+  /** The coordinates of a point count as the point itself. */
+  private @Nullable SchemaField findChild(@Nullable SchemaField parent, String key) {
+    if (parent == null || !parent.enabled) {
+      return null;
+    }
+    return parent.getType().isContainer()
+        ? schema.findField(FieldNames.joinPath(parent.getPath(), FieldNames.stripTrailingDots(key)))
+        : parent;
+  }
+
+  /** An object that is one value, such as a point, is replaced by one in another notation. */
+  private boolean isMergeable(@Nullable SchemaField field, int sourceOffset, Member update) {
+    return partial[update.valueStart()] == '{'
+        && (field == null
+            || field.getType().isContainer()
+            || readMembers(source, sourceOffset)
+                .keySet()
+                .containsAll(readMembers(partial, update.valueStart()).keySet()));
+  }
+
+  /** Returns whether {@code update} gives every field the value that {@code stored} gives it. */
+  private boolean isEqualValue(@Nullable SchemaField field, Member stored, Member update) {
+    if (Arrays.equals(
+        source, stored.valueStart(), stored.end(), partial, update.valueStart(), update.end())) {
+      return true;
+    }
+    byte first = source[stored.valueStart()];
+    if (first != '{' && first != '[' && first != '"') {
+      return isOnlyNumeric(field)
+          && isEqualNumber(getText(source, stored), getText(partial, update));
+    }
+    if (first != partial[update.valueStart()]) {
+      return false;
+    }
+    if (first == '"') {
+      return (hasEscape(source, stored) || hasEscape(partial, update))
+          && parseValue(source, stored).equals(parseValue(partial, update));
+    }
+    JsonCursor storedCursor = new JsonCursor(source, stored.valueStart());
+    if (first == '[') {
+      JsonCursor updateCursor = new JsonCursor(partial, update.valueStart());
+      while (storedCursor.advanceToken()) {
+        if (!updateCursor.advanceToken()
+            || !isEqualValue(field, toMember(storedCursor), toMember(updateCursor))) {
+          return false;
+        }
+      }
+      return !updateCursor.advanceToken();
+    }
+    Map<String, Member> members = readMembers(partial, update.valueStart());
+    while (storedCursor.advanceToken()) {
+      String key = storedCursor.getKey();
+      Member member = members.remove(key);
+      if (member == null || !isEqualValue(findChild(field, key), toMember(storedCursor), member)) {
         return false;
       }
     }
-    return first != '{' && first != '[';
+    return members.isEmpty();
+  }
+
+  /** Any other field, and the source of an unmapped one, keeps the spelling of a number. */
+  private static boolean isOnlyNumeric(@Nullable SchemaField field) {
+    return field != null
+        && (field.getType().isNumeric() || field.getType() == FieldType.GEO_POINT)
+        && field.multiFields.isEmpty()
+        && field.copyToPaths.isEmpty();
+  }
+
+  /** An integer differs from a decimal, and {@code -0.0} from {@code 0.0}. */
+  private static boolean isEqualNumber(String stored, String update) {
+    try {
+      return !INTEGER.matcher(stored).matches()
+          && !INTEGER.matcher(update).matches()
+          && stored.startsWith("-") == update.startsWith("-")
+          && new BigDecimal(stored).compareTo(new BigDecimal(update)) == 0;
+    } catch (NumberFormatException _) {
+      return false; // One of the values is not a number.
+    }
+  }
+
+  private static boolean hasEscape(byte[] json, Member member) {
+    for (int i = member.valueStart(); i < member.end(); i++) {
+      if (json[i] == '\\') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static JsonNode parseValue(byte[] json, Member member) {
+    return Json.parseJson(json, member.valueStart(), member.end() - member.valueStart());
+  }
+
+  private static String getText(byte[] json, Member member) {
+    return new String(json, member.valueStart(), member.end() - member.valueStart(), UTF_8);
+  }
+
+  private static Map<String, Member> readMembers(byte[] json, int offset) {
+    Map<String, Member> members = new LinkedHashMap<>();
+    for (JsonCursor cursor = new JsonCursor(json, offset); cursor.advanceToken(); ) {
+      members.put(cursor.getKey(), toMember(cursor));
+    }
+    return members;
+  }
+
+  private static Member toMember(JsonCursor cursor) {
+    return new Member(cursor.getMemberStart(), cursor.getValueStart(), cursor.getValueEnd());
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +12,6 @@ import org.apache.lucene.document.Document;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.IndexSettings;
 import wulan.state.mapping.FieldNames;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.MappingErrors;
@@ -32,53 +30,85 @@ final class SourceParser {
   private final IndexSchema schema;
   private final String id;
   private final JsonParser parser;
+  private final ValueParser valueParser;
 
-  /** Collects unmapped fields while validating; null while indexing, which skips them. */
+  /** Collects unmapped fields; if null, they are skipped. */
   private final @Nullable DynamicFields dynamicFields;
 
-  private final List<Document> documents;
-  private final ValueParser valueParser = new ValueParser();
-  private int nestedObjectCount;
+  /** Selects the values to index; if null, all are indexed. */
+  private final @Nullable FieldBudgets budgets;
+
+  private final List<Document> nestedDocuments = new ArrayList<>();
 
   private SourceParser(
       IndexSchema schema,
       String id,
       JsonParser parser,
+      ValueParser valueParser,
       @Nullable DynamicFields dynamicFields,
-      List<Document> documents) {
+      @Nullable FieldBudgets budgets) {
     this.schema = schema;
     this.id = id;
     this.parser = parser;
+    this.valueParser = valueParser;
     this.dynamicFields = dynamicFields;
-    this.documents = documents;
+    this.budgets = budgets;
   }
 
   /**
-   * Returns a mapping patch with the new fields, or null if there are none. Throws a 400 if
-   * invalid.
+   * Passes each value to {@code valueParser} without indexing it. Throws a 400 if the source is
+   * invalid. A new source comes with {@code dynamicFields}, and a stored one without.
    */
-  static @Nullable JsonNode validateSource(IndexSchema schema, String id, byte[] source) {
-    DynamicFields dynamicFields = new DynamicFields(schema);
+  static void checkSource(
+      IndexSchema schema,
+      String id,
+      byte[] source,
+      ValueParser valueParser,
+      @Nullable DynamicFields dynamicFields) {
     SourceJson.readSource(
-        Json.getRequestMapper(),
+        dynamicFields == null ? Json.MAPPER : Json.getRequestMapper(),
         source,
         parser ->
-            new SourceParser(schema, id, parser, dynamicFields, List.of())
+            new SourceParser(schema, id, parser, valueParser, dynamicFields, null)
                 .parseObject(schema.getRoot(), new Scope(null, null, null)));
-    return dynamicFields.createPatch();
   }
 
-  static List<Document> parseDocuments(IndexSchema schema, byte[] source) {
+  /** Returns the nested documents, followed by the root. */
+  static List<Document> parseDocuments(
+      IndexSchema schema,
+      String id,
+      byte[] source,
+      ValueParser valueParser,
+      @Nullable FieldBudgets budgets) {
     List<Document> documents = new ArrayList<>(1);
     Document root = new Document();
     SourceJson.readSource(
         Json.MAPPER,
         source,
-        parser ->
-            new SourceParser(schema, "", parser, null, documents)
-                .parseObject(schema.getRoot(), new Scope(null, root, null)));
+        parser -> {
+          SourceParser walk = new SourceParser(schema, id, parser, valueParser, null, budgets);
+          walk.parseObject(schema.getRoot(), new Scope(null, root, null));
+          documents.addAll(walk.nestedDocuments);
+        });
     documents.add(root);
     return documents;
+  }
+
+  static WulanException createValueFailure(
+      SchemaField field, String id, String preview, WulanException cause) {
+    return MappingErrors.createParsingError(
+        "failed to parse field ["
+            + field.getPath()
+            + "] of type ["
+            + field.getType().getTypeName()
+            + "] in document with id '"
+            + id
+            + "'. Preview of field's value: '"
+            + (preview.length() > MAX_PREVIEW_LENGTH
+                ? preview.substring(0, MAX_PREVIEW_LENGTH) + "..."
+                : preview)
+            + "'",
+        cause);
   }
 
   private void parseObject(SchemaField object, Scope scope) throws IOException {
@@ -111,6 +141,11 @@ final class SourceParser {
     } else if (parent == null || !acceptsNewField(parent, name)) {
       parser.skipChildren();
     } else if (parser.currentToken() == JsonToken.START_ARRAY) {
+      SchemaField point = requireNonNull(dynamicFields).tryAddGeoPoint(parent, name);
+      if (point != null) {
+        parseField(point, scope);
+        return;
+      }
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         parseUnresolved(parent, List.of(name), scope);
       }
@@ -186,6 +221,7 @@ final class SourceParser {
         parseField(field, scope);
       }
     } else if (!field.getType().isContainer()) {
+      valueParser.startSourceField(field);
       parseLeaf(field, scope);
       for (String targetPath : field.copyToPaths) {
         copyValue(targetPath, scope);
@@ -207,19 +243,16 @@ final class SourceParser {
   }
 
   private void parseNestedObject(SchemaField field, Scope parentScope) throws IOException {
-    if (dynamicFields != null && ++nestedObjectCount > schema.getMaxNestedObjectCount()) {
-      throw MappingErrors.createParsingError(
-          "The number of nested documents has exceeded the allowed limit of ["
-              + schema.getMaxNestedObjectCount()
-              + "]. This limit can be set by changing the ["
-              + IndexSettings.MAX_NESTED_OBJECT_COUNT.key()
-              + "] index level setting.");
+    if (budgets != null && !budgets.tryReserve(field, 0)) {
+      parser.skipChildren();
+      return;
     }
+    valueParser.countNestedObject(field);
     Document document = parentScope.document() == null ? null : new Document();
     parseObject(field, new Scope(field.getPath(), document, parentScope));
     if (document != null) {
       LuceneFields.addMarker(document, IndexSchema.NESTED_PATH_FIELD, field.getPath());
-      documents.add(document);
+      nestedDocuments.add(document);
     }
   }
 
@@ -229,25 +262,21 @@ final class SourceParser {
           "Cannot write to a field alias [" + field.getPath() + "].");
     }
     boolean scalar = parser.currentToken().isScalarValue();
+    if (dynamicFields != null) {
+      dynamicFields.recordValue(field, parser);
+    }
     try {
-      valueParser.parseValue(parser, field, scope.document());
-    } catch (WulanException cause) {
-      if (!field.ignoreMalformed || !(scalar || field.getType() == FieldType.GEO_POINT)) {
-        String preview = scalar ? parser.getText() : "{...}";
-        throw MappingErrors.createParsingError(
-            "failed to parse field ["
-                + field.getPath()
-                + "] of type ["
-                + field.getType().getTypeName()
-                + "] in document with id '"
-                + id
-                + "'. Preview of field's value: '"
-                + (preview.length() > MAX_PREVIEW_LENGTH
-                    ? preview.substring(0, MAX_PREVIEW_LENGTH) + "..."
-                    : preview)
-                + "'",
-            cause);
+      if (budgets == null || budgets.tryReserve(field, scalar ? parser.getTextLength() : 0)) {
+        valueParser.parseValue(parser, field, scope.document());
+      } else {
+        parser.skipChildren();
       }
+    } catch (WulanException cause) {
+      if (!(scalar ? field.ignoreMalformed : field.ignoresObjects)) {
+        throw createValueFailure(field, id, scalar ? parser.getText() : "{...}", cause);
+      }
+      parser.skipChildren();
+      valueParser.countValue(field, 0);
       markIgnored(field, scope);
     }
     for (int i = 0; scalar && i < field.multiFields.size(); i++) {

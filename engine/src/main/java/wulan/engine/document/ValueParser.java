@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
@@ -14,13 +16,58 @@ import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.GeoPoint;
 
 /** Converts the values of one source by the types of their fields. Single use. */
 final class ValueParser {
+  /** One value of a field, as the source spells it. */
+  record FieldValue(SchemaField field, String text) {}
+
+  /** Receives the values while they are checked; null while they are indexed. */
+  private final @Nullable IndexingCost cost;
+
+  private final boolean format1;
+  private final Map<FieldValue, String> misreadableValues = new LinkedHashMap<>();
+
   /** An upper bound on the positions of any one field so far. */
   private long positionCount;
+
+  /**
+   * With {@code format1}, numbers and dates are read by the rules of format 1, so that a copy that
+   * replays an operation of that format equals a copy that has already indexed it.
+   */
+  ValueParser(@Nullable IndexingCost cost, boolean format1) {
+    this.cost = cost;
+    this.format1 = format1;
+  }
+
+  /**
+   * Returns the values that only the rules of format 1 accept, each with the reason for refusing it
+   * in a new document. They have been converted by those rules.
+   */
+  Map<FieldValue, String> getMisreadableValues() {
+    return misreadableValues;
+  }
+
+  void startSourceField(SchemaField field) {
+    if (cost != null) {
+      cost.startSourceField(field);
+    }
+  }
+
+  void countNestedObject(SchemaField field) {
+    if (cost != null) {
+      cost.addNestedObject(field);
+    }
+  }
+
+  void countValue(SchemaField field, int characterCount) {
+    if (cost != null) {
+      cost.addValue(field, characterCount);
+    }
+  }
 
   /**
    * Converts the value at the parser's current token, and adds it to {@code document} unless that
@@ -38,31 +85,27 @@ final class ValueParser {
       parseNullValue(field, document);
       return;
     }
-    if (field.getType() == FieldType.GEO_POINT) {
-      parsePoints(parser, field, document);
-      return;
-    }
-    if (!token.isScalarValue()) {
+    if (!token.isScalarValue() && field.getType() != FieldType.GEO_POINT) {
       throw WulanException.createIllegalArgument("expected a value, but found an object");
     }
-    switch (field.getType()) {
-      case TEXT -> parseText(parser.getText(), field, document);
-      case KEYWORD, IP -> {
-        String text = parser.getText();
-        if (text.length() > field.ignoreAbove) {
-          return;
-        }
-        parseTerm(text, field, document);
-      }
-      case BINARY -> checkBase64(parser.getText());
-      default -> {
-        long sortableLong = parseSortableLong(parser, field);
-        if (document != null) {
-          LuceneFields.addNumber(document, field, sortableLong);
-        }
-      }
+    boolean hasValue =
+        switch (field.getType()) {
+          case TEXT -> parseText(parser.getText(), field, document);
+          case KEYWORD, IP -> parseTerm(parser.getText(), field, document);
+          case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT ->
+              addNumber(parseNumber(parser, field), field, document);
+          case DATE -> addNumber(parseDate(parser.getText(), field), field, document);
+          case BOOLEAN -> addNumber(parseBoolean(parser), field, document);
+          case BINARY -> checkBase64(parser.getText(), field);
+          case GEO_POINT -> {
+            parsePoints(parser, field, document);
+            yield false; // Each point has added the field's name.
+          }
+          case OBJECT, NESTED, ALIAS -> throw field.createTypeMismatch("a value");
+        };
+    if (hasValue) {
+      addFieldName(field, document);
     }
-    addFieldName(field, document);
   }
 
   void parseNullValue(SchemaField field, @Nullable Document document) throws IOException {
@@ -72,21 +115,28 @@ final class ValueParser {
         if (field.getType() != FieldType.KEYWORD && substitute.getTextLength() == 0) {
           throw WulanException.createIllegalArgument("[null_value] must not be empty");
         }
-        parseValue(substitute, field, document);
+        // The mapping was accepted with this value, so no document is refused for it.
+        new ValueParser(cost, format1).parseValue(substitute, field, document);
       }
     }
   }
 
-  private void parseText(String text, SchemaField field, @Nullable Document document) {
+  private boolean parseText(String text, SchemaField field, @Nullable Document document) {
+    countValue(field, field.isAnalyzed() ? text.length() : 0);
     if (document != null) {
       LuceneFields.addText(document, field, text);
-      return;
+    } else if (cost != null && field.isAnalyzed()) {
+      checkTokens(text, field, cost);
     }
+    return true;
+  }
+
+  private void checkTokens(String text, SchemaField field, IndexingCost tokenCost) {
     positionCount +=
         field.getPositionIncrementGap()
-            + (field.getIndexAnalyzer().knownIndexable().test(text)
+            + (tokenCost.tryAddText(field, text)
                 ? text.length()
-                : TokenChecker.checkTokens(field, text, _ -> {}));
+                : TokenChecker.checkTokens(field, text, term -> tokenCost.addToken(field, term)));
     if (positionCount > IndexWriter.MAX_POSITION) {
       throw WulanException.createIllegalArgument(
           "the text of a document can have at most "
@@ -95,40 +145,74 @@ final class ValueParser {
     }
   }
 
-  private static void parseTerm(String text, SchemaField field, @Nullable Document document) {
-    if (field.getType() == FieldType.KEYWORD
-        && (!(field.isIndexed() || field.hasDocValues())
-            || (document == null
-                && !field.normalized
-                && text.length()
-                    <= IndexWriter.MAX_TERM_LENGTH / UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR))) {
-      return;
+  /** Returns false if {@code ignore_above} skips the value. */
+  private boolean parseTerm(String text, SchemaField field, @Nullable Document document) {
+    if (text.length() > field.ignoreAbove) {
+      return false;
     }
-    BytesRef term = field.toTerm(text);
-    TokenChecker.checkTermLength(field, term);
-    if (document != null) {
-      LuceneFields.addTerm(document, field, term);
+    boolean keyword = field.getType() == FieldType.KEYWORD;
+    if (keyword && !(field.isIndexed() || field.hasDocValues())) {
+      countValue(field, 0);
+    } else if (keyword
+        && document == null
+        && !field.normalized
+        && text.length() <= IndexWriter.MAX_TERM_LENGTH / UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR) {
+      countValue(field, text.length());
+    } else {
+      BytesRef term = field.toTerm(text);
+      TokenChecker.checkTermLength(field, term);
+      countValue(field, term.length);
+      if (document != null) {
+        LuceneFields.addTerm(document, field, term);
+      }
     }
+    return true;
   }
 
-  private static void checkBase64(String text) {
+  private boolean checkBase64(String text, SchemaField field) {
     try {
       Base64.getDecoder().decode(text.replace("\n", "").replace("\r", ""));
     } catch (IllegalArgumentException exception) {
       throw WulanException.createIllegalArgument(
           "the value is not valid Base64: " + exception.getMessage());
     }
+    countValue(field, 0);
+    return true;
   }
 
-  private static long parseSortableLong(JsonParser parser, SchemaField field) throws IOException {
-    FieldType type = field.getType();
+  private boolean addNumber(long sortableLong, SchemaField field, @Nullable Document document) {
+    countValue(field, 0);
+    if (document != null) {
+      LuceneFields.addNumber(document, field, sortableLong);
+    }
+    return true;
+  }
+
+  private static long parseBoolean(JsonParser parser) throws IOException {
     JsonToken token = parser.currentToken();
-    if (type == FieldType.BOOLEAN && (token.isBoolean() || parser.getTextLength() == 0)) {
+    if (token.isBoolean() || parser.getTextLength() == 0) {
       return token == JsonToken.VALUE_TRUE ? 1 : 0;
     }
-    if (!type.isNumeric()) {
-      return field.toSortableLong(parser.getText());
+    return SchemaField.parseBoolean(parser.getText());
+  }
+
+  private long parseDate(String text, SchemaField field) {
+    DateFormat format = field.getDateFormat();
+    if (format1) {
+      return format.parseFormat1Millis(text);
     }
+    try {
+      return format.parseMillis(text);
+    } catch (WulanException refusal) {
+      long millis = format.parseFormat1Millis(text);
+      recordMisreadable(field, text, refusal);
+      return millis;
+    }
+  }
+
+  private long parseNumber(JsonParser parser, SchemaField field) throws IOException {
+    FieldType type = field.getType();
+    JsonToken token = parser.currentToken();
     if (type.isIntegral()
         && token == JsonToken.VALUE_NUMBER_INT
         && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
@@ -138,7 +222,25 @@ final class ValueParser {
       throw WulanException.createIllegalArgument(type.getTypeName() + " value passed as String");
     }
     // The text is converted because Jackson's cached number depends on which getter ran first.
-    return field.applyScaling(Numbers.parseSortableLong(type, parser.getText(), field.coerce));
+    String text = parser.getText();
+    long sortableLong = field.applyScaling(Numbers.parseSortableLong(type, text, field.coerce));
+    if (token == JsonToken.VALUE_STRING
+        && type.isIntegral()
+        && !format1
+        && Numbers.hasDigitGroups(text)) {
+      recordMisreadable(field, text, Numbers.createAmbiguityError(text));
+    }
+    return sortableLong;
+  }
+
+  private void recordMisreadable(SchemaField field, String text, WulanException refusal) {
+    if (field.ignoreMalformed) {
+      throw refusal;
+    }
+
+    if (cost != null) {
+      misreadableValues.putIfAbsent(new FieldValue(field, text), refusal.getFailure().reason());
+    }
   }
 
   private void parsePoints(JsonParser parser, SchemaField field, @Nullable Document document)
@@ -200,7 +302,7 @@ final class ValueParser {
     }
   }
 
-  private static void addPoint(GeoPoint point, SchemaField field, @Nullable Document document) {
+  private void addPoint(GeoPoint point, SchemaField field, @Nullable Document document) {
     GeoPoint indexedPoint =
         field.ignoreMalformed && !point.isInRange() ? point.normalizePoint() : point;
     if (!indexedPoint.isInRange()) {
@@ -211,6 +313,7 @@ final class ValueParser {
               + "] for "
               + field.getPath());
     }
+    countValue(field, 0);
     if (document != null) {
       LuceneFields.addPoint(document, field, indexedPoint);
     }

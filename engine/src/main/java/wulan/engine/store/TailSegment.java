@@ -45,10 +45,7 @@ final class TailSegment extends Segment {
     if (source == null) {
       tombstoneCount++;
     } else {
-      addBlock(
-          operation,
-          schema.parseDocument(source, operation.mappingVersion()),
-          schema.getIndexAnalyzer());
+      addBlock(operation, schema.parseDocument(operation), schema.getIndexAnalyzer());
       rootDoc = index.getDocCount() - 1;
       recordBytes += source.length;
     }

@@ -86,6 +86,7 @@ public final class LocalIndices implements AutoCloseable {
                   seqNo + 1,
                   Json.toBytes(document),
                   copy.index.mapping().version(),
+                  Operation.NO_EXTERNAL_VERSION,
                   0));
         }
       }

@@ -1,7 +1,7 @@
 package wulan.engine.document;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.engine.document.TestSchemas.SCHEMAS;
 import static wulan.engine.document.TestSchemas.createIndex;
 import static wulan.engine.document.TestSchemas.toBytes;
 import static wulan.engine.document.TestSchemas.toJson;
@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import wulan.api.document.SourceFilter;
+import wulan.replication.Operation;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
@@ -45,11 +46,16 @@ class SourceProcessorTest {
        'analysis.analyzer.parts.tokenizer': 'whitespace', 'analysis.analyzer.parts.char_filter': ['html_strip'],
        'analysis.analyzer.parts.filter': ['split', 'shingle'],
        'analysis.filter.split.type': 'word_delimiter', 'analysis.filter.split.catenate_all': 'true'}""");
-  private static final IndexSchemas SCHEMAS = new IndexSchemas();
+
   private static final SourceProcessor PROCESSOR = new SourceProcessor(SCHEMAS);
 
   private static JsonNode validateSource(IndexMetadata index, String source) {
-    return PROCESSOR.validateDocument(index, "1", toBytes(source));
+    return PROCESSOR.validateDocument(index, "1", toBytes(source), () -> null);
+  }
+
+  private static Operation createWrite(byte[] source, long mappingVersion) {
+    return new Operation(
+        1, 0, "1", null, 1, source, mappingVersion, Operation.NO_EXTERNAL_VERSION, 0);
   }
 
   private static List<String> listFieldNames(Document document) {
@@ -57,13 +63,7 @@ class SourceProcessorTest {
   }
 
   private static void assertRefused(String source, String expectedMessage) {
-    assertThatThrownBy(() -> validateSource(INDEX, source))
-        .isInstanceOfSatisfying(
-            WulanException.class,
-            exception -> {
-              assertThat(exception.getFailure().status()).isEqualTo(400);
-              assertThat(exception.getFailure().toString()).contains(expectedMessage);
-            });
+    TestSchemas.assertRefusal(() -> validateSource(INDEX, source), expectedMessage);
   }
 
   @ParameterizedTest
@@ -126,23 +126,6 @@ class SourceProcessorTest {
   }
 
   @Test
-  void combinesPatchesSoThatALoserAffectsOnlyItsOwnDocument() {
-    IndexMetadata index = createIndex("{}", "{'mapping.total_fields.limit':'4'}");
-    List<String> sources =
-        List.of("{'a':1}", "{'a':{'x':1},'b':1}", "{'c':1,'d':1,'e':1}", "{'f':1}");
-    JsonNode patch =
-        PROCESSOR.combineMappingPatches(
-            index, sources.stream().map(source -> validateSource(index, source)).toList());
-    IndexMetadata updated = index.withMapping(index.mapping().mergePatch(patch));
-    assertThat(updated.mapping().fields()).containsOnlyKeys("a", "b", "f");
-    assertThat(validateSource(updated, sources.get(3))).isNull();
-    assertThatThrownBy(() -> validateSource(updated, sources.get(1)))
-        .hasMessageContaining("field [a] of type [long]");
-    assertThatThrownBy(() -> validateSource(updated, sources.get(2)))
-        .hasMessageContaining("Limit of total fields [4]");
-  }
-
-  @Test
   void indexesAnOperationWithTheMappingOfItsOwnVersion() {
     IndexMetadata first = createIndex("{'dynamic':false,'properties':{'a':{'type':'long'}}}", "{}");
     IndexSchema schema =
@@ -155,9 +138,13 @@ class SourceProcessorTest {
                             "{'properties':{'a':{'type':'long','coerce':false},'b':{'type':'long'}}}"))));
     assertThat(
             listFieldNames(
-                schema.parseDocument(toBytes("{'a':'1','b':'not a number'}"), 1).getFirst()))
+                schema
+                    .parseDocument(createWrite(toBytes("{'a':'1','b':'not a number'}"), 1))
+                    .getFirst()))
         .containsExactly("a");
-    assertThat(listFieldNames(schema.parseDocument(toBytes("{'a':1,'b':2}"), 2).getFirst()))
+    assertThat(
+            listFieldNames(
+                schema.parseDocument(createWrite(toBytes("{'a':1,'b':2}"), 2)).getFirst()))
         .containsExactly("a", "b");
   }
 
@@ -167,7 +154,8 @@ class SourceProcessorTest {
         SCHEMAS
             .getSchema(INDEX)
             .parseDocument(
-                toBytes("{'t':'Sepeda','n':[{'v':'a'},{}],'off':[1,{'x':2}],'h':'?'}"), 1);
+                createWrite(
+                    toBytes("{'t':'Sepeda','n':[{'v':'a'},{}],'off':[1,{'x':2}],'h':'?'}"), 1));
     assertThat(documents.stream().map(SourceProcessorTest::listFieldNames))
         .containsExactly(
             List.of("n.v", "_nested_path"),
@@ -184,11 +172,11 @@ class SourceProcessorTest {
       {'a':1.50,'o':{'x':1e2,'y':2}} | {'o':{'y':3,'z':0.10},'b':null} | {'a':1.50,'o':{'x':1e2,'y':3,'z':0.10},'b':null}
       {'a':[1,2],'o':{'x':1}}        | {'a':[1],'o':5}                 | {'a':[1],'o':5}
       {'a':1}                        | {'a':1.0}                       | {'a':1.0}
-      {'a':1.50,'s':'x','l':[{'p':1,'q':2}]} | {'\\u0061':1.5,'s':'\\u0078','l':[ {'q':2,'p':1} ]} |
+      {'f':1.50,'s':'x','l':[{'p':1,'q':2}]} | {'\\u0066':1.5,'s':'\\u0078','l':[ {'q':2,'p':1} ]} |
       {'o':{'x':1}}                  | {'o':{}}                        |
       """)
   void mergesPartialDocumentsOrDetectsANoop(String source, String partial, String expected) {
-    assertThat(PROCESSOR.mergeSource(toBytes(source), toBytes(partial)))
+    assertThat(PROCESSOR.mergeSource(INDEX, toBytes(source), toBytes(partial)))
         .isEqualTo(expected == null ? null : toBytes(expected));
   }
 
@@ -209,17 +197,14 @@ class SourceProcessorTest {
   void acceptsOnlyWhatLuceneCanIndex(byte[] source) throws IOException {
     JsonNode patch;
     try {
-      patch = PROCESSOR.validateDocument(INDEX, "1", source);
+      patch = PROCESSOR.validateDocument(INDEX, "1", source, () -> null);
     } catch (WulanException failure) {
       assertThat(failure.getFailure().status()).isEqualTo(400);
       return;
     }
     IndexMetadata index =
-        patch == null
-            ? INDEX
-            : INDEX.withMapping(
-                INDEX.mapping().mergePatch(PROCESSOR.combineMappingPatches(INDEX, List.of(patch))));
-    assertThat(PROCESSOR.validateDocument(index, "1", source)).isNull();
+        patch == null ? INDEX : INDEX.withMapping(INDEX.mapping().mergePatch(patch));
+    assertThat(PROCESSOR.validateDocument(index, "1", source, () -> null)).isNull();
     IndexSchema schema = SCHEMAS.getSchema(index);
     try (IndexWriter writer =
         new IndexWriter(
@@ -227,14 +212,15 @@ class SourceProcessorTest {
             new IndexWriterConfig(schema.getIndexAnalyzer()).setCommitOnClose(false))) {
       writer.addDocuments(
           schema.parseDocument(
-              toBytes("{'t':'a','all':'b','k':'c','l':1,'f':1,'n':{'v':'d'}}"), 1));
-      writer.addDocuments(schema.parseDocument(source, index.mapping().version()));
+              createWrite(toBytes("{'t':'a','all':'b','k':'c','l':1,'f':1,'n':{'v':'d'}}"), 1)));
+      writer.addDocuments(schema.parseDocument(createWrite(source, index.mapping().version())));
     }
-    assertThat(PROCESSOR.mergeSource(source, source)).isNull();
+    assertThat(PROCESSOR.mergeSource(INDEX, source, source)).isNull();
     byte[] filtered = new SourceFilter(true, List.of(), List.of("*.*")).filterSource(source);
     assertThat(
             Json.parseJson(
-                Objects.requireNonNullElse(PROCESSOR.mergeSource(filtered, source), filtered)))
+                Objects.requireNonNullElse(
+                    PROCESSOR.mergeSource(INDEX, filtered, source), filtered)))
         .isEqualTo(Json.parseJson(source));
   }
 }

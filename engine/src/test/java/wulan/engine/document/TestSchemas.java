@@ -1,18 +1,24 @@
 package wulan.engine.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
+import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
 import wulan.state.Settings;
 import wulan.state.mapping.Mapping;
 
 /** Index definitions for tests. JSON is written with single quotes. */
 final class TestSchemas {
+  static final IndexSchemas SCHEMAS = new IndexSchemas();
+
   private TestSchemas() {}
 
   static byte[] toBytes(String json) {
@@ -35,5 +41,28 @@ final class TestSchemas {
         new Settings(values),
         Mapping.EMPTY.mergePatch(toJson(mapping)),
         new TreeMap<>());
+  }
+
+  /** Asserts a 400 whose failure, with its causes, contains each of {@code expectedMessages}. */
+  static void assertRefusal(ThrowingCallable action, String... expectedMessages) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            exception -> {
+              assertThat(exception.getFailure().status()).isEqualTo(400);
+              assertThat(exception.getFailure().toString()).contains(expectedMessages);
+            });
+  }
+
+  /** Validates a write over {@code storedSource}, which may be null, and returns the new index. */
+  static IndexMetadata validateWrite(IndexMetadata index, String storedSource, String source) {
+    JsonNode patch =
+        new SourceProcessor(SCHEMAS)
+            .validateDocument(
+                index,
+                "1",
+                toBytes(source),
+                () -> storedSource == null ? null : toBytes(storedSource));
+    return patch == null ? index : index.withMapping(index.mapping().mergePatch(patch));
   }
 }

@@ -142,7 +142,7 @@ final class ReferenceIndex {
     try (IndexWriter writer = new IndexWriter(directory, config)) {
       for (long seqNo : seqNos) {
         Operation operation = history.get((int) seqNo);
-        List<Document> block = schema.parseDocument(operation.source(), operation.mappingVersion());
+        List<Document> block = schema.parseDocument(operation);
         block.getLast().add(new StringField(MetaFields.ID, operation.id(), Field.Store.NO));
         for (Document document : block) {
           document.add(new NumericDocValuesField(MetaFields.SEQ_NO, seqNo));

@@ -2,8 +2,8 @@ package wulan.replication.testing;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import wulan.replication.DocumentProcessor;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
@@ -12,7 +12,8 @@ import wulan.state.IndexMetadata;
 /** Handles flat JSON objects whose fields are {@code long} or {@code keyword}. */
 public final class FlatDocumentProcessor implements DocumentProcessor {
   @Override
-  public JsonNode validateDocument(IndexMetadata index, String id, byte[] source) {
+  public JsonNode validateDocument(
+      IndexMetadata index, String id, byte[] source, Supplier<byte[]> storedSource) {
     JsonNode mapped = index.mapping().toJson().path("properties");
     ObjectNode added = Json.createObject();
     for (Map.Entry<String, JsonNode> field : Json.parseJson(source).properties()) {
@@ -28,14 +29,7 @@ public final class FlatDocumentProcessor implements DocumentProcessor {
   }
 
   @Override
-  public JsonNode combineMappingPatches(IndexMetadata index, List<JsonNode> patches) {
-    ObjectNode combined = Json.createObject();
-    patches.reversed().forEach(patch -> combined.setAll((ObjectNode) patch.get("properties")));
-    return Json.createObject().set("properties", combined);
-  }
-
-  @Override
-  public byte[] mergeSource(byte[] source, byte[] partial) {
+  public byte[] mergeSource(IndexMetadata index, byte[] source, byte[] partial) {
     ObjectNode original = (ObjectNode) Json.parseJson(source);
     ObjectNode merged = original.deepCopy().setAll((ObjectNode) Json.parseJson(partial));
     return merged.equals(original) ? null : Json.toBytes(merged);

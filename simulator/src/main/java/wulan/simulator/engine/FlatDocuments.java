@@ -2,9 +2,8 @@ package wulan.simulator.engine;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.DocumentProcessor;
 import wulan.replication.Operation;
@@ -55,13 +54,14 @@ public final class FlatDocuments implements DocumentProcessor {
   }
 
   @Override
-  public @Nullable JsonNode validateDocument(IndexMetadata index, String id, byte[] source) {
-    List<JsonNode> patches = new ArrayList<>();
+  public @Nullable JsonNode validateDocument(
+      IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource) {
+    ObjectNode newFields = Json.createObject();
     for (Map.Entry<String, JsonNode> property : Json.parseJson(source).properties()) {
       FieldMapping field = index.mapping().getField(property.getKey());
       FieldType type = inferType(property.getValue());
       if (field == null) {
-        patches.add(createPatch(property.getKey(), type.getTypeName()));
+        newFields.putObject(property.getKey()).put("type", type.getTypeName());
       } else if (field.type() != type) {
         throw new WulanException(
             400,
@@ -74,19 +74,11 @@ public final class FlatDocuments implements DocumentProcessor {
                 + type);
       }
     }
-    return patches.isEmpty() ? null : combineMappingPatches(index, patches);
+    return newFields.isEmpty() ? null : Json.createObject().set("properties", newFields);
   }
 
   @Override
-  public JsonNode combineMappingPatches(IndexMetadata index, List<JsonNode> patches) {
-    ObjectNode combined = Json.createObject();
-    ObjectNode properties = combined.putObject("properties");
-    patches.forEach(patch -> patch.path("properties").forEachEntry(properties::putIfAbsent));
-    return combined;
-  }
-
-  @Override
-  public byte @Nullable [] mergeSource(byte[] source, byte[] partial) {
+  public byte @Nullable [] mergeSource(IndexMetadata index, byte[] source, byte[] partial) {
     ObjectNode original = (ObjectNode) Json.parseJson(source);
     ObjectNode merged = original.deepCopy().setAll((ObjectNode) Json.parseJson(partial));
     return merged.equals(original) ? null : Json.toBytes(merged);

@@ -15,8 +15,11 @@ public final class DateFormat {
   public static final String DEFAULT_PATTERN = "strict_date_optional_time||epoch_millis";
   public static final DateFormat DEFAULT = new DateFormat(DEFAULT_PATTERN, Locale.ROOT);
 
+  private static final int MAX_YEAR_DIGIT_COUNT = 5;
+
   private final String pattern;
   private final List<DateSyntax> alternatives;
+  private final DateSyntax printer;
 
   private DateFormat(String pattern, Locale locale) {
     this.pattern = pattern;
@@ -30,6 +33,13 @@ public final class DateFormat {
       throw WulanException.createIllegalArgument(
           "Invalid format: [" + pattern + "]: " + exception.getMessage());
     }
+    printer = alternatives.getFirst();
+  }
+
+  private DateFormat(DateFormat parser, DateFormat printer) {
+    pattern = parser.pattern;
+    alternatives = parser.alternatives;
+    this.printer = printer.printer;
   }
 
   /** Compiles {@code pattern}; throws a 400 if it is invalid. */
@@ -43,6 +53,11 @@ public final class DateFormat {
       return pattern.equals(DEFAULT_PATTERN) ? DEFAULT : new DateFormat(pattern, Locale.ROOT);
     }
     return new DateFormat(pattern, Locale.forLanguageTag(locale.replace('_', '-')));
+  }
+
+  /** Returns a format that parses as this one does, and prints as {@code printFormat} does. */
+  DateFormat withPrintFormat(DateFormat printFormat) {
+    return new DateFormat(this, printFormat);
   }
 
   public String getPattern() {
@@ -61,7 +76,18 @@ public final class DateFormat {
    *     lte}
    */
   public long parseMillis(String text, ZoneId zone, boolean roundUp) {
-    long millis = tryParseMillis(text, zone, roundUp);
+    return checkMatch(text, tryParseMillis(text, zone, roundUp, false));
+  }
+
+  /**
+   * As {@link #parseMillis(String)}, by the rules that documents of format 1 were indexed with: a
+   * year can have up to nine digits, so {@code 20260301} can be a year.
+   */
+  public long parseFormat1Millis(String text) {
+    return checkMatch(text, tryParseMillis(text, ZoneOffset.UTC, false, true));
+  }
+
+  private long checkMatch(String text, long millis) {
     if (millis == DateSyntax.NO_MATCH) {
       throw WulanException.createIllegalArgument(
           "failed to parse date field [" + text + "] with format [" + pattern + "]");
@@ -70,25 +96,42 @@ public final class DateFormat {
   }
 
   public boolean matchesText(String text) {
-    return tryParseMillis(text, ZoneOffset.UTC, false) != DateSyntax.NO_MATCH;
+    return tryParseMillis(text, ZoneOffset.UTC, false, false) != DateSyntax.NO_MATCH;
   }
 
   public String formatMillis(long millis) {
     return formatMillis(millis, ZoneOffset.UTC);
   }
 
-  /** Prints with the first alternative. */
+  /** Prints with the first alternative, unless there is a print format. */
   public String formatMillis(long millis, ZoneId zone) {
-    return alternatives.getFirst().formatMillis(millis, zone);
+    return printer.formatMillis(millis, zone);
   }
 
-  private long tryParseMillis(String text, ZoneId zone, boolean roundUp) {
+  private long tryParseMillis(String text, ZoneId zone, boolean roundUp, boolean allowsLongYear) {
+    boolean longYear = !allowsLongYear && startsWithLongNumber(text);
     for (DateSyntax syntax : alternatives) {
+      if (longYear && syntax.startsWithVariableWidthYear()) {
+        continue;
+      }
       long millis = syntax.parseMillis(text, zone, roundUp);
       if (millis != DateSyntax.NO_MATCH) {
         return millis;
       }
     }
     return DateSyntax.NO_MATCH;
+  }
+
+  /**
+   * Returns whether {@code text} starts with more digits than a year has. A negative number counts
+   * only if nothing follows it, because {@code -123456-01-01} is an expanded year of ISO 8601.
+   */
+  private static boolean startsWithLongNumber(String text) {
+    int start = text.startsWith("-") ? 1 : 0;
+    int end = start;
+    while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
+      end++;
+    }
+    return end - start > MAX_YEAR_DIGIT_COUNT && (start == 0 || end == text.length());
   }
 }

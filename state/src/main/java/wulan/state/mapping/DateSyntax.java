@@ -29,7 +29,12 @@ sealed interface DateSyntax {
 
   String formatMillis(long millis, ZoneId zone);
 
-  /** A decimal count of milliseconds ({@code scale} 0) or seconds ({@code scale} 3) since 1970. */
+  /** Returns whether a compact date or an epoch value could be taken for this syntax's year. */
+  default boolean startsWithVariableWidthYear() {
+    return false;
+  }
+
+  /** A decimal count since 1970, in units of ten to the power of {@code scale} milliseconds. */
   record Epoch(int scale) implements DateSyntax {
     private static final int MAX_LENGTH = 32;
 
@@ -45,7 +50,7 @@ sealed interface DateSyntax {
         }
       }
       try {
-        if (fractional) {
+        if (fractional || scale < 0) {
           return new BigDecimal(text)
               .movePointRight(scale)
               .setScale(0, RoundingMode.FLOOR)
@@ -69,6 +74,11 @@ sealed interface DateSyntax {
   /** ISO 8601 with an optional time. The common spellings bypass {@code java.time}'s parser. */
   record OptionalTime(Formatted fallback) implements DateSyntax {
     private static final int SECONDS_END = "2025-01-02T03:04:05".length();
+
+    @Override
+    public boolean startsWithVariableWidthYear() {
+      return true;
+    }
 
     @Override
     public long parseMillis(String text, ZoneId zone, boolean roundUp) {
@@ -157,7 +167,9 @@ sealed interface DateSyntax {
   }
 
   /** A {@code java.time} pattern. Omitted date fields default to those of 1970-01-01. */
-  record Formatted(DateTimeFormatter parser, DateTimeFormatter printer) implements DateSyntax {
+  record Formatted(
+      DateTimeFormatter parser, DateTimeFormatter printer, boolean startsWithVariableWidthYear)
+      implements DateSyntax {
     @Override
     public long parseMillis(String text, ZoneId zone, boolean roundUp) {
       try {
@@ -199,13 +211,12 @@ sealed interface DateSyntax {
       if (date != null) {
         return date;
       }
+      if (fields.isSupported(IsoFields.WEEK_BASED_YEAR)) {
+        return resolveWeek(fields, IsoFields.WEEK_BASED_YEAR, IsoFields.WEEK_OF_WEEK_BASED_YEAR);
+      }
       for (WeekFields weeks : List.of(WeekFields.ISO, WeekFields.SUNDAY_START)) {
         if (fields.isSupported(weeks.weekBasedYear())) {
-          return LocalDate.of(fields.get(weeks.weekBasedYear()), 7, 1)
-              .with(
-                  IsoFields.WEEK_OF_WEEK_BASED_YEAR,
-                  getField(fields, weeks.weekOfWeekBasedYear(), 1))
-              .with(ChronoField.DAY_OF_WEEK, 1);
+          return resolveWeek(fields, weeks.weekBasedYear(), weeks.weekOfWeekBasedYear());
         }
       }
       int year =
@@ -216,6 +227,14 @@ sealed interface DateSyntax {
               year,
               getField(fields, ChronoField.MONTH_OF_YEAR, 1),
               getField(fields, ChronoField.DAY_OF_MONTH, 1));
+    }
+
+    /** Returns the Monday of the week, or of the first week if the text names none. */
+    private static LocalDate resolveWeek(
+        TemporalAccessor fields, TemporalField yearField, TemporalField weekField) {
+      return LocalDate.of(getField(fields, yearField, 1970), 7, 1)
+          .with(IsoFields.WEEK_OF_WEEK_BASED_YEAR, getField(fields, weekField, 1))
+          .with(ChronoField.DAY_OF_WEEK, 1);
     }
 
     private static LocalTime fillOmittedFields(

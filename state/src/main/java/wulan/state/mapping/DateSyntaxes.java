@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * The named date formats, as templates: {@code y M d D} are year, month, day and day of year;
@@ -19,6 +20,9 @@ import java.util.Map;
  */
 final class DateSyntaxes {
   private static final String OPTIONAL_TIME = "y[-M[-d]][T[H[:m[:s[f]]][Z]]]";
+  private static final Pattern UPPER_CASE = Pattern.compile("[A-Z]");
+  private static final Map<String, Integer> EPOCH_SCALES =
+      Map.of("epoch_second", 3, "epoch_millis", 0, "epoch_micros", -3);
   private static final Map<String, String> TEMPLATES = new HashMap<>();
 
   static {
@@ -37,7 +41,7 @@ final class DateSyntaxes {
         basic_ordinal_date_time_no_millis=yDTHmsZ basic_time=HmsfZ basic_time_no_millis=HmsZ
         basic_t_time=THmsfZ basic_t_time_no_millis=THmsZ basic_week_date=xWwe
         basic_week_date_time=xWweTHmsfZ basic_week_date_time_no_millis=xWweTHmsZ
-        rfc3339_lenient=y[-M[-d[TH:m[:s[f]]Z]]]
+        rfc3339_lenient=y[-M[-d[TH:m[:s[f]]Z]]] weekyear=x week_year=x weekyear_week=x-Ww
         """
             .strip()
             .split("\\s+")) {
@@ -51,21 +55,25 @@ final class DateSyntaxes {
 
   private DateSyntaxes() {}
 
-  /** Throws {@link IllegalArgumentException} if {@code name} is neither a name nor a pattern. */
-  static DateSyntax createSyntax(String name, Locale locale) {
-    if (name.isBlank()) {
+  /** Throws {@link IllegalArgumentException} if {@code pattern} is neither a name nor valid. */
+  static DateSyntax createSyntax(String pattern, Locale locale) {
+    if (pattern.isBlank()) {
       throw new IllegalArgumentException("a format cannot be empty");
     }
-    if (name.equals("epoch_millis") || name.equals("epoch_second")) {
-      return new DateSyntax.Epoch(name.equals("epoch_millis") ? 0 : 3);
+    Integer epochScale = EPOCH_SCALES.get(pattern);
+    if (epochScale != null) {
+      return new DateSyntax.Epoch(epochScale);
     }
+    // A name can be in camel case, such as strictDateOptionalTime.
+    String name = UPPER_CASE.matcher(pattern).replaceAll("_$0").toLowerCase(Locale.ROOT);
     String template =
         TEMPLATES.get(name.startsWith("strict_") ? name.substring("strict_".length()) : name);
     if (template == null) {
       DateTimeFormatter formatter =
-          DateTimeFormatter.ofPattern(name.startsWith("8") ? name.substring(1) : name, locale)
+          DateTimeFormatter.ofPattern(
+                  pattern.startsWith("8") ? pattern.substring(1) : pattern, locale)
               .withResolverStyle(ResolverStyle.STRICT);
-      return new DateSyntax.Formatted(formatter, formatter);
+      return new DateSyntax.Formatted(formatter, formatter, false);
     }
     boolean fixedWidth =
         name.startsWith("strict_")
@@ -74,7 +82,9 @@ final class DateSyntaxes {
             || name.equals("rfc3339_lenient");
     DateSyntax.Formatted syntax =
         new DateSyntax.Formatted(
-            compileTemplate(template, fixedWidth, false), compileTemplate(template, true, true));
+            compileTemplate(template, fixedWidth, false),
+            compileTemplate(template, true, true),
+            "yx".indexOf(template.charAt(0)) >= 0 && !name.contains("basic_"));
     return template.equals(OPTIONAL_TIME) ? new DateSyntax.OptionalTime(syntax) : syntax;
   }
 
@@ -116,9 +126,9 @@ final class DateSyntaxes {
         }
         case 'Z' -> {
           if (printing) {
-            builder.appendOffset("+HH:MM", "Z");
+            builder.appendOffset("+HH:MM:ss", "Z");
           } else {
-            builder.appendPattern("[XXX][XX][X][VV]");
+            builder.appendPattern("[XXXXX][XX][X][VV]");
           }
         }
         case '[' -> builder.optionalStart();

@@ -1,10 +1,17 @@
 package wulan.state.mapping;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -16,7 +23,15 @@ import wulan.runtime.WulanException;
  */
 public record DynamicTemplate(JsonNode conditions) {
   private static final List<String> KEYS =
-      List.of("match", "unmatch", "path_match", "path_unmatch", "match_mapping_type", "mapping");
+      List.of(
+          "match",
+          "unmatch",
+          "path_match",
+          "path_unmatch",
+          "match_mapping_type",
+          "match_pattern",
+          "mapping");
+  private static final List<String> PATTERN_KEYS = KEYS.subList(0, 4);
   private static final List<String> JSON_TYPES =
       List.of("*", "object", "string", "long", "double", "boolean", "date", "binary");
 
@@ -51,6 +66,7 @@ public record DynamicTemplate(JsonNode conditions) {
         throw WulanException.createIllegalArgument(
             "No field type matched on [" + jsonType + "], possible values are " + JSON_TYPES);
       }
+      checkPatterns(conditions);
       parsed.add(new DynamicTemplate(conditions));
     }
     return parsed;
@@ -61,10 +77,14 @@ public record DynamicTemplate(JsonNode conditions) {
         && !matchesCondition("unmatch", name, false)
         && matchesCondition("path_match", path, true)
         && !matchesCondition("path_unmatch", path, false)
-        && matchesCondition("match_mapping_type", jsonType, true);
+        && Wildcards.matchesPattern(conditions.path("match_mapping_type").asText("*"), jsonType);
   }
 
-  /** Returns the field's definition, with {@code {name}} and {@code {dynamic_type}} replaced. */
+  /**
+   * Returns the field's definition, with {@code {name}} and {@code {dynamic_type}} replaced. A
+   * template that names no type serves many, so the parameters that only other types have are left
+   * out, such as {@code index} for an object.
+   */
   public ObjectNode createDefinition(String name, String dynamicType) {
     String quotedName = TextNode.valueOf(name).toString();
     ObjectNode definition =
@@ -75,12 +95,45 @@ public record DynamicTemplate(JsonNode conditions) {
                     .toString()
                     .replace("{dynamic_type}", dynamicType)
                     .replace("{name}", quotedName.substring(1, quotedName.length() - 1)));
-    return definition.has("type") ? definition : definition.put("type", dynamicType);
+    if (conditions.path("mapping").path("type").asText("{dynamic_type}").equals("{dynamic_type}")) {
+      FieldType type = requireNonNull(FieldType.findByName(dynamicType));
+      definition.properties().removeIf(entry -> appliesOnlyToOtherTypes(type, entry));
+      definition.put("type", dynamicType);
+    }
+    return definition;
+  }
+
+  private static boolean appliesOnlyToOtherTypes(
+      FieldType type, Map.Entry<String, JsonNode> entry) {
+    Predicate<FieldType> accepts =
+        candidate -> MappingParameter.isAccepted(candidate, entry.getKey(), entry.getValue());
+    return !accepts.test(type) && Stream.of(FieldType.values()).anyMatch(accepts);
+  }
+
+  private static void checkPatterns(JsonNode conditions) {
+    String syntax = conditions.path("match_pattern").asText("simple");
+    if (syntax.equals("regex")) {
+      for (String key : PATTERN_KEYS) {
+        try {
+          Pattern.compile(conditions.path(key).asText());
+        } catch (PatternSyntaxException exception) {
+          throw WulanException.createIllegalArgument(
+              "[" + key + "] is not a valid regular expression: " + exception.getMessage());
+        }
+      }
+    } else if (!syntax.equals("simple")) {
+      throw WulanException.createIllegalArgument(
+          "[match_pattern] must be [simple] or [regex], but was [" + syntax + "]");
+    }
   }
 
   private boolean matchesCondition(String key, String text, boolean resultIfAbsent) {
-    return conditions.has(key)
-        ? Wildcards.matchesPattern(conditions.path(key).asText(), text)
-        : resultIfAbsent;
+    if (!conditions.has(key)) {
+      return resultIfAbsent;
+    }
+    String pattern = conditions.path(key).asText();
+    return conditions.path("match_pattern").asText().equals("regex")
+        ? Pattern.matches(pattern, text)
+        : Wildcards.matchesPattern(pattern, text);
   }
 }

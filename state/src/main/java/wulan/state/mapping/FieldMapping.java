@@ -91,8 +91,13 @@ public record FieldMapping(
 
   public DateFormat getDateFormat() {
     String pattern = findString("format");
-    return DateFormat.compilePattern(
-        pattern == null ? DateFormat.DEFAULT_PATTERN : pattern, findString("locale"));
+    String printPattern = findString("print_format");
+    String locale = findString("locale");
+    DateFormat format =
+        DateFormat.compilePattern(pattern == null ? DateFormat.DEFAULT_PATTERN : pattern, locale);
+    return printPattern == null
+        ? format
+        : format.withPrintFormat(DateFormat.compilePattern(printPattern, locale));
   }
 
   /** Returns the definition as of a mapping version, or null if the field was added later. */

@@ -34,6 +34,15 @@ public final class FieldNames {
     return parentPath.isEmpty() ? name : parentPath + "." + name;
   }
 
+  /** Returns a key of a source without the trailing dots that {@link #splitName} drops. */
+  public static String stripTrailingDots(String name) {
+    int end = name.length();
+    while (end > 0 && name.charAt(end - 1) == '.') {
+      end--;
+    }
+    return name.substring(0, end);
+  }
+
   /** Splits a dotted name. Trailing dots are dropped; any other blank segment is a 400. */
   public static List<String> splitName(String name) {
     List<String> segments = List.of(name.split("\\."));

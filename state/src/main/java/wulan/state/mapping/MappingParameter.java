@@ -109,6 +109,24 @@ record MappingParameter(String name, Update update, Parser parser) {
     return path.isEmpty() ? ROOT_PARAMETERS : requireNonNull(FIELD_PARAMETERS.get(type));
   }
 
+  /** Returns whether a field of {@code type} can have the key {@code name} with {@code value}. */
+  static boolean isAccepted(FieldType type, String name, JsonNode value) {
+    if (name.equals("properties") || name.equals("fields")) {
+      return type.isContainer() == name.equals("properties");
+    }
+    try {
+      for (MappingParameter parameter : requireNonNull(FIELD_PARAMETERS.get(type))) {
+        if (parameter.name().equals(name)) {
+          parameter.parser().parseValue(value);
+          return true;
+        }
+      }
+    } catch (WulanException _) {
+      // The type has the parameter, but not this value of it.
+    }
+    return false;
+  }
+
   private static List<MappingParameter> listTypeParameters(FieldType type) {
     return switch (type) {
       case OBJECT, NESTED -> List.of(DYNAMIC, ENABLED);
@@ -163,7 +181,7 @@ record MappingParameter(String name, Update update, Parser parser) {
               NULL_VALUE,
               IGNORE_MALFORMED,
               new MappingParameter("coerce", Update.VERSIONED, MappingParameter::parseBoolean));
-      case BOOLEAN -> List.of(INDEX, DOC_VALUES, NULL_VALUE);
+
       case DATE ->
           List.of(
               INDEX,
@@ -171,8 +189,10 @@ record MappingParameter(String name, Update update, Parser parser) {
               NULL_VALUE,
               IGNORE_MALFORMED,
               new MappingParameter("format", Update.FIXED, MappingParameter::parseDateFormat),
+              new MappingParameter(
+                  "print_format", Update.UNVERSIONED, MappingParameter::parsePrintFormat),
               new MappingParameter("locale", Update.FIXED, MappingParameter::parseString));
-      case IP -> List.of(INDEX, DOC_VALUES, NULL_VALUE, IGNORE_MALFORMED);
+      case BOOLEAN, IP -> List.of(INDEX, DOC_VALUES, NULL_VALUE, IGNORE_MALFORMED);
       case GEO_POINT ->
           List.of(
               INDEX,
@@ -267,9 +287,14 @@ record MappingParameter(String name, Update update, Parser parser) {
   }
 
   private static @Nullable JsonNode parseDateFormat(JsonNode value) {
+    JsonNode pattern = parsePrintFormat(value);
+    return pattern.asText().equals(DateFormat.DEFAULT_PATTERN) ? null : pattern;
+  }
+
+  private static JsonNode parsePrintFormat(JsonNode value) {
     JsonNode pattern = parseString(value);
     DateFormat.compilePattern(pattern.asText());
-    return pattern.asText().equals(DateFormat.DEFAULT_PATTERN) ? null : pattern;
+    return pattern;
   }
 
   private static JsonNode parseDateFormats(JsonNode value) {

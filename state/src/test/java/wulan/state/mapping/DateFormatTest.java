@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 
 class DateFormatTest {
@@ -35,11 +36,49 @@ class DateFormatTest {
     "basic_date_time, 20250601T083000.120+0700, 2025-06-01T01:30:00.120Z",
     "week_date, 2025-W01-1, 2024-12-30T00:00:00Z",
     "dd/MM/yyyy||yyyy-MM-dd HH:mm:ss, 2025-06-01 08:30:00, 2025-06-01T08:30:00Z",
-    "yyyy-MM, 2025-06, 2025-06-01T00:00:00Z"
+    "yyyy-MM, 2025-06, 2025-06-01T00:00:00Z",
+    "date_optional_time||yyyyMMdd, 20260301, 2026-03-01T00:00:00Z",
+    "date_optional_time||basic_date_time_no_millis, 20260301T101500Z, 2026-03-01T10:15:00Z",
+    "year||yyyyMM, 202603, 2026-03-01T00:00:00Z",
+    "date_optional_time||epoch_second, 999999999, 2001-09-09T01:46:39Z",
+    "strict_date_optional_time||epoch_millis, -86400000, 1969-12-31T00:00:00Z",
+    "strict_date_optional_time, -123456-01-01, -123456-01-01T00:00:00Z",
+    "strict_date_optional_time, 1920-01-01T00:00:00+07:07:12, 1919-12-31T16:52:48Z",
+    "date_time_no_millis, 1920-01-01T00:00:00+07:07:12, 1919-12-31T16:52:48Z",
+    "strictDateOptionalTime, 2026-03-01, 2026-03-01T00:00:00Z",
+    "basicTTime, T101010.000Z, 1970-01-01T10:10:10Z",
+    "epoch_micros, 1772323200123456, 2026-03-01T00:00:00.123Z",
+    "epoch_micros, -1001, 1969-12-31T23:59:59.998Z",
+    "weekyear_week, 2026-W9, 2026-02-23T00:00:00Z",
+    "strict_weekyear, 2027, 2027-01-04T00:00:00Z"
   })
   void parsesFormats(String pattern, String text, Instant expected) {
     assertThat(DateFormat.compilePattern(pattern).parseMillis(text))
         .isEqualTo(expected.toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "epoch_micros, Z, 2026-03-01T00:00:00.123Z, 1772323200123000",
+    "weekyear_week, Z, 2026-03-01T00:00:00Z, 2026-W09",
+    "date_time_no_millis, Asia/Jakarta, 1919-12-31T16:52:48Z, 1920-01-01T00:00:00+07:07:12"
+  })
+  void printsFormats(String pattern, ZoneId zone, Instant instant, String expected) {
+    assertThat(DateFormat.compilePattern(pattern).formatMillis(instant.toEpochMilli(), zone))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void printsWithThePrintFormatOfAField() {
+    DateFormat format =
+        Mapping.EMPTY
+            .mergePatch(
+                Json.parseJson(
+                    """
+                    {"properties": {"d": {"type": "date", "format": "yyyy/MM/dd", "print_format": "dd.MM.yyyy"}}}"""))
+            .getField("d")
+            .getDateFormat();
+    assertThat(format.formatMillis(format.parseMillis("2026/03/01"))).isEqualTo("01.03.2026");
   }
 
   @Test

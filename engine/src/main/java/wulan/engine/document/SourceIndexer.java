@@ -1,0 +1,77 @@
+package wulan.engine.document;
+
+import java.util.List;
+import org.apache.lucene.document.Document;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.WulanException;
+
+/**
+ * Converts committed sources into Lucene documents. It applies no limit of a request. A source that
+ * would exhaust the heap is indexed without its oversized values, so that it cannot stop the node.
+ */
+final class SourceIndexer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SourceIndexer.class);
+
+  private SourceIndexer() {}
+
+  /** Returns the most heap that this process spends on one committed document. */
+  static long getMaxDocumentBytes() {
+    return Runtime.getRuntime().maxMemory() / 2;
+  }
+
+  /**
+   * Returns the nested documents, followed by the root. See {@link ValueParser} for {@code
+   * format1}.
+   */
+  static List<Document> parseDocuments(
+      IndexSchema schema, String id, byte[] source, boolean format1, long maxBytes) {
+    FieldBudgets budgets = fitsMemory(schema, source, maxBytes) ? null : new FieldBudgets(schema);
+    List<Document> documents =
+        SourceParser.parseDocuments(schema, id, source, new ValueParser(null, format1), budgets);
+    if (budgets != null) {
+      budgets
+          .getExceededPaths()
+          .forEach(
+              path -> LuceneFields.addMarker(documents.getLast(), IndexSchema.IGNORED_FIELD, path));
+      LOGGER.warn(
+          "indexing document [{}] needs more than {} bytes of heap, so it is stored whole but indexed without values of {}; shorten them, or raise the heap and write it again",
+          id,
+          maxBytes,
+          budgets.getExceededPaths());
+    }
+    return documents;
+  }
+
+  /**
+   * Adds a stored source to {@code cost}, and returns its values that a new document must not have.
+   */
+  static ValueParser walkStoredSource(IndexSchema schema, byte[] source, IndexingCost cost) {
+    ValueParser values = new ValueParser(cost, false);
+    try {
+      SourceParser.checkSource(schema, "", source, values, null);
+    } catch (WulanException _) {
+      // A later mapping can refuse a stored value. The values before it have been counted.
+    }
+    return values;
+  }
+
+  /** Each test is more exact and more expensive than the previous one. */
+  private static boolean fitsMemory(IndexSchema schema, byte[] source, long maxBytes) {
+    return source.length <= maxBytes / schema.getMaxBytesPerSourceByte()
+        || isWithinMaximum(
+            schema,
+            source,
+            IndexingCost.createUpperBound(maxBytes, schema.getMapping().fields().size()))
+        || isWithinMaximum(schema, source, IndexingCost.createMeasurement(maxBytes));
+  }
+
+  private static boolean isWithinMaximum(IndexSchema schema, byte[] source, IndexingCost cost) {
+    try {
+      walkStoredSource(schema, source, cost);
+      return true;
+    } catch (IndexingCost.ExceededException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.replication.ShardFixture.createIndexItem;
+import static wulan.replication.ShardFixture.createItem;
+import static wulan.replication.ShardFixture.toBytes;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+
+/** The fields that the items of one request add to the mapping. */
+final class DynamicMappingTest {
+  private final ShardFixture fixture = new ShardFixture(1, 2);
+
+  private static WriteItem createIndexItem(String id, String source) {
+    return createItem(id, new WriteItem.Index(toBytes(source)));
+  }
+
+  private List<Boolean> writeItems(WriteItem... items) {
+    return fixture.writeItems(items).stream().map(WriteResult.Success.class::isInstance).toList();
+  }
+
+  @Test
+  void rejectedItemDefinesNoField() {
+    assertThat(
+            writeItems(
+                createIndexItem("a", "{'year':2019}"),
+                createIndexItem("b", "{'size':42,'year':'lama'}"),
+                createIndexItem("c", "{'size':'XL'}")))
+        .containsExactly(true, false, true);
+    assertThat(fixture.master.executedRequests).hasSize(1);
+  }
+
+  @Test
+  void updateOfARejectedDocumentDefinesNoField() {
+    assertThat(
+            writeItems(
+                createIndexItem("a", "{'year':2019}"),
+                createIndexItem("b", "{'year':'lama'}"),
+                createItem(
+                    "b",
+                    new WriteItem.Update(toBytes("{'size':42,'year':2020}"), null, true, false)),
+                createIndexItem("c", "{'size':'XL'}")))
+        .containsExactly(true, false, false, true);
+  }
+}
