@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>wulan-replication</artifactId>
-  <description>Primary-to-replica replication, read leases and recovery</description>
+  <description>Primary-to-replica replication, reads and recovery</description>
 
   <dependencies>
     <dependency>

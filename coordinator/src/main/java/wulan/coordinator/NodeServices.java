@@ -118,7 +118,7 @@ public final class NodeServices {
           new ShardSearchService(
               runtime,
               view,
-              replication.getReadLeases(),
+              replication.getReadableCopies(),
               storage.searcher,
               searchCounter,
               replication::recordSearchLatency);

@@ -42,17 +42,14 @@ final class InSyncTracker {
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private boolean requestInFlight;
 
-  /** The time until which a copy that is no longer required may answer searches. */
-  private long staleLeaseExpiryNanos;
+  /** A state version in which every copy that has left the in-sync set is out of it, or 0. */
+  private long removalVersion;
 
   /** {@code onRequestCompleted} runs after the outcome of a request to the master is applied. */
   InSyncTracker(ReplicationContext context, TermState term, Runnable onRequestCompleted) {
     this.context = context;
     this.term = term;
     this.onRequestCompleted = onRequestCompleted;
-    if (term.primaryTerm > 1) {
-      staleLeaseExpiryNanos = context.scheduler.getNanos() + ReadLease.DURATION_WITH_DRIFT_NANOS;
-    }
   }
 
   /** Returns the other copies that the primary streams to, required or not. */
@@ -60,8 +57,26 @@ final class InSyncTracker {
     return replicas;
   }
 
-  long getStaleLeaseExpiryNanos() {
-    return staleLeaseExpiryNanos;
+  /** Returns whether no copy that has left the in-sync set can still answer a search. */
+  boolean areRemovalsAcknowledged() {
+    return context.acknowledgedVersion.isAcknowledged(removalVersion);
+  }
+
+  /**
+   * Returns the highest sequence number that is durable on the primary and on every required copy
+   * except {@code excluded}. That is the commit point while one of them has not matched its log.
+   */
+  long computeCommitLimit(@Nullable ReplicaProgress excluded) {
+    if (!areAllCopiesKnown()) {
+      return term.log.getCommitPoint();
+    }
+    long seqNo = term.log.getDurableSeqNo();
+    for (ReplicaProgress replica : replicas) {
+      if (replica != excluded && replica.isRequiredForCommit()) {
+        seqNo = Math.min(seqNo, replica.isStreaming() ? replica.getDurableSeqNo() : -1);
+      }
+    }
+    return Math.max(seqNo, term.log.getCommitPoint());
   }
 
   /** Returns whether every required copy is streaming and satisfies {@code condition}. */
@@ -71,8 +86,7 @@ final class InSyncTracker {
         return false;
       }
     }
-    // Before the first routing, the other copies are not known yet.
-    return unverifiedCopies.isEmpty() && routing.primaryTerm() != 0;
+    return areAllCopiesKnown();
   }
 
   /** Returns the number of in-sync copies, including the primary. */
@@ -84,10 +98,12 @@ final class InSyncTracker {
     return count;
   }
 
-  /** Follows an applied state; returns whether a copy has entered the in-sync set. */
-  boolean applyRouting(ClusterState state, ShardRouting newRouting) {
+  /** Follows an applied state. */
+  void applyRouting(ClusterState state, ShardRouting newRouting) {
+    if (routing.primaryTerm() == 0 && term.primaryTerm > 1) {
+      recordRemoval(state); // An earlier term may have removed a copy just before it ended.
+    }
     List<ReplicaProgress> currentReplicas = new ArrayList<>();
-    boolean entered = false;
     unverifiedCopies.clear();
     offlineCopies.clear();
     for (ShardCopy copy : newRouting.copies()) {
@@ -114,13 +130,10 @@ final class InSyncTracker {
       }
       replica.setUnverified(copy.isInSync() && !inSync);
       if (inSync) {
-        entered |= replica.getMembership() != Membership.IN_SYNC;
         replica.enterInSyncSet(term.getRequiredSeqNo());
-      } else if (!additionPending
-          && replica.isRequiredForCommit()
-          && replica.getMembership() != Membership.JOINING) {
+      } else if (!additionPending && replica.mayBeInSync()) {
         replica.leaveInSyncSet(newRouting.epoch());
-        recordStaleLease(replica);
+        recordRemoval(state);
       }
       currentReplicas.add(replica);
     }
@@ -128,13 +141,14 @@ final class InSyncTracker {
     for (ReplicaProgress replica : replicas) {
       if (!currentReplicas.contains(replica)) {
         replica.close();
-        recordStaleLease(replica);
+        if (replica.mayBeInSync()) {
+          recordRemoval(state);
+        }
       }
     }
     replicas = currentReplicas;
     routing = newRouting;
     checkInSyncCopiesRequired();
-    return entered;
   }
 
   /**
@@ -150,7 +164,7 @@ final class InSyncTracker {
     List<ReplicaProgress> unreportedReplicas = new ArrayList<>();
     for (ReplicaProgress replica : replicas) {
       if (!replica.isRequiredForCommit()
-          && replica.isCaughtUp(term.log.getLastSeqNo(), term.log.getCommitPoint())) {
+          && replica.isCaughtUp(term.log.getDurableSeqNo(), term.log.getCommitPoint())) {
         replica.startJoining(term.getRequiredSeqNo());
       }
       if (!replica.isOverdue()) {
@@ -193,7 +207,7 @@ final class InSyncTracker {
   /** Takes the next step of a copy that commits require, but that is not in sync yet. */
   private void advanceJoin(ReplicaProgress replica, List<Addition> additions, List<Long> removals) {
     if (!replica.isFailing()) {
-      if (replica.isStreaming() && replica.getDurableSeqNo() >= term.getRequiredSeqNo()) {
+      if (replica.isReadyToAdd()) {
         replica.requestAddition(routing.epoch());
         additions.add(new Addition(replica.allocationId, replica.node.bootId()));
       }
@@ -201,8 +215,12 @@ final class InSyncTracker {
       removals.add(replica.allocationId); // The new epoch voids the requested addition.
     } else {
       replica.abortJoining();
-      recordStaleLease(replica);
     }
+  }
+
+  /** Returns whether every in-sync copy has a replica; none has before the first routing. */
+  private boolean areAllCopiesKnown() {
+    return unverifiedCopies.isEmpty() && routing.primaryTerm() != 0;
   }
 
   private boolean needsFiles(ShardCopy copy) {
@@ -265,7 +283,9 @@ final class InSyncTracker {
                     ReplicationContext.TICK_NANOS, () -> requestInFlight = false)));
   }
 
-  private void recordStaleLease(ReplicaProgress replica) {
-    staleLeaseExpiryNanos = Math.max(staleLeaseExpiryNanos, replica.getLeaseExpiryNanos());
+  /** Asks now rather than at the next refresh, which then succeeds even without a master. */
+  private void recordRemoval(ClusterState state) {
+    removalVersion = state.version();
+    context.acknowledgedVersion.requestVersion(removalVersion);
   }
 }

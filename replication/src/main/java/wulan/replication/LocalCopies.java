@@ -24,10 +24,7 @@ import wulan.state.shard.ReportCopiesRequest;
 import wulan.wal.WriteAheadLog;
 
 /** The shard copies of this node, kept in line with the cluster state. Data loop only. */
-final class LocalCopies implements LocalCopy.Owner, ReadLeases {
-  /** Lease rounds of all primaries start together, so that each pair of nodes shares frames. */
-  private static final int LEASE_ROUND_TICKS = 20;
-
+final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   private static final int REPORT_TICKS = 10;
   private static final long REPORT_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
@@ -85,13 +82,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
       return;
     }
     tickCount++;
-    for (LocalCopy copy : listCopies()) {
-      Primary primary = copy.getPrimary();
-      if (primary != null && tickCount % LEASE_ROUND_TICKS == 0) {
-        primary.group.startLeaseRound();
-      }
-      copy.handleTick();
-    }
+    listCopies().forEach(LocalCopy::handleTick);
     if (tickCount % REPORT_TICKS == 0) {
       sendReports();
     }
@@ -116,16 +107,16 @@ final class LocalCopies implements LocalCopy.Owner, ReadLeases {
   @Override
   public boolean isReadable(ShardId shardId) {
     LocalCopy copy = copies.get(shardId);
-    return copy != null && copy.isReadable();
+    return copy != null && copy.searchGate.isReadable();
   }
 
   @Override
   public void awaitReadable(ShardId shardId, long timeoutNanos, Callback<Unit> callback) {
     LocalCopy copy = copies.get(shardId);
     if (copy == null) {
-      callback.onFailure(LocalCopy.createUnavailableFailure(shardId));
+      callback.onFailure(SearchGate.createNoCopyFailure(shardId));
     } else {
-      copy.awaitReadable(context.scheduler.getNanos() + timeoutNanos, callback);
+      copy.searchGate.awaitReadable(context.scheduler.getNanos() + timeoutNanos, callback);
     }
   }
 

@@ -33,7 +33,7 @@ import wulan.state.shard.ReportCopiesRequest.Status;
  * gives it the role that the cluster state assigns. It also stands for files that are no longer
  * assigned. Data loop only.
  */
-final class LocalCopy implements StoreDriver.Listener {
+final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
 
   /** What a copy needs of the node's other copies. */
@@ -48,11 +48,11 @@ final class LocalCopy implements StoreDriver.Listener {
 
   final ShardId shardId;
   final ShardLog log;
+  final SearchGate searchGate;
 
   private final ReplicationContext context;
   private final Owner owner;
   private final StoreFailureState failures;
-  private final ReadLease lease = new ReadLease();
   private final Waiters waiters = new Waiters();
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private @Nullable ShardCopy assignment;
@@ -74,6 +74,7 @@ final class LocalCopy implements StoreDriver.Listener {
     this.failures = new StoreFailureState(context.identity.bootId());
     this.shardId = shardId;
     this.log = context.nodeLog.getLog(shardId);
+    this.searchGate = new SearchGate(shardId, this, waiters);
   }
 
   @Nullable ShardCopy getAssignment() {
@@ -150,9 +151,8 @@ final class LocalCopy implements StoreDriver.Listener {
     }
     switch (message) {
       case StreamMessage.Probe probe -> current.handleProbe(probe);
-      case StreamMessage.Append append -> current.handleAppend(append);
-      case StreamMessage.LeaseGrant grant -> {
-        current.handleLeaseGrant(grant);
+      case StreamMessage.Append append -> {
+        current.handleAppend(append);
         waiters.completeSatisfied();
       }
       case StreamMessage.StartFileCopy _ -> {
@@ -192,46 +192,28 @@ final class LocalCopy implements StoreDriver.Listener {
               if (store != null) {
                 callback.onSuccess(store);
               } else {
-                callback.onFailure(createUnavailableFailure(shardId));
+                callback.onFailure(SearchGate.createNoCopyFailure(shardId));
               }
             }));
   }
 
-  boolean isReadable() {
-    long nowNanos = context.scheduler.getNanos();
-    lease.recordSearch(nowNanos);
-    return store != null && lease.isValid(nowNanos, store.applier.getRefreshedSeqNo());
+  @Override
+  public boolean isInSync() {
+    return assignment != null && isVerified(assignment);
   }
 
-  void awaitReadable(long deadlineNanos, Callback<Unit> callback) {
-    boolean firstWaiter = waiters.isEmpty();
-    waiters.awaitCondition(
-        () -> isReadable() || assignment == null || !assignment.isInSync(),
-        deadlineNanos,
-        Callback.createCallback(
-            _ -> {
-              if (isReadable()) {
-                callback.onSuccess(Unit.INSTANCE);
-              } else {
-                callback.onFailure(createUnavailableFailure(shardId));
-              }
-            },
-            _ -> callback.onFailure(createUnavailableFailure(shardId))));
-    // The primary removes an unreachable copy only when it knows that a request is held up.
-    if (firstWaiter && !waiters.isEmpty()) {
-      if (primary != null) {
-        primary.group.updateProgress();
-      } else if (replica != null) {
-        replica.scheduleAck();
-      }
+  @Override
+  public @Nullable StoreApplier findApplier() {
+    return store == null ? null : store.applier;
+  }
+
+  @Override
+  public void reportBlockedSearch() {
+    if (primary != null) {
+      primary.group.updateProgress();
+    } else if (replica != null) {
+      replica.scheduleAck();
     }
-  }
-
-  static WulanException createUnavailableFailure(ShardId shardId) {
-    return new WulanException(
-        503,
-        "no_shard_available_action_exception",
-        "[" + shardId + "] has no in-sync copy with a read lease on this node");
   }
 
   /** Returns what the master must know about this copy, or null. */
@@ -323,8 +305,8 @@ final class LocalCopy implements StoreDriver.Listener {
     boolean termEnded = reallocated || newRouting.primaryTerm() != routing.primaryTerm();
     routing = newRouting;
     assignment = copy;
-    if (reallocated || !requireNonNull(copy).isInSync()) {
-      lease.revokeLease();
+    if (reallocated && store != null) {
+      store.applier.stopServing();
     }
     if (termEnded || (primary != null && !isAssignedPrimary())) {
       endRole();
@@ -356,7 +338,6 @@ final class LocalCopy implements StoreDriver.Listener {
                   routing.primaryTerm(),
                   log,
                   driver,
-                  lease,
                   waiters::completeSatisfied),
               driver);
     }
@@ -372,7 +353,7 @@ final class LocalCopy implements StoreDriver.Listener {
               shardId, routing.primaryTerm(), copy.allocationId(), context.identity.bootId(), 0);
       replica =
           new Replica(
-              context, log, driver, lease, primaryNode.getAddress(), header, routing.historyId());
+              context, log, driver, primaryNode.getAddress(), header, routing.historyId());
     }
     if (primary == null && createReport() != null) {
       owner.scheduleReports();
@@ -449,7 +430,6 @@ final class LocalCopy implements StoreDriver.Listener {
     StoreDriver closed = requireNonNull(store);
     busy = true;
     store = null;
-    lease.revokeLease();
     endRole();
     closed.close(
         () -> {

@@ -13,7 +13,6 @@ final class Replica {
   private final ReplicationContext context;
   private final ShardLog log;
   private final StoreDriver store;
-  private final ReadLease lease;
   private final NodeAddress primaryAddress;
   private final LogMatcher matcher;
   private Header header;
@@ -24,8 +23,9 @@ final class Replica {
   private boolean closed;
   private long highestSendTime;
   private boolean missing;
-  private long primaryCommitPoint = -1;
+  private long commitLimit = -1;
   private long awaitedSeqNo = -1;
+  private long reportedVisibleSeqNo = -1;
   private long reportedAppliedSeqNo = -1;
   private long reportedRefreshedSeqNo = -1;
   private boolean ackScheduled;
@@ -35,14 +35,12 @@ final class Replica {
       ReplicationContext context,
       ShardLog log,
       StoreDriver store,
-      ReadLease lease,
       NodeAddress primaryAddress,
       Header header,
       long historyId) {
     this.context = context;
     this.log = log;
     this.store = store;
-    this.lease = lease;
     this.primaryAddress = primaryAddress;
     this.header = header;
     this.matcher = new LogMatcher(log, historyId);
@@ -96,7 +94,7 @@ final class Replica {
     List<LogEntry> entries = append.entries();
     if (!entries.isEmpty()
         && context.nodeLog.getWal().getPendingBytes() > context.options.maxBacklogBytes()) {
-      return; // The disk is behind. The primary finds these missing, and sends them again.
+      return; // The disk is behind. The primary finds the entries missing, and sends them again.
     }
     if (append.firstSeqNo() <= nextSeqNo && append.firstSeqNo() + entries.size() > nextSeqNo) {
       int knownCount = (int) (nextSeqNo - append.firstSeqNo());
@@ -107,29 +105,19 @@ final class Replica {
     } else if (append.sendTime() != 0) {
       scheduleAck();
     }
-    primaryCommitPoint = Math.max(primaryCommitPoint, append.commitPoint());
-    log.advanceCommitPoint(primaryCommitPoint);
-    store.applier.requestRefresh(append.forcedSeqNo());
-    awaitedSeqNo = Math.max(awaitedSeqNo, append.awaitedSeqNo());
-    handleStoreProgress();
+    applyTargets(append.targets());
   }
 
-  void handleLeaseGrant(StreamMessage.LeaseGrant grant) {
-    if (acceptSession(grant.header())) {
-      lease.extendLease(grant.requestNanos() + grant.durationNanos(), grant.minSeqNo());
-      store.applier.requestRefresh(grant.minSeqNo());
-    }
-  }
-
-  /** Reports progress only if the primary waits for it. */
+  /** Sends an acknowledgement if the store has made progress that the primary waits for. */
   void handleStoreProgress() {
+    StoreApplier applier = store.applier;
     boolean refreshAwaited =
         reportedRefreshedSeqNo < awaitedSeqNo
-            && store.applier.getRefreshedSeqNo() > reportedRefreshedSeqNo;
+            && applier.getRefreshedSeqNo() > reportedRefreshedSeqNo;
     boolean lagReported =
         log.getCommitPoint() - reportedAppliedSeqNo > ReplicaProgress.MAX_APPLY_LAG / 2
-            && store.getAppliedSeqNo() > reportedAppliedSeqNo;
-    if (refreshAwaited || lagReported) {
+            && applier.getAppliedSeqNo() > reportedAppliedSeqNo;
+    if (applier.getVisibleSeqNo() > reportedVisibleSeqNo || refreshAwaited || lagReported) {
       scheduleAck();
     }
   }
@@ -149,11 +137,24 @@ final class Replica {
     return matched && received.session() == header.session();
   }
 
+  private void applyTargets(StreamMessage.Targets targets) {
+    commitLimit = Math.max(commitLimit, targets.commitLimit());
+    awaitedSeqNo = Math.max(awaitedSeqNo, targets.awaitedSeqNo());
+    log.advanceCommitPoint(commitLimit);
+    if (targets.mayServe() && !store.applier.isServing()) {
+      store.applier.startServing(targets.forcedSeqNo());
+      scheduleAck();
+    }
+    store.applier.requestRefresh(targets.forcedSeqNo());
+    handleStoreProgress();
+  }
+
+  /** The local fsync commits every operation that the other required copies have already synced. */
   private void handleDurable() {
     if (closed) {
       return;
     }
-    if (log.advanceCommitPoint(primaryCommitPoint)) {
+    if (log.advanceCommitPoint(commitLimit)) {
       store.advanceStore();
     }
     if (context.isBacklogFull()) {
@@ -167,7 +168,7 @@ final class Replica {
     if (closed || !matched) {
       return;
     }
-    long nowNanos = context.scheduler.getNanos();
+    reportedVisibleSeqNo = store.applier.getVisibleSeqNo();
     reportedAppliedSeqNo = store.getAppliedSeqNo();
     reportedRefreshedSeqNo = store.applier.getRefreshedSeqNo();
     context.network.sendMessage(
@@ -178,10 +179,11 @@ final class Replica {
             missing,
             log.getLastSeqNo(),
             log.getDurableSeqNo(),
+            reportedVisibleSeqNo,
             reportedAppliedSeqNo,
             reportedRefreshedSeqNo,
-            nowNanos,
-            lease.isRecentlySearched(nowNanos)));
+            store.applier.isServing(),
+            store.applier.isSearchBlocked()));
   }
 
   private void sendUnmatched(Header replyHeader, Reason reason) {

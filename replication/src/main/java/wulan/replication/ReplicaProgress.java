@@ -64,7 +64,7 @@ final class ReplicaProgress {
   /** The epoch under which the addition was last requested. */
   private long additionEpoch;
 
-  /** The highest sequence number that may have been acknowledged without this copy. */
+  /** The highest sequence number that may have been committed without this copy. */
   private long joinSeqNo = -1;
 
   /** When the silent copy may be removed; the maximum until the master has answered a report. */
@@ -80,15 +80,15 @@ final class ReplicaProgress {
   private long nextSeqNo;
   private long lastSendTime;
   private long rewindSendTime;
-  private long leaseExpiryNanos;
 
   // What the copy has reported.
   private long confirmedSendTime;
   private long durableSeqNo = -1;
+  private long visibleSeqNo = -1;
   private long appliedSeqNo = -1;
   private long refreshedSeqNo = -1;
-  private long leaseRequestNanos;
-  private boolean leaseInUse;
+  private boolean serving;
+  private boolean searchBlocked;
 
   private int ticksSinceSend;
   private int silentTicks;
@@ -111,6 +111,11 @@ final class ReplicaProgress {
     return membership != Membership.EXCLUDED;
   }
 
+  /** Returns whether a committed state has, or may yet have, this process in the in-sync set. */
+  boolean mayBeInSync() {
+    return membership == Membership.ADDITION_REQUESTED || membership == Membership.IN_SYNC;
+  }
+
   /** Returns whether the master may still execute the addition while the epoch is {@code epoch}. */
   boolean isAdditionPending(long epoch) {
     return membership == Membership.ADDITION_REQUESTED && additionEpoch >= epoch;
@@ -123,6 +128,20 @@ final class ReplicaProgress {
 
   long getJoinSeqNo() {
     return joinSeqNo;
+  }
+
+  /**
+   * Returns whether the master may be asked to add the copy. A copy that has been out of sync can
+   * answer searches as soon as it is added, so its reader must include what it missed. An
+   * unverified copy has missed nothing, and no operation commits until it is added or removed.
+   */
+  boolean isReadyToAdd() {
+    return isStreaming() && (unverified ? durableSeqNo : refreshedSeqNo) >= joinSeqNo;
+  }
+
+  /** Returns whether the copy cannot be added until the commit point passes {@code commitPoint}. */
+  boolean isJoinBlocked(long commitPoint) {
+    return membership == Membership.JOINING && !unverified && joinSeqNo > commitPoint;
   }
 
   void setUnverified(boolean newUnverified) {
@@ -140,7 +159,7 @@ final class ReplicaProgress {
   void requestAddition(long epoch) {
     checkTransition(
         (membership == Membership.JOINING || membership == Membership.ADDITION_REQUESTED)
-            && isStreaming(),
+            && isReadyToAdd(),
         "request its addition");
     membership = Membership.ADDITION_REQUESTED;
     additionEpoch = epoch;
@@ -162,7 +181,7 @@ final class ReplicaProgress {
 
   /** Follows an applied state of {@code epoch} that does not have this process in sync. */
   void leaveInSyncSet(long epoch) {
-    checkTransition(isRequiredForCommit() && !isAdditionPending(epoch), "leave the in-sync set");
+    checkTransition(mayBeInSync() && !isAdditionPending(epoch), "leave the in-sync set");
     membership = Membership.EXCLUDED;
   }
 
@@ -195,16 +214,18 @@ final class ReplicaProgress {
 
   /**
    * Starts a session, and forgets the positions of the previous one. The copy's store may have
-   * reopened behind the refreshes that it reported, so it must reach {@code commitPoint} again.
+   * reopened behind the refreshes that it reported, so it must reach {@code requiredSeqNo} again.
    */
-  void startSession(long newSession, long commitPoint) {
+  void startSession(long newSession, long requiredSeqNo) {
     checkTransition(newSession > session, "start an older session");
-    joinSeqNo = Math.max(joinSeqNo, commitPoint);
+    joinSeqNo = Math.max(joinSeqNo, requiredSeqNo);
     session = newSession;
     mode = Mode.PROBING;
     durableSeqNo = -1;
+    visibleSeqNo = -1;
     appliedSeqNo = -1;
     refreshedSeqNo = -1;
+    serving = false;
   }
 
   /** Records that the copy's log matches the primary's, and ends at {@code lastSeqNo}. */
@@ -256,22 +277,6 @@ final class ReplicaProgress {
     unacknowledgedBytes += bytes;
   }
 
-  long getLeaseExpiryNanos() {
-    return leaseExpiryNanos;
-  }
-
-  long getLeaseRequestNanos() {
-    return leaseRequestNanos;
-  }
-
-  boolean isLeaseInUse() {
-    return leaseInUse;
-  }
-
-  void recordLeaseGrant(long expiryNanos) {
-    leaseExpiryNanos = Math.max(leaseExpiryNanos, expiryNanos);
-  }
-
   // Reports of the copy.
 
   long getConfirmedSendTime() {
@@ -282,8 +287,23 @@ final class ReplicaProgress {
     return durableSeqNo;
   }
 
+  /** Returns the last sequence number whose acknowledgement the copy permits. */
+  long getVisibleSeqNo() {
+    return visibleSeqNo;
+  }
+
   long getRefreshedSeqNo() {
     return refreshedSeqNo;
+  }
+
+  /** Returns whether the copy knows that it may answer searches while it is in sync. */
+  boolean isServing() {
+    return serving;
+  }
+
+  /** Returns whether searches on the copy wait until the term is established. */
+  boolean isSearchBlocked() {
+    return searchBlocked && !serving;
   }
 
   /** Sends again from the end of the copy's log if {@code ack} reports a gap that is new. */
@@ -298,14 +318,17 @@ final class ReplicaProgress {
     checkTransition(isStreaming() && ack.header().session() == session, "acknowledge");
     recordReply();
     stalledLogTicks = ack.durableSeqNo() > durableSeqNo ? 0 : stalledLogTicks;
-    stalledStoreTicks = ack.appliedSeqNo() > appliedSeqNo ? 0 : stalledStoreTicks;
+    if (ack.appliedSeqNo() > appliedSeqNo || ack.visibleSeqNo() > visibleSeqNo) {
+      stalledStoreTicks = 0;
+    }
     confirmedSendTime = Math.max(confirmedSendTime, ack.sendTime());
     durableSeqNo = Math.max(durableSeqNo, ack.durableSeqNo());
     appliedSeqNo = Math.max(appliedSeqNo, ack.appliedSeqNo());
     refreshedSeqNo = Math.max(refreshedSeqNo, ack.refreshedSeqNo());
-    leaseRequestNanos = Math.max(leaseRequestNanos, ack.requestNanos());
+    visibleSeqNo = Math.max(visibleSeqNo, ack.visibleSeqNo());
     nextSeqNo = Math.max(nextSeqNo, ack.lastSeqNo() + 1);
-    leaseInUse = ack.leaseInUse();
+    serving |= ack.serving();
+    searchBlocked = ack.searchBlocked();
     while (!unacknowledgedBatches.isEmpty()
         && unacknowledgedBatches.getFirst().lastSeqNo <= durableSeqNo) {
       unacknowledgedBytes -= unacknowledgedBatches.removeFirst().bytes;
@@ -356,9 +379,9 @@ final class ReplicaProgress {
   }
 
   /** Returns whether requiring the copy would delay writes by about one round trip at most. */
-  boolean isCaughtUp(long lastSeqNo, long commitPoint) {
+  boolean isCaughtUp(long primaryDurableSeqNo, long commitPoint) {
     return isStreaming()
-        && nextSeqNo > lastSeqNo
+        && nextSeqNo > primaryDurableSeqNo
         && !isCongested(commitPoint)
         && silentTicks <= RESEND_TICKS
         && stalledLogTicks <= RESEND_TICKS
@@ -387,7 +410,8 @@ final class ReplicaProgress {
   void checkInvariants(long primaryLastSeqNo) {
     boolean ordered =
         refreshedSeqNo <= appliedSeqNo
-            && appliedSeqNo <= durableSeqNo
+            && refreshedSeqNo <= visibleSeqNo
+            && Math.max(appliedSeqNo, visibleSeqNo) <= durableSeqNo
             && (!isStreaming() || (durableSeqNo < nextSeqNo && nextSeqNo <= primaryLastSeqNo + 1))
             && confirmedSendTime <= lastSendTime
             && (unacknowledgedBytes == 0) == unacknowledgedBatches.isEmpty();
@@ -399,8 +423,8 @@ final class ReplicaProgress {
 
   @Override
   public String toString() {
-    return ("copy %d on node %s (%s, %s, refreshed seqNo %d, applied %d, durable %d, next %d,"
-            + " confirmed send time %d of %d)")
+    return ("copy %d on node %s (%s, %s, refreshed seqNo %d, applied %d, visible %d, durable %d,"
+            + " next %d, confirmed send time %d of %d)")
         .formatted(
             allocationId,
             node.id(),
@@ -408,6 +432,7 @@ final class ReplicaProgress {
             membership,
             refreshedSeqNo,
             appliedSeqNo,
+            visibleSeqNo,
             durableSeqNo,
             nextSeqNo,
             confirmedSendTime,

@@ -38,7 +38,7 @@ final class ReplicaRecovery {
 
   /** Starts a new session, and asks the copy to match its log. */
   void startSession() {
-    progress.startSession(term.createSendTime(), term.log.getCommitPoint());
+    progress.startSession(term.createSendTime(), term.getRequiredSeqNo());
     sendProbe();
   }
 

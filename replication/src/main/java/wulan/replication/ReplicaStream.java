@@ -1,6 +1,8 @@
 package wulan.replication;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.StreamMessage.Targets;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
 
@@ -15,13 +17,17 @@ final class ReplicaStream {
   private final ReplicationContext context;
   private final TermState term;
   private final ShardLog log;
-  private long sentCommitPoint = -1;
+  private final InSyncTracker inSync;
+
+  /** The targets in the last message of this session, or null. */
+  private @Nullable Targets sentTargets;
 
   /** Starts the first session. */
-  ReplicaStream(ReplicationContext context, TermState term, ReplicaProgress progress) {
+  ReplicaStream(ReplicationContext context, TermState term, InSyncTracker inSync, ReplicaProgress progress) {
     this.context = context;
     this.term = term;
     this.log = term.log;
+    this.inSync = inSync;
     this.progress = progress;
     this.recovery = new ReplicaRecovery(context, term, progress);
     recovery.startSession();
@@ -34,28 +40,20 @@ final class ReplicaStream {
     if (progress.isStreaming()) {
       progress.rewindIfMissing(ack);
     } else {
+      sentTargets = null;
       recovery.handleMatch(ack.lastSeqNo());
     }
     if (progress.isStreaming()) {
       progress.recordAck(ack);
       progress.checkInvariants(log.getLastSeqNo());
-      sendEntries();
     }
   }
 
-  /** Sends the entries that the window allows. */
-  void sendEntries() {
-    while (progress.isWindowOpen()
-        && !recovery.isReadingLog()
-        && progress.getNextSeqNo() <= log.getLastSeqNo()
-        && context.network.isWritable(progress.node.address())) {
-      long firstSeqNo = progress.getNextSeqNo();
-      if (log.isCached(firstSeqNo)) {
-        sendAppend(log.readCached(firstSeqNo, log.getLastSeqNo()), true);
-      } else {
-        recovery.readEntries(
-            firstSeqNo, log.getLastSeqNo(), entries -> sendReadEntries(firstSeqNo, entries));
-      }
+  /** Sends the operations that the window allows, and the targets if they have changed. */
+  void sendUpdates() {
+    sendEntries();
+    if (progress.isStreaming() && !createTargets().equals(sentTargets)) {
+      sendAppend(List.of(), false);
     }
   }
 
@@ -66,51 +64,50 @@ final class ReplicaStream {
     }
   }
 
-  /**
-   * Sends the commit point and the refresh targets; unless {@code forced}, only a new commit point.
-   */
-  void sendProgress(boolean forced) {
-    if (progress.isStreaming() && (forced || sentCommitPoint < log.getCommitPoint())) {
-      sendAppend(List.of(), false);
-    }
-  }
-
-  /** Grants a lease that ends no later than the primary's own, at {@code expiryNanos}. */
-  void grantLease(long expiryNanos) {
-    long remainingNanos = expiryNanos - context.scheduler.getNanos();
-    if (progress.isStreaming() && remainingNanos > 0) {
-      progress.recordLeaseGrant(expiryNanos);
-      context.network.sendMessage(
-          progress.node.address(),
-          new StreamMessage.LeaseGrant(
-              recovery.createHeader(),
-              progress.getLeaseRequestNanos(),
-              ReadLease.discountDrift(remainingNanos),
-              progress.getJoinSeqNo()));
-    }
-  }
-
   /** Counts the timeouts, and sends again whatever the copy has not answered. */
   void handleTick() {
+    Targets targets = createTargets();
     boolean required = progress.isRequiredForCommit();
-    boolean logAwaited = !progress.isStreaming() || progress.getDurableSeqNo() < log.getLastSeqNo();
+    boolean logAwaited =
+        !progress.isStreaming() || progress.getDurableSeqNo() < log.getDurableSeqNo();
+    long committedSeqNo = Math.min(targets.commitLimit(), progress.getDurableSeqNo());
     boolean storeAwaited =
         progress.isCongested(log.getCommitPoint())
-            || (required && progress.getRefreshedSeqNo() < term.getForcedSeqNo());
+            || (required
+                && (progress.getVisibleSeqNo() < committedSeqNo
+                    || progress.getRefreshedSeqNo()
+                        < Math.min(targets.forcedSeqNo(), committedSeqNo)));
     boolean replyAwaited =
         progress.getConfirmedSendTime()
                 < Math.max(progress.getLastSendTime(), term.getBarrierSendTime())
-            || (required && progress.getRefreshedSeqNo() < term.getAwaitedSeqNo());
+            || (required && progress.getRefreshedSeqNo() < term.getAwaitedSeqNo())
+            || (targets.mayServe() && !progress.isServing());
     if (!progress.countTick(logAwaited, storeAwaited, replyAwaited)) {
       return;
     }
-    if (!progress.isStreaming()) {
-      recovery.resendRequest();
-      return;
-    }
-    sendEntries();
     if (progress.isStreaming()) {
       sendAppend(List.of(), true);
+    } else {
+      recovery.resendRequest();
+    }
+  }
+
+  /**
+   * An operation is sent only after the primary has synced it. The commit limit then already covers
+   * it if the receiver is the only other copy, which needs no second message to commit it.
+   */
+  private void sendEntries() {
+    while (progress.isWindowOpen()
+        && !recovery.isReadingLog()
+        && progress.getNextSeqNo() <= log.getDurableSeqNo()
+        && context.network.isWritable(progress.node.address())) {
+      long firstSeqNo = progress.getNextSeqNo();
+      if (log.isCached(firstSeqNo)) {
+        sendAppend(log.readCached(firstSeqNo, log.getDurableSeqNo()), true);
+      } else {
+        recovery.readEntries(
+            firstSeqNo, log.getDurableSeqNo(), entries -> sendReadEntries(firstSeqNo, entries));
+      }
     }
   }
 
@@ -123,22 +120,34 @@ final class ReplicaStream {
   }
 
   private void sendAppend(List<LogEntry> entries, boolean confirmationRequired) {
+    long firstSeqNo = progress.getNextSeqNo();
     if (confirmationRequired) {
       progress.recordSend(term.createSendTime());
     }
-    sentCommitPoint = log.getCommitPoint();
+    if (!entries.isEmpty()) {
+      progress.recordSentBatch(entries.size(), ShardLog.sumBytes(entries));
+    }
+    Targets targets = createTargets();
+    sentTargets = targets;
+    term.recordAnnouncement(targets.commitLimit());
     context.network.sendMessage(
         progress.node.address(),
         new StreamMessage.Append(
             recovery.createHeader(),
             confirmationRequired ? progress.getLastSendTime() : 0,
-            progress.getNextSeqNo(),
+            firstSeqNo,
             entries,
-            sentCommitPoint,
-            term.getForcedSeqNo(),
-            term.getAwaitedSeqNo()));
-    if (!entries.isEmpty()) {
-      progress.recordSentBatch(entries.size(), ShardLog.sumBytes(entries));
-    }
+            targets));
+  }
+
+  /** The commit limit stops at what was sent, so that it causes no message to a lagging copy. */
+  private Targets createTargets() {
+    boolean required = progress.isRequiredForCommit();
+    long joinSeqNo = required ? progress.getJoinSeqNo() : -1;
+    return new Targets(
+        Math.min(inSync.computeCommitLimit(progress), progress.getNextSeqNo() - 1),
+        Math.max(term.getForcedSeqNo(), joinSeqNo),
+        Math.max(term.getAwaitedSeqNo(), joinSeqNo),
+        required && term.isEstablished());
   }
 }

@@ -41,7 +41,7 @@ final class ReplicationContext {
   final BlockingExecutor lookupExecutor;
 
   final WritePacer pacer;
-  final AlignedTimer commitNoticeTimer;
+  final AcknowledgedVersion acknowledgedVersion;
   final AlignedTimer refreshTimer;
   final RecoveryThrottle throttle;
 
@@ -74,7 +74,7 @@ final class ReplicationContext {
     this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor, 0);
     this.lookupExecutor = new BatchingExecutor(scheduler, writeExecutor, MAX_INLINE_LOOKUPS);
     this.pacer = new WritePacer(scheduler);
-    this.commitNoticeTimer = new AlignedTimer(scheduler);
+    this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient);
     this.refreshTimer = new AlignedTimer(scheduler);
     this.throttle = new RecoveryThrottle(scheduler);
   }

@@ -15,12 +15,13 @@ import wulan.state.ClusterState;
 import wulan.state.ShardRouting;
 
 /**
- * The primary's view of all copies of a shard during one term: the commit point, the read barrier,
- * read leases and refreshes. Data loop only.
+ * A primary's view of all copies of its shard during one term. It advances the commit point, and
+ * tells requests when a write is acknowledged, a read barrier is confirmed or a refresh is
+ * complete. Data loop only.
  */
 final class ReplicationGroup {
-  private static final long MIN_COMMIT_NOTICE_NANOS = Nanos.ofMillis(10);
-  private static final long MAX_COMMIT_NOTICE_NANOS = Nanos.ofMillis(100);
+  /** A refresh can wait for most of the data nodes to return, so its wait has a bound. */
+  private static final long MAX_REFRESH_WAIT_NANOS = Nanos.ofSeconds(120);
 
   final ShardId shardId;
   final long primaryTerm;
@@ -30,38 +31,30 @@ final class ReplicationGroup {
   private final ReplicationContext context;
   private final TermState term;
   private final StoreDriver store;
-  private final ReadLease lease;
-  private final Runnable onLeaseExtended;
+  private final Runnable onEstablished;
   private final Waiters waiters = new Waiters();
 
   /** One stream for each of {@link InSyncTracker#getReplicas}. */
   private List<ReplicaStream> streams = List.of();
 
   private boolean barrierScheduled;
-
-  /** The send time of the lease round that is not yet confirmed, or 0. */
-  private long leaseRoundSendTime;
-
-  private boolean commitNoticeScheduled;
   private boolean closed;
 
+  /** {@code onEstablished} runs once the inherited log is committed, and the copy serves. */
   ReplicationGroup(
       ReplicationContext context,
       ShardId shardId,
       long primaryTerm,
       ShardLog log,
       StoreDriver store,
-      ReadLease lease,
-      Runnable onLeaseExtended) {
+      Runnable onEstablished) {
     this.context = context;
     this.shardId = shardId;
     this.primaryTerm = primaryTerm;
     this.log = log;
     this.store = store;
-    this.lease = lease;
-    this.onLeaseExtended = onLeaseExtended;
+    this.onEstablished = onEstablished;
     this.term = new TermState(context.scheduler, shardId, primaryTerm, log);
-    this.leaseRoundSendTime = term.createSendTime();
     this.inSync = new InSyncTracker(context, term, this::updateProgress);
     log.awaitDurable(this::updateProgress);
   }
@@ -71,7 +64,7 @@ final class ReplicationGroup {
     return term.createSendTime();
   }
 
-  /** Returns whether the primary can serve: the store has the whole inherited log. */
+  /** Returns whether the primary can serve writes and gets: its store has the inherited log. */
   boolean isActive() {
     return term.isEstablished() && !closed && store.getAppliedSeqNo() >= term.inheritedSeqNo;
   }
@@ -80,9 +73,13 @@ final class ReplicationGroup {
     return closed;
   }
 
-  /** Returns whether a write at {@code seqNo}, or an answer that depends on it, may be sent. */
+  /**
+   * Returns whether a write at {@code seqNo}, or a result that depends on it, may be sent to the
+   * client: it is committed, and every required copy has made it visible to later searches.
+   */
   boolean isAcknowledged(long seqNo) {
-    return log.getCommitPoint() >= seqNo;
+    return store.applier.getVisibleSeqNo() >= seqNo
+        && inSync.matchesAllRequired(replica -> replica.getVisibleSeqNo() >= seqNo);
   }
 
   /** Returns whether the store of a required copy is too far behind for more writes. */
@@ -105,11 +102,8 @@ final class ReplicationGroup {
   }
 
   void applyRouting(ClusterState state, ShardRouting routing) {
-    boolean entered = inSync.applyRouting(state, routing);
+    inSync.applyRouting(state, routing);
     streams = inSync.getReplicas().stream().map(this::findOrStartStream).toList();
-    if (entered) {
-      startLeaseRound();
-    }
     updateProgress();
   }
 
@@ -118,30 +112,25 @@ final class ReplicationGroup {
     if (stream == null) {
       return;
     }
-    boolean wasStreaming = stream.progress.isStreaming();
     switch (message) {
       case StreamMessage.Ack ack -> stream.handleAck(ack);
       case StreamMessage.Unmatched unmatched -> stream.recovery.handleUnmatched(unmatched);
     }
-    if (stream.progress.isStreaming() && !wasStreaming) {
-      stream.sendProgress(true);
-      if (stream.progress.isRequiredForCommit()) {
-        startLeaseRound();
-      }
-    }
     updateProgress();
+    if (!closed && !barrierScheduled) {
+      // A copy that has just matched its log has not received the last barrier.
+      stream.requestConfirmation(term.getBarrierSendTime());
+    }
   }
 
-  /** Writes entries to the local log and sends them to the other copies, in parallel. */
+  /** Appends entries to the local log. They are sent to the other copies after their fsync. */
   void appendEntries(List<LogEntry> entries) {
     log.appendEntries(entries, 0, this::updateProgress);
-    streams.forEach(ReplicaStream::sendEntries);
-    context.commitNoticeTimer.runBatch(MIN_COMMIT_NOTICE_NANOS); // They share these frames.
   }
 
   /**
-   * Starts a read barrier, and returns its send time. Barriers of one loop iteration share a round,
-   * for which any operations sent meanwhile suffice.
+   * Starts a read barrier, and returns its send time. The barriers of one loop iteration share one
+   * message to each copy.
    */
   long startBarrier() {
     long sendTime = term.startBarrier();
@@ -159,7 +148,7 @@ final class ReplicationGroup {
 
   /**
    * Calls back once {@code condition} holds. Fails with {@link ShardFailures#NOT_PRIMARY} at the
-   * deadline or at the end of the term. A waiter counts as a request that is held up.
+   * deadline or at the end of the term. While any caller waits, failing copies are removed.
    */
   void awaitCondition(BooleanSupplier condition, long deadlineNanos, Callback<Unit> callback) {
     if (closed) {
@@ -174,51 +163,46 @@ final class ReplicationGroup {
   }
 
   /**
-   * Calls back once every search that starts afterwards sees {@code seqNo}, which is committed.
-   * With {@code forced}, the copies refresh now; otherwise on their own schedule.
+   * Calls back once every search that starts afterwards sees {@code seqNo}, which is committed: the
+   * required copies have refreshed it, and no removed copy can answer any more. Unless {@code
+   * forced}, the copies of an index with a refresh interval refresh on their own schedule.
    */
   void awaitRefresh(long seqNo, boolean forced, long deadlineNanos, Callback<Unit> callback) {
-    boolean raised = term.raiseRefreshTargets(seqNo, forced);
-    if (forced) {
-      store.applier.requestRefresh(seqNo);
-    }
-    if (raised && !closed) {
-      streams.forEach(stream -> stream.sendProgress(true));
+    term.raiseRefreshTargets(seqNo, forced || !store.applier.hasRefreshInterval());
+    if (!closed) {
+      store.applier.requestRefresh(term.getForcedSeqNo());
+      streams.forEach(ReplicaStream::sendUpdates);
     }
     awaitCondition(
         () ->
             store.applier.getRefreshedSeqNo() >= seqNo
                 && inSync.matchesAllRequired(replica -> replica.getRefreshedSeqNo() >= seqNo)
-                && context.scheduler.getNanos() >= inSync.getStaleLeaseExpiryNanos(),
-        deadlineNanos,
+                && inSync.areRemovalsAcknowledged(),
+        Math.min(deadlineNanos, context.scheduler.getNanos() + MAX_REFRESH_WAIT_NANOS),
         callback);
   }
 
-  /** Starts a round that renews the leases of all copies once it is confirmed. */
-  void startLeaseRound() {
-    leaseRoundSendTime = startBarrier();
-  }
-
   void handleTick() {
-    streams.forEach(ReplicaStream::handleTick);
     updateProgress();
-    waiters.failExpired(
-        context.scheduler.getNanos(),
-        () -> ShardFailures.createNotPrimary(shardId, "timed out waiting for the in-sync copies"));
+    if (!closed) {
+      streams.forEach(ReplicaStream::handleTick);
+    }
+    waiters.failExpired(context.scheduler.getNanos(), this::createTimeoutFailure);
   }
 
-  /** Draws the consequences of any progress. */
+  /**
+   * Advances the commit point, completes the requests that can complete, changes the in-sync set,
+   * and sends each copy what it lacks. Call it after any progress of a log, a store or a copy.
+   */
   void updateProgress() {
     if (closed) {
       return;
     }
     advanceCommitPoint();
-    if (term.isEstablished() && leaseRoundSendTime != 0 && isConfirmed(leaseRoundSendTime)) {
-      renewLeases();
-    }
     waiters.completeSatisfied();
     if (!closed) {
       inSync.requestChanges(hasBlockedRequests());
+      streams.forEach(ReplicaStream::sendUpdates);
     }
   }
 
@@ -239,45 +223,20 @@ final class ReplicationGroup {
 
   private ReplicaStream findOrStartStream(ReplicaProgress replica) {
     ReplicaStream stream = findStream(replica.allocationId, replica.node.bootId());
-    return stream != null ? stream : new ReplicaStream(context, term, replica);
+    return stream != null ? stream : new ReplicaStream(context, term, inSync, replica);
   }
 
   private void advanceCommitPoint() {
-    if (!inSync.matchesAllRequired(_ -> true)) {
-      return;
-    }
-    long seqNo = log.getDurableSeqNo();
-    for (ReplicaProgress replica : inSync.getReplicas()) {
-      seqNo = replica.isRequiredForCommit() ? Math.min(seqNo, replica.getDurableSeqNo()) : seqNo;
-    }
-    if (log.advanceCommitPoint(seqNo)) {
+    if (log.advanceCommitPoint(inSync.computeCommitLimit(null))) {
       store.advanceStore();
-      scheduleCommitNotice();
     }
-    if (!term.isEstablished() && seqNo >= term.inheritedSeqNo) {
+    if (!term.isEstablished()
+        && log.getDurableSeqNo() >= term.inheritedSeqNo
+        && inSync.matchesAllRequired(replica -> replica.getDurableSeqNo() >= term.inheritedSeqNo)) {
       term.markEstablished();
-      store.applier.requestRefresh(term.inheritedSeqNo);
-      streams.forEach(stream -> stream.sendProgress(false));
+      store.applier.startServing(term.inheritedSeqNo);
+      onEstablished.run();
     }
-  }
-
-  /** The commit point rides on the next operations; only if none follow soon is it sent alone. */
-  private void scheduleCommitNotice() {
-    if (commitNoticeScheduled || streams.isEmpty()) {
-      return;
-    }
-    commitNoticeScheduled = true;
-    long intervalNanos = store.applier.getRefreshIntervalNanos();
-    context.commitNoticeTimer.scheduleWithin(
-        intervalNanos >= 0 && intervalNanos < 5 * MAX_COMMIT_NOTICE_NANOS
-            ? MIN_COMMIT_NOTICE_NANOS
-            : MAX_COMMIT_NOTICE_NANOS,
-        () -> {
-          commitNoticeScheduled = false;
-          if (!closed) {
-            streams.forEach(stream -> stream.sendProgress(false));
-          }
-        });
   }
 
   private void sendBarrier() {
@@ -287,28 +246,27 @@ final class ReplicationGroup {
     }
   }
 
-  private void renewLeases() {
-    long expiryNanos = leaseRoundSendTime + ReadLease.DURATION_NANOS;
-    leaseRoundSendTime = 0;
-    lease.extendLease(expiryNanos, term.inheritedSeqNo);
-    for (ReplicaStream stream : streams) {
-      if (stream.progress.getMembership() == ReplicaProgress.Membership.IN_SYNC) {
-        stream.grantLease(expiryNanos);
-      }
-    }
-    onLeaseExtended.run();
-  }
-
+  /** Returns whether a request, a search, a file copy or an addition waits for a required copy. */
   private boolean hasBlockedRequests() {
-    // A file copy starts only once the term is established, so it waits like a request.
-    if (!waiters.isEmpty()
-        || (!term.isEstablished()
-            && inSync.getReplicas().stream().anyMatch(ReplicaProgress::needsFiles))) {
+    if (!waiters.isEmpty() || store.applier.isSearchBlocked()) {
       return true;
     }
-    return leaseRoundSendTime != 0
-        && (lease.isRecentlySearched(context.scheduler.getNanos())
-            || inSync.getReplicas().stream().anyMatch(ReplicaProgress::isLeaseInUse));
+    for (ReplicaProgress replica : inSync.getReplicas()) {
+      if (replica.isJoinBlocked(log.getCommitPoint())
+          || (!term.isEstablished() && (replica.needsFiles() || replica.isSearchBlocked()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Failure createTimeoutFailure() {
+    return ShardFailures.createNotPrimary(
+        shardId,
+        inSync.areRemovalsAcknowledged()
+            ? "timed out waiting for the in-sync copies"
+            : "timed out waiting for the in-sync copies, or for half of the data nodes to apply the"
+                + " removal of a copy");
   }
 
   private Failure createTermEndedFailure() {

@@ -60,7 +60,7 @@ public final class ReplicationService {
     return copy == null ? -1 : copy.log.getDurableSeqNo();
   }
 
-  public ReadLeases getReadLeases() {
+  public ReadableCopies getReadableCopies() {
     return copies;
   }
 

@@ -19,17 +19,28 @@ import wulan.state.IndexSettings;
 /**
  * Applies the committed operations of a log to its store, one batch at a time, and refreshes the
  * store. It has no timer while there is nothing to apply. Data loop only.
+ *
+ * <p>It also decides what a search must see. A write is acknowledged only after the {@linkplain
+ * #getVisibleSeqNo visible sequence number} of every in-sync copy has passed it, and a search waits
+ * until its own copy has refreshed the number that was visible when the search arrived.
  */
 final class StoreApplier {
-  /** The delay until an operation is searchable, if the index does not set a refresh interval. */
-  static final long DEFAULT_REFRESH_NANOS = Nanos.ofMillis(20);
+  /** How long a copy counts as searched after a search. */
+  private static final long SEARCH_IDLE_NANOS = Nanos.ofSeconds(30);
+
+  /** How long a copy that is not searched collects operations, without a refresh interval. */
+  private static final long IDLE_BATCH_DELAY_NANOS = Nanos.ofMillis(20);
 
   /** Shorter intervals fire together for all shards; longer ones are spread over time. */
   private static final long MAX_ALIGNED_INTERVAL_NANOS = Nanos.ofMillis(100);
 
   private static final long MAX_APPLY_DELAY_NANOS = Nanos.ofSeconds(1);
-  private static final long MAX_DEFERRED_BYTES = 128 << 10;
+
+  /** The size of the operations that a store applies in about 10 ms. */
+  private static final long SHORT_BACKLOG_BYTES = 128 << 10;
+
   private static final int MAX_SHARED_TASK_OPERATIONS = 32;
+  private static final long NOT_SERVING = Long.MAX_VALUE;
 
   /** What an applier needs of the open store. */
   interface Owner {
@@ -53,9 +64,18 @@ final class StoreApplier {
   private final ShardLog log;
   private final Owner owner;
   private IndexMetadata index;
+
+  /** 0 if searches see every acknowledged write, and -1 if only requests refresh the store. */
   private long refreshIntervalNanos;
+
   private long appliedSeqNo;
   private long refreshedSeqNo;
+  private long visibleSeqNo = -1;
+
+  /** What the reader must include before the copy answers any search, or {@link #NOT_SERVING}. */
+  private long servingSeqNo = NOT_SERVING;
+
+  private long searchedUntilNanos = Long.MIN_VALUE;
   private long applyTarget = -1;
   private long refreshTarget = -1;
   private long missingMappingVersion;
@@ -69,7 +89,7 @@ final class StoreApplier {
     this.log = log;
     this.owner = owner;
     this.index = index;
-    this.refreshIntervalNanos = parseRefreshInterval(index);
+    this.refreshIntervalNanos = IndexSettings.REFRESH_INTERVAL.getValue(index.settings());
     this.appliedSeqNo = log.getFlushedSeqNo();
     this.refreshedSeqNo = appliedSeqNo;
   }
@@ -82,9 +102,62 @@ final class StoreApplier {
     return refreshedSeqNo;
   }
 
-  /** Returns the refresh interval, or -1 if only explicit refreshes happen. */
-  long getRefreshIntervalNanos() {
-    return refreshIntervalNanos;
+  /**
+   * Returns the last sequence number that a search sees if it arrives from now on, unless the index
+   * has a refresh interval. It is the commit point, except that on a searched copy with a long
+   * backlog it rises only as the store refreshes. So writes wait for the backlog, and searches do
+   * not.
+   */
+  long getVisibleSeqNo() {
+    return visibleSeqNo;
+  }
+
+  /** Returns whether searches see writes only after a periodic or a requested refresh. */
+  boolean hasRefreshInterval() {
+    return refreshIntervalNanos != 0;
+  }
+
+  /** Returns whether {@link #startServing} has been called since the store was opened. */
+  boolean isServing() {
+    return servingSeqNo != NOT_SERVING;
+  }
+
+  /** Returns whether searches have recently waited for {@link #startServing}. */
+  boolean isSearchBlocked() {
+    return !isServing() && isRecentlySearched();
+  }
+
+  /**
+   * Refreshes up to {@code seqNo}, which includes every write that was acknowledged without this
+   * store, and permits searches from then on. A store that already serves has missed no such write
+   * while in sync, so its searches do not wait for the refresh.
+   */
+  void startServing(long seqNo) {
+    if (!isServing()) {
+      servingSeqNo = seqNo;
+    }
+    requestRefresh(seqNo);
+  }
+
+  /** Permits no search until {@link #startServing}, because the store belongs to a new copy. */
+  void stopServing() {
+    servingSeqNo = NOT_SERVING;
+  }
+
+  /**
+   * Records the arrival of a search, and returns the sequence number that its reader must include.
+   * The refresh of that number is then under way. Returns the maximum until the copy serves.
+   */
+  long registerSearch() {
+    searchedUntilNanos = context.scheduler.getNanos() + SEARCH_IDLE_NANOS;
+    if (hasRefreshInterval()) {
+      return servingSeqNo;
+    }
+    long seqNo = visibleSeqNo;
+    if (seqNo > Math.max(refreshedSeqNo, refreshTarget)) {
+      requestRefresh(seqNo);
+    }
+    return Math.max(seqNo, servingSeqNo);
   }
 
   IndexMetadata getIndex() {
@@ -96,7 +169,7 @@ final class StoreApplier {
       return;
     }
     index = newIndex;
-    long intervalNanos = parseRefreshInterval(newIndex);
+    long intervalNanos = IndexSettings.REFRESH_INTERVAL.getValue(newIndex.settings());
     if (intervalNanos != refreshIntervalNanos && refreshTimer != null) {
       refreshTimer.cancelTask();
       refreshTimer = null;
@@ -113,7 +186,7 @@ final class StoreApplier {
   /** Refreshes as soon as {@code seqNo} is committed here. */
   void requestRefresh(long seqNo) {
     refreshTarget = Math.max(refreshTarget, seqNo);
-    requestApply(seqNo);
+    advanceStore();
   }
 
   /** Starts or schedules the next batch. Call it when the commit point has risen. */
@@ -121,9 +194,13 @@ final class StoreApplier {
     if (closed) {
       return;
     }
-    if (log.getCachedBytes() > MAX_DEFERRED_BYTES || !log.isCached(appliedSeqNo + 1)) {
+    if (isAwaitedBySearches()) {
+      refreshTarget = Math.max(refreshTarget, log.getCommitPoint());
+    }
+    if (isBacklogLong()) {
       applyTarget = Math.max(applyTarget, log.getCommitPoint());
     }
+    advanceVisibleSeqNo();
     applyNextBatch();
     scheduleTimers();
   }
@@ -131,6 +208,25 @@ final class StoreApplier {
   /** Starts no further batch, and ignores the result of a running one. */
   void close() {
     closed = true;
+  }
+
+  private boolean isRecentlySearched() {
+    return context.scheduler.getNanos() < searchedUntilNanos;
+  }
+
+  private boolean isAwaitedBySearches() {
+    return !hasRefreshInterval() && isRecentlySearched();
+  }
+
+  private boolean isBacklogLong() {
+    return log.getCachedBytes() > SHORT_BACKLOG_BYTES || !log.isCached(appliedSeqNo + 1);
+  }
+
+  private void advanceVisibleSeqNo() {
+    visibleSeqNo =
+        Math.max(
+            visibleSeqNo,
+            isBacklogLong() && isAwaitedBySearches() ? refreshedSeqNo : log.getCommitPoint());
   }
 
   private void scheduleTimers() {
@@ -143,11 +239,12 @@ final class StoreApplier {
             refreshTimer = null;
             requestRefresh(log.getCommitPoint());
           };
-      if (refreshIntervalNanos <= MAX_ALIGNED_INTERVAL_NANOS) {
+      long delayNanos = hasRefreshInterval() ? refreshIntervalNanos : IDLE_BATCH_DELAY_NANOS;
+      if (delayNanos <= MAX_ALIGNED_INTERVAL_NANOS) {
         refreshTimer = () -> {};
-        context.refreshTimer.scheduleWithin(refreshIntervalNanos, refresh);
+        context.refreshTimer.scheduleWithin(delayNanos, refresh);
       } else {
-        refreshTimer = context.scheduler.scheduleTask(refreshIntervalNanos, refresh);
+        refreshTimer = context.scheduler.scheduleTask(delayNanos, refresh);
       }
     }
     boolean refreshApplies =
@@ -167,13 +264,11 @@ final class StoreApplier {
 
   private void applyNextBatch() {
     long firstSeqNo = appliedSeqNo + 1;
-    long lastSeqNo =
-        index.mapping().version() < missingMappingVersion
-            ? appliedSeqNo
-            : owner.findApplicableEnd(firstSeqNo);
-    boolean applies = lastSeqNo >= firstSeqNo && applyTarget >= firstSeqNo;
-    long refreshSeqNo = refreshTarget > refreshedSeqNo ? refreshTarget : Long.MAX_VALUE;
-    if (applying || !(applies || refreshSeqNo <= appliedSeqNo)) {
+    long lastSeqNo = findBatchEnd(firstSeqNo);
+    boolean applies = lastSeqNo >= firstSeqNo && Math.max(applyTarget, refreshTarget) >= firstSeqNo;
+    // Each batch is refreshed on the way to a target, which can keep rising under a backlog.
+    boolean refreshes = refreshTarget > refreshedSeqNo || !hasRefreshInterval();
+    if (applying || !(applies || (refreshes && appliedSeqNo > refreshedSeqNo))) {
       return;
     }
     applying = true;
@@ -186,8 +281,17 @@ final class StoreApplier {
             && lastSeqNo - firstSeqNo < MAX_SHARED_TASK_OPERATIONS;
     owner.runTask(
         shared ? context.batchingExecutor : context.writeExecutor,
-        store -> applyEntries(store, batchIndex, firstSeqNo, readEntries(reader), refreshSeqNo),
+        store -> applyEntries(store, batchIndex, firstSeqNo, readEntries(reader), refreshes),
         Callback.createCallback(this::finishBatch, owner::reportFailure));
+  }
+
+  private long findBatchEnd(long firstSeqNo) {
+    if (index.mapping().version() < missingMappingVersion) {
+      return appliedSeqNo;
+    }
+    long lastSeqNo = owner.findApplicableEnd(firstSeqNo);
+    // Searches wait for the visible operations, so a long backlog does not join their batch.
+    return visibleSeqNo >= firstSeqNo ? Math.min(lastSeqNo, visibleSeqNo) : lastSeqNo;
   }
 
   private static List<LogEntry> readEntries(BlockingExecutor.Task<List<LogEntry>> reader)
@@ -204,7 +308,7 @@ final class StoreApplier {
       IndexMetadata index,
       long firstSeqNo,
       List<LogEntry> entries,
-      long refreshSeqNo)
+      boolean refreshes)
       throws IOException {
     List<Operation> operations = new ArrayList<>(entries.size());
     long bytes = 0;
@@ -221,10 +325,10 @@ final class StoreApplier {
       store.applyOperations(index, operations);
     }
     long seqNo = firstSeqNo + operations.size() - 1;
-    if (seqNo >= refreshSeqNo) {
+    if (refreshes) {
       store.refreshReader();
     }
-    return new Progress(seqNo, bytes, missingMappingVersion, seqNo >= refreshSeqNo);
+    return new Progress(seqNo, bytes, missingMappingVersion, refreshes);
   }
 
   private void finishBatch(Progress progress) {
@@ -237,6 +341,7 @@ final class StoreApplier {
     missingMappingVersion = Math.max(missingMappingVersion, progress.missingMappingVersion);
     checkInvariants();
     log.evictThrough(appliedSeqNo);
+    advanceVisibleSeqNo();
     owner.onBatchApplied(progress.bytes);
   }
 
@@ -254,9 +359,5 @@ final class StoreApplier {
         log.getCommitPoint(),
         log.getDurableSeqNo(),
         log.getLastSeqNo());
-  }
-
-  private static long parseRefreshInterval(IndexMetadata index) {
-    return index.settings().getNanos(IndexSettings.REFRESH_INTERVAL.key(), DEFAULT_REFRESH_NANOS);
   }
 }

@@ -34,39 +34,40 @@ sealed interface StreamMessage extends Message {
   record Probe(Header header, long sendTime, TermHistory terms) implements ToReplica {}
 
   /**
-   * The next operations, if any, and the primary's progress.
+   * The next operations, if any, and what the copy may and must do. Each operation is durable on
+   * the primary.
    *
-   * @param sendTime the primary's send time, unique and increasing; 0 if no acknowledgement is
-   *     needed
-   * @param forcedSeqNo the copy refreshes at once up to here
-   * @param awaitedSeqNo the copy reports its refreshes until it has passed this
+   * @param sendTime the primary's send time, unique and increasing; 0 if no confirmation is needed
    */
   @TypeId(607)
   record Append(
-      Header header,
-      long sendTime,
-      long firstSeqNo,
-      List<LogEntry> entries,
-      long commitPoint,
-      long forcedSeqNo,
-      long awaitedSeqNo)
+      Header header, long sendTime, long firstSeqNo, List<LogEntry> entries, Targets targets)
       implements ToReplica {}
 
-  /** A read lease from the copy's own {@code requestNanos}, for readers past {@code minSeqNo}. */
-  @TypeId(608)
-  record LeaseGrant(Header header, long requestNanos, long durationNanos, long minSeqNo)
-      implements ToReplica {}
+  /**
+   * What a primary permits and requires of one copy.
+   *
+   * @param commitLimit every other required copy has synced up to here, so an operation up to here
+   *     is committed as soon as the receiver has synced it
+   * @param forcedSeqNo the copy refreshes without delay up to here
+   * @param awaitedSeqNo the copy reports its refreshes until it has passed this
+   * @param mayServe whether the term is established and requires the copy. The copy may then answer
+   *     searches while it is in sync, once it has refreshed up to {@code forcedSeqNo}
+   */
+  record Targets(long commitLimit, long forcedSeqNo, long awaitedSeqNo, boolean mayServe) {}
 
-  /** Tells a copy that does not count toward the commit point to copy the primary's files. */
+  /** Tells a copy that commits do not require to copy the primary's files. */
   @TypeId(610)
   record StartFileCopy(Header header) implements ToReplica {}
 
   /**
-   * Confirms the term and reports progress. It is also the copy's request for a read lease.
+   * Confirms the term, and reports the copy's progress.
    *
    * @param sendTime the highest send time received
-   * @param missing whether operations before that send time have not arrived
-   * @param leaseInUse whether searches have recently depended on the copy's lease
+   * @param missing whether operations sent before {@code sendTime} have not arrived
+   * @param visibleSeqNo see {@link StoreApplier#getVisibleSeqNo}
+   * @param serving whether the copy has been told that it may answer searches
+   * @param searchBlocked whether searches have recently waited for that permission
    */
   @TypeId(606)
   record Ack(
@@ -75,10 +76,11 @@ sealed interface StreamMessage extends Message {
       boolean missing,
       long lastSeqNo,
       long durableSeqNo,
+      long visibleSeqNo,
       long appliedSeqNo,
       long refreshedSeqNo,
-      long requestNanos,
-      boolean leaseInUse)
+      boolean serving,
+      boolean searchBlocked)
       implements ToPrimary {}
 
   /** Reports that the copy has no session. */

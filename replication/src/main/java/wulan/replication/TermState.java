@@ -24,6 +24,7 @@ final class TermState {
   private final Scheduler scheduler;
   private long lastSendTime;
   private long barrierSendTime;
+  private long announcedSeqNo = -1;
   private long forcedSeqNo = -1;
   private long awaitedSeqNo = -1;
   private boolean established;
@@ -72,19 +73,25 @@ final class TermState {
     return awaitedSeqNo;
   }
 
-  /** Records that a request waits for a refresh of {@code seqNo}; returns whether that is new. */
-  boolean raiseRefreshTargets(long seqNo, boolean forced) {
-    boolean raised = seqNo > awaitedSeqNo || (forced && seqNo > forcedSeqNo);
+  /** Records that a request waits for a refresh of {@code seqNo}. */
+  void raiseRefreshTargets(long seqNo, boolean forced) {
     awaitedSeqNo = Math.max(awaitedSeqNo, seqNo);
     if (forced) {
       forcedSeqNo = Math.max(forcedSeqNo, seqNo);
     }
-    return raised;
   }
 
-  /** Returns the sequence number up to which any operation may have been acknowledged. */
+  /** Records that a copy was sent {@code commitLimit}, and may commit up to it on its own. */
+  void recordAnnouncement(long commitLimit) {
+    announcedSeqNo = Math.max(announcedSeqNo, commitLimit);
+  }
+
+  /**
+   * Returns the highest sequence number that any copy may have committed. A copy that lacks it must
+   * not become promotable: its promotion would discard an operation that a search has returned.
+   */
   long getRequiredSeqNo() {
-    return Math.max(inheritedSeqNo, log.getCommitPoint());
+    return Math.max(Math.max(inheritedSeqNo, announcedSeqNo), log.getCommitPoint());
   }
 
   /** Returns whether the required copies have matched the inherited log, and it is committed. */

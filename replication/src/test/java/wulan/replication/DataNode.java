@@ -92,7 +92,7 @@ final class DataNode {
   }
 
   boolean isReadable() {
-    return service.getReadLeases().isReadable(ShardFixture.SHARD);
+    return link.hasLease() && service.getReadableCopies().isReadable(ShardFixture.SHARD);
   }
 
   /** Returns the source that a search of this copy would see, or null. */

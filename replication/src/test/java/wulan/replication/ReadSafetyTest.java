@@ -15,7 +15,7 @@ import wulan.replication.protocol.MaintenanceResponse;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 
-/** The read barrier, read leases and refreshes (P4). */
+/** The read barrier and refreshes (P4). */
 final class ReadSafetyTest {
   private final ShardFixture fixture = new ShardFixture(3, 2);
   private final DataNode first = fixture.nodes.get(0);
@@ -114,30 +114,6 @@ final class ReadSafetyTest {
     fixture.refreshShard();
 
     assertThat(first.isReadable()).isFalse();
-  }
-
-  @Test
-  void delayedGrantIsMeasuredFromTheReplicasSendTime() {
-    second.link.setConnected(false);
-    fixture
-        .simulation
-        .getNetwork()
-        .addFilter(
-            (_, _, message) -> {
-              if (message instanceof StreamMessage.LeaseGrant) {
-                second.machine.setPaused(true);
-              }
-              return true;
-            });
-    fixture.runForMillis(2100);
-    second.markOnline(false);
-    fixture.putDocument("a", "2");
-    fixture.refreshShard();
-
-    second.machine.setPaused(false);
-    fixture.runForMillis(10);
-
-    assertThat(second.isReadable()).isFalse();
   }
 
   @Test

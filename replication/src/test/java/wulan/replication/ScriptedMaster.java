@@ -33,6 +33,7 @@ final class ScriptedMaster implements MasterContext {
   private final ShardSupervisor supervisor = new ShardSupervisor(this);
   private final List<ClusterState> states = new ArrayList<>(List.of(ClusterState.EMPTY));
   private final List<List<StateChange>> deltas = new ArrayList<>(List.of(List.of()));
+  private final List<ScriptedMasterLink> links = new ArrayList<>();
   final List<MasterRequest> executedRequests = new ArrayList<>();
   final List<NodeId> unreachablePeers = new ArrayList<>();
 
@@ -51,6 +52,15 @@ final class ScriptedMaster implements MasterContext {
 
   List<StateChange> getChanges(long version) {
     return deltas.get((int) version);
+  }
+
+  void addLink(ScriptedMasterLink link) {
+    links.add(link);
+  }
+
+  /** Returns whether no process can serve clients from a state before {@code version}. */
+  boolean isAcknowledged(long version) {
+    return links.stream().allMatch(link -> link.getState().version() >= version || !link.hasLease());
   }
 
   /** Commits one batch. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import wulan.master.protocol.Leases;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Lane;
@@ -31,6 +32,7 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   private final Waiters waiters = new Waiters();
   private final List<Runnable> pendingRequests = new ArrayList<>();
   private ClusterState state = ClusterState.EMPTY;
+  private long leaseExpiryNanos;
 
   /** While false, requests are held; they still execute later, even after their timeout. */
   boolean sendsRequests = true;
@@ -41,12 +43,18 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
     this.master = master;
     this.identity = runtime.getIdentity();
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    master.addLink(this);
     scheduler.scheduleRepeating(POLL_NANOS, this::pollMaster);
   }
 
   void setConnected(boolean connected) {
     sendsRequests = connected;
     receivesStates = connected;
+  }
+
+  /** Returns whether this process has received the states within a lease. */
+  boolean hasLease() {
+    return scheduler.getNanos() < leaseExpiryNanos;
   }
 
   boolean hasPendingRequests() {
@@ -116,7 +124,10 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   @Override
   public void awaitAcknowledgement(
       long version, long timeoutNanos, Callback<ClusterState> callback) {
-    throw new UnsupportedOperationException();
+    waiters.awaitCondition(
+        () -> sendsRequests && master.isAcknowledged(version),
+        scheduler.getNanos() + timeoutNanos,
+        callback.onResult(_ -> callback.onSuccess(state)));
   }
 
   @Override
@@ -137,6 +148,9 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
           listener ->
               listener.onStateApplied(
                   previous, state, snapshot ? null : master.getChanges(state.version())));
+    }
+    if (receivesStates) {
+      leaseExpiryNanos = scheduler.getNanos() + Leases.STATE_LEASE_NANOS;
     }
     waiters.completeSatisfied();
     waiters.failExpired(

@@ -232,8 +232,10 @@ final class ShardFixture {
   /** Returns the {@code value} field of the document on the primary, or null. */
   String getDocument(String id) {
     waitUntil(() -> findPrimary() != null);
-    return toText(
-        ((GetResponse.Completed) awaitReply(startGet(findPrimary(), id))).documents().getFirst());
+    GetResponse.Outcome outcome = awaitReply(startGet(findPrimary(), id));
+    // The reset of a connection to an earlier process must not make the next attempt repeat itself.
+    runForMillis(2);
+    return toText(((GetResponse.Completed) outcome).documents().getFirst());
   }
 
   Reply<MaintenanceResponse.Outcome> startMaintenance(

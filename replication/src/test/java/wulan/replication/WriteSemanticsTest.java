@@ -153,20 +153,6 @@ final class WriteSemanticsTest {
     assertThat(primary.getStore().getLastCommit().seqNo()).isZero();
   }
 
-  @Test
-  void idleShardSendsOnlyLeaseRounds() {
-    fixture.putDocument("a", "1");
-    fixture.runForMillis(3000);
-    List<Message> messages = new ArrayList<>();
-    fixture.simulation.getNetwork().addFilter((_, _, message) -> messages.add(message));
-
-    fixture.runForMillis(20_000);
-
-    assertThat(messages).hasSizeLessThanOrEqualTo(33);
-    assertThat(replica.isReadable()).isTrue();
-    assertThat(replica.searchDocument("a")).isEqualTo("1");
-  }
-
   /** Scenarios 39 and 40. */
   @Test
   void stalledReplicaCausesRejectionsAndOneRemoval() {
@@ -192,7 +178,7 @@ final class WriteSemanticsTest {
     fixture.assertConverges(List.of(primary, replica));
   }
 
-  /** After a promotion, a refresh waits for the read leases of the previous term. */
+  /** After a promotion, a refresh waits for the state lease of the former primary. */
   @Test
   void committedWriteThatAwaitsItsRefreshCausesNoRejection() {
     primary.crashNode();

@@ -214,6 +214,7 @@ final class CheckedCluster {
       ShardRouting routing = process.getState().getShard(shardId);
       ShardCopy copy = routing == null ? null : routing.findCopy(process.getIdentity().id());
       if (copy != null
+          && checker.isChecked(shardId) // The probe's write can remove the last intact copy.
           && copy.isInSync()
           && process.node().isDataNode()
           && isReadable(process, shardId)) {
@@ -224,7 +225,7 @@ final class CheckedCluster {
 
   private static boolean isReadable(NodeProcess process, ShardId shardId) {
     return requireNonNull(process.services().getReplicationService())
-        .getReadLeases()
+        .getReadableCopies()
         .isReadable(shardId);
   }
 

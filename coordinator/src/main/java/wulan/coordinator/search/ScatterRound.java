@@ -29,17 +29,17 @@ import wulan.runtime.WulanException;
  * copies. Every shard ends in exactly one {@link Part} or in one failure (P5). Data loop only.
  */
 final class ScatterRound {
-  /** The wait for a read lease in the first pass over a shard's copies. */
-  private static final long SHORT_LEASE_WAIT_NANOS = Nanos.ofMillis(10);
+  /** The wait for a copy to become readable, in the first pass over a shard's copies. */
+  private static final long SHORT_READ_WAIT_NANOS = Nanos.ofMillis(10);
 
   /** The wait in the second pass, which covers the promotion of a new primary. */
-  private static final long LONG_LEASE_WAIT_NANOS = Nanos.ofSeconds(3);
+  private static final long LONG_READ_WAIT_NANOS = Nanos.ofSeconds(3);
 
   /**
-   * How long the second pass is repeated for a copy without a read lease, while a master is known.
-   * The lease returns once that master has removed the silent copy, which is slower under overload.
+   * How long the second pass is repeated for a copy that is not readable, while a master is known.
+   * A restarted copy can need that master to remove a silent one, which is slower under overload.
    */
-  private static final long MAX_LEASE_RETRY_NANOS = Nanos.ofSeconds(30);
+  private static final long MAX_UNREADABLE_RETRY_NANOS = Nanos.ofSeconds(30);
 
   /** The delay of the second pass, which lets a routing change reach this node. */
   private static final long SECOND_PASS_DELAY_NANOS = Nanos.ofMillis(50);
@@ -79,8 +79,8 @@ final class ScatterRound {
 
     boolean secondPass;
 
-    /** Whether a copy has answered in this pass that it has no read lease. */
-    boolean leaseMissing;
+    /** Whether a copy has answered in this pass that it is not readable. */
+    boolean copyUnreadable;
 
     boolean finished;
     @Nullable ShardFailure lastFailure;
@@ -95,7 +95,7 @@ final class ScatterRound {
   private final SearchTargets targets;
   private final long startNanos;
   private final long deadlineNanos;
-  private final long leaseRetryEndNanos;
+  private final long unreadableRetryEndNanos;
   private final OperationFactory operationFactory;
   private final Consumer<Outcome> listener;
   private final List<Attempt> attempts = new ArrayList<>();
@@ -141,9 +141,9 @@ final class ScatterRound {
     this.budget = budget;
     this.deadlineNanos = deadlineNanos;
     this.startNanos = lane.scheduler().getNanos();
-    // Ends before the deadline, so that the failure names the lease instead of the timeout.
-    this.leaseRetryEndNanos =
-        startNanos + Math.min(MAX_LEASE_RETRY_NANOS, (deadlineNanos - startNanos) / 4 * 3);
+    // Ends before the deadline, so that the failure names its cause instead of the timeout.
+    this.unreadableRetryEndNanos =
+        startNanos + Math.min(MAX_UNREADABLE_RETRY_NANOS, (deadlineNanos - startNanos) / 4 * 3);
     this.operationFactory = operationFactory;
     this.listener = listener;
   }
@@ -258,8 +258,8 @@ final class ScatterRound {
                       ? "no active copy of the shard matches [preference]"
                       : "the shard has no active copy")));
     } else if ((!state.secondPass && failure.reason().status() == 503)
-        || (state.leaseMissing && mayAwaitLease(nowNanos))) {
-      state.leaseMissing = false;
+        || (state.copyUnreadable && mayRetryUnreadable(nowNanos))) {
+      state.copyUnreadable = false;
       state.secondPass = true;
       state.triedPeers.clear();
       secondPassStates.add(state);
@@ -268,8 +268,8 @@ final class ScatterRound {
     }
   }
 
-  private boolean mayAwaitLease(long nowNanos) {
-    return nowNanos < leaseRetryEndNanos && services.masterKnown().getAsBoolean();
+  private boolean mayRetryUnreadable(long nowNanos) {
+    return nowNanos < unreadableRetryEndNanos && services.masterKnown().getAsBoolean();
   }
 
   private void failShard(ShardState state, ShardFailure failure) {
@@ -286,8 +286,8 @@ final class ScatterRound {
       secondPass |= state.secondPass;
     }
     long timeoutNanos = deadlineNanos - nowNanos;
-    long leaseWaitNanos =
-        Math.min(timeoutNanos / 4, secondPass ? LONG_LEASE_WAIT_NANOS : SHORT_LEASE_WAIT_NANOS);
+    long readWaitNanos =
+        Math.min(timeoutNanos / 4, secondPass ? LONG_READ_WAIT_NANOS : SHORT_READ_WAIT_NANOS);
     Attempt attempt =
         new Attempt(peer, states, nowNanos + Math.min(timeoutNanos / 2, MAX_HEDGE_DELAY_NANOS));
     attempts.add(attempt);
@@ -295,7 +295,7 @@ final class ScatterRound {
         new ShardsRequest(
             groupByIndex(states),
             targets.contextId(),
-            leaseWaitNanos,
+            readWaitNanos,
             timeoutNanos,
             operationFactory.createOperation(states.size()));
     peer.callPeer(
@@ -313,19 +313,19 @@ final class ScatterRound {
               long delayNanos = arrivalNanos - nowNanos - response.serviceNanos();
               peer.getHostDelay().recordDelay(delayNanos, arrivalNanos);
               maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
-              markMissingLeases(states, response.failures());
+              markUnreadableCopies(states, response.failures());
               completeAttempt(attempt, response.result(), response.failures());
             },
             failure -> failAttempt(attempt, failure)));
   }
 
-  private static void markMissingLeases(List<ShardState> states, Map<Integer, Failure> failures) {
+  private static void markUnreadableCopies(List<ShardState> states, Map<Integer, Failure> failures) {
     if (failures.isEmpty()) {
       return;
     }
     for (ShardState state : states) {
       Failure failure = failures.get(state.shard.getOrdinal());
-      state.leaseMissing |= failure != null && SearchFailures.isNoCopy(failure);
+      state.copyUnreadable |= failure != null && SearchFailures.isNoCopy(failure);
     }
   }
 
@@ -447,7 +447,7 @@ final class ScatterRound {
           // A copy that refused for now, as one does while it is promoted, may answer before the
           // stalled one.
           if (retryDue
-              && ((status == 503 && (!state.secondPass || mayAwaitLease(nowNanos)))
+              && ((status == 503 && (!state.secondPass || mayRetryUnreadable(nowNanos)))
                   || status == 429)) {
             state.triedPeers.retainAll(stalledPeers);
           }

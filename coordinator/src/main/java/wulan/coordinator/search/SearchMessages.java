@@ -23,13 +23,13 @@ public final class SearchMessages {
    * Runs {@code operation} on the listed shards of the receiving node.
    *
    * @param contextId the reader context to search, or 0 for the latest readers
-   * @param leaseWaitNanos how long to wait for a copy that is not readable
+   * @param readWaitNanos how long to wait for the state lease, and for a copy that is not readable
    */
   @TypeId(711)
   public record ShardsRequest(
       List<IndexShards> indices,
       long contextId,
-      long leaseWaitNanos,
+      long readWaitNanos,
       long timeoutNanos,
       ShardsOperation operation)
       implements Request<ShardsResponse> {}
@@ -52,7 +52,7 @@ public final class SearchMessages {
    *
    * @param result null if every shard failed
    * @param queueLength the searches that are queued or running on the node
-   * @param serviceNanos the time spent waiting for leases and searching, but not in the queue
+   * @param serviceNanos the time spent waiting for readable copies and searching, but not in the queue
    */
   @TypeId(712)
   public record ShardsResponse(

@@ -23,7 +23,7 @@ import wulan.coordinator.search.SearchMessages.ShardsRequest;
 import wulan.coordinator.search.SearchMessages.ShardsResponse;
 import wulan.coordinator.search.SearchMessages.ShardsResult;
 import wulan.coordinator.search.SearchMessages.StatisticsResult;
-import wulan.replication.ReadLeases;
+import wulan.replication.ReadableCopies;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
@@ -42,8 +42,8 @@ import wulan.state.ShardSearchCounter;
 import wulan.state.admin.SearchLoadReport;
 
 /**
- * Serves the searches of one data node: one request for all of its shards, each gated by its read
- * lease, and reduced to one result. Data loop only.
+ * Serves the searches of one data node: one request for all of its shards, which are searched
+ * once they are {@linkplain ReadableCopies readable}, and reduced to one result. Data loop only.
  */
 public final class ShardSearchService {
   /**
@@ -53,18 +53,18 @@ public final class ShardSearchService {
 
   private static final int MAX_TASK_COUNT = 8;
 
-  /** The most shard searches that wait for a read lease; a further one is rejected. */
-  static final int MAX_LEASE_WAIT_COUNT = 10_000;
+  /** The most searches that wait for the state lease or a readable copy; a further one is rejected. */
+  static final int MAX_WAIT_COUNT = 10_000;
 
-  private static final Failure LEASE_WAIT_REJECTION =
+  private static final Failure WAIT_REJECTION =
       WulanException.createRejection(
-              MAX_LEASE_WAIT_COUNT + " shard searches already wait for a read lease on this node")
+              MAX_WAIT_COUNT + " shard searches already wait for a copy on this node")
           .getFailure();
 
   private final Lane lane;
   private final Scheduler scheduler;
   private final ClusterView clusterView;
-  private final ReadLeases leases;
+  private final ReadableCopies copies;
   private final NodeSearcher searcher;
   private final ShardSearchCounter counter;
   private final LongConsumer latencyListener;
@@ -72,20 +72,20 @@ public final class ShardSearchService {
   private final ReaderContexts contexts;
   private final PendingFetches pendingFetches;
   private long meanRunNanos;
-  private int leaseWaitCount;
+  private int waitCount;
 
   /** {@code latencyListener} receives the nanoseconds from each search's arrival to its answer. */
   public ShardSearchService(
       NodeRuntime runtime,
       ClusterView clusterView,
-      ReadLeases leases,
+      ReadableCopies copies,
       NodeSearcher searcher,
       ShardSearchCounter counter,
       LongConsumer latencyListener) {
     this.lane = runtime.getLane(Lane.Kind.DATA);
     this.scheduler = lane.scheduler();
     this.clusterView = clusterView;
-    this.leases = leases;
+    this.copies = copies;
     this.searcher = searcher;
     this.counter = counter;
     this.latencyListener = latencyListener;
@@ -98,7 +98,7 @@ public final class ShardSearchService {
             ShardsRequest.class,
             (sender, request, reply) -> {
               queue.checkCapacity();
-              new Execution(sender, request, reply).acquireShards();
+              new Execution(sender, request, reply).startExecution();
             });
     lane.rpc().registerHandler(FetchRequest.class, this::fetchHits);
     lane.network()
@@ -129,12 +129,16 @@ public final class ShardSearchService {
     }
   }
 
-  private void countSearches(IndexUuid index, List<Shard> shards) {
-    long documentCount = 0;
-    for (Shard shard : shards) {
-      documentCount += shard.reader().getDocumentCount();
+  /** {@code shards} are sorted by ordinal, so those of one index are adjacent. */
+  private void countSearches(List<Shard> shards) {
+    for (int start = 0, end = 0; start < shards.size(); start = end) {
+      IndexUuid index = shards.get(start).id().index();
+      long documentCount = 0;
+      for (; end < shards.size() && shards.get(end).id().index().equals(index); end++) {
+        documentCount += shards.get(end).reader().getDocumentCount();
+      }
+      counter.addSearches(index, new SearchLoadReport.Work(end - start, documentCount));
     }
-    counter.addSearches(index, new SearchLoadReport.Work(shards.size(), documentCount));
   }
 
   private int chooseTaskCount(int shardCount) {
@@ -173,7 +177,7 @@ public final class ShardSearchService {
     private final ShardsWork work;
     private final Map<Integer, Failure> failures;
     private int pendingAcquireCount = 1;
-    private long leaseWaitNanos;
+    private long readWaitNanos;
 
     Execution(NodeIdentity sender, ShardsRequest request, Callback<ShardsResponse> reply) {
       this.request = request;
@@ -183,43 +187,78 @@ public final class ShardSearchService {
       this.failures = work.getFailures();
     }
 
-    void acquireShards() {
+    /**
+     * A node without the state lease may have missed the removal of its copies, so it does not
+     * search them. The readers of a scroll or a point in time do not depend on the state.
+     */
+    void startExecution() {
+      if (request.contextId() != 0) {
+        acquireShards();
+        return;
+      }
+      if (waitCount >= MAX_WAIT_COUNT) {
+        throw WAIT_REJECTION.toException();
+      }
+      waitCount++;
+      clusterView.awaitLease(
+          request.readWaitNanos(),
+          Callback.createCallback(
+              _ -> {
+                waitCount--;
+                acquireShards();
+              },
+              _ -> {
+                waitCount--;
+                failAllShards(
+                    SearchFailures.createNoCopy(
+                        "neither a master nor most data nodes confirm that the copy is in sync"));
+              }));
+    }
+
+    private void failAllShards(Failure failure) {
       for (IndexShards index : request.indices()) {
-        int firstIndex = shards.size();
+        for (int number : index.shardNumbers()) {
+          failures.put(index.firstOrdinal() + number, failure);
+        }
+      }
+      completeAcquire();
+    }
+
+    private void acquireShards() {
+      for (IndexShards index : request.indices()) {
         IndexState indexState = clusterView.getState().getIndex(index.index());
         for (int number : index.shardNumbers()) {
           ShardId shardId = new ShardId(index.index(), number);
           if (request.contextId() != 0) {
             acquireKeptShard(index.firstOrdinal() + number);
-          } else if (leases.isReadable(shardId)) {
+          } else if (copies.isReadable(shardId)) {
             acquireLatestShard(index, shardId, indexState);
           } else {
-            awaitLease(index, shardId);
+            awaitReadable(index, shardId);
           }
         }
-        countSearches(index.index(), shards.subList(firstIndex, shards.size()));
       }
       completeAcquire();
     }
 
-    private void awaitLease(IndexShards index, ShardId shardId) {
-      if (leaseWaitCount >= MAX_LEASE_WAIT_COUNT) {
-        failures.put(index.firstOrdinal() + shardId.number(), LEASE_WAIT_REJECTION);
+    private void awaitReadable(IndexShards index, ShardId shardId) {
+      if (waitCount >= MAX_WAIT_COUNT) {
+        failures.put(index.firstOrdinal() + shardId.number(), WAIT_REJECTION);
         return;
       }
-      leaseWaitCount++;
+      waitCount++;
       pendingAcquireCount++;
-      leases.awaitReadable(
+      copies.awaitReadable(
           shardId,
-          request.leaseWaitNanos(),
+          request.readWaitNanos(),
           Callback.createCallback(
               _ -> {
-                leaseWaitCount--;
+                waitCount--;
                 acquireLatestShard(index, shardId, clusterView.getState().getIndex(index.index()));
                 completeAcquire();
               },
               failure -> {
-                leaseWaitCount--;
+                waitCount--;
                 failures.put(index.firstOrdinal() + shardId.number(), failure.getFailure());
                 completeAcquire();
               }));
@@ -250,12 +289,13 @@ public final class ShardSearchService {
       if (--pendingAcquireCount > 0) {
         return;
       }
-      leaseWaitNanos = scheduler.getNanos() - startNanos;
+      readWaitNanos = scheduler.getNanos() - startNanos;
       if (shards.isEmpty()) {
         sendResult(null);
         return;
       }
       shards.sort(Comparator.comparingInt(Shard::ordinal));
+      countSearches(shards);
       switch (request.operation()) {
         case RunQuery query ->
             new NodeQuery(searcher, query, shards, work)
@@ -321,7 +361,7 @@ public final class ShardSearchService {
     private void sendResult(@Nullable ShardsResult result) {
       reply.onSuccess(
           new ShardsResponse(
-              result, failures, queue.getLength(), leaseWaitNanos + work.getRunNanos()));
+              result, failures, queue.getLength(), readWaitNanos + work.getRunNanos()));
     }
 
     private void failExecution(WulanException failure) {

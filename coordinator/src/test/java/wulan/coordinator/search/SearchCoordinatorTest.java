@@ -184,14 +184,14 @@ class SearchCoordinatorTest {
   }
 
   @Test
-  void movesOnlyAFailingOrUnleasedShardToItsOtherCopy() {
+  void movesOnlyAFailingOrUnreadableShardToItsOtherCopy() {
     for (int copy = 0; copy < 2; copy++) {
       cluster = new SimulatedSearchCluster(copy);
       cluster.listHolders(3).get(copy).failingShards.add(3);
-      cluster.listHolders(5).get(copy).unleasedShards.add(5);
+      cluster.listHolders(5).get(copy).unreadableShards.add(5);
       assertThat(searchAndCheck().failures()).isEmpty();
       cluster.listHolders(3).get(1 - copy).failingShards.add(3);
-      cluster.listHolders(5).get(1 - copy).unleasedShards.add(5);
+      cluster.listHolders(5).get(1 - copy).unreadableShards.add(5);
       assertThat(searchAndCheck().failures())
           .extracting(ShardFailure::shard, failure -> failure.reason().type())
           .containsExactly(
@@ -202,11 +202,11 @@ class SearchCoordinatorTest {
 
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 1"})
-  void waitsForALateReadLeaseOnlyWhileAMasterIsKnown(boolean masterKnown, int failedCount) {
+  void waitsForAnUnreadableCopyOnlyWhileAMasterIsKnown(boolean masterKnown, int failedCount) {
     cluster.masterKnown = masterKnown;
     for (Node node : cluster.listHolders(0)) {
-      node.unleasedShards.add(0);
-      cluster.simulation.scheduleEvent(Nanos.ofSeconds(20), node.unleasedShards::clear);
+      node.unreadableShards.add(0);
+      cluster.simulation.scheduleEvent(Nanos.ofSeconds(20), node.unreadableShards::clear);
     }
     SearchRequest page = createRequest(0, 20, null);
     SearchResponse response =
@@ -235,11 +235,11 @@ class SearchCoordinatorTest {
   }
 
   @Test
-  void retriesACopyThatRegainsItsLeaseWhileTheOtherIsFrozen() {
+  void retriesACopyThatBecomesReadableWhileTheOtherIsFrozen() {
     Node promotedNode = cluster.listHolders(0).getLast();
     cluster.listHolders(0).getFirst().machine.setPaused(true);
-    promotedNode.unleasedShards.add(0);
-    cluster.simulation.scheduleEvent(Nanos.ofMillis(300), promotedNode.unleasedShards::clear);
+    promotedNode.unreadableShards.add(0);
+    cluster.simulation.scheduleEvent(Nanos.ofMillis(300), promotedNode.unreadableShards::clear);
     SearchResponse response = searchAndCheck();
     assertThat(response.failures()).isEmpty();
     assertThat(response.tookMillis()).isLessThan(450);
@@ -249,19 +249,19 @@ class SearchCoordinatorTest {
   void backsOffWhileOneCopyIsFrozenAndTheOtherRefuses() {
     Node refusingNode = cluster.listHolders(0).getLast();
     cluster.listHolders(0).getFirst().machine.setPaused(true);
-    refusingNode.unleasedShards.add(0);
-    cluster.simulation.scheduleEvent(Nanos.ofSeconds(3), refusingNode.unleasedShards::clear);
+    refusingNode.unreadableShards.add(0);
+    cluster.simulation.scheduleEvent(Nanos.ofSeconds(3), refusingNode.unreadableShards::clear);
 
     assertThat(searchAndCheck().failures()).isEmpty();
-    assertThat(refusingNode.leaseWaitCount).isBetween(5, 25);
+    assertThat(refusingNode.readWaitCount).isBetween(5, 25);
   }
 
   @Test
-  void rejectsSearchesOnceTooManyWaitForReadLeases() {
+  void rejectsSearchesOnceTooManyWaitForReadableCopies() {
     List<Integer> statuses = new ArrayList<>();
     for (Node node : cluster.nodes) {
-      IntStream.range(0, SHARD_COUNT).forEach(node.unleasedShards::add);
-      cluster.simulation.scheduleEvent(Nanos.ofSeconds(1), node.unleasedShards::clear);
+      IntStream.range(0, SHARD_COUNT).forEach(node.unreadableShards::add);
+      cluster.simulation.scheduleEvent(Nanos.ofSeconds(1), node.unreadableShards::clear);
       for (int i = 0; i < SearchAdmission.MAX_LIMIT; i++) {
         node.runtime
             .getLane(Lane.Kind.DATA)
@@ -355,7 +355,7 @@ class SearchCoordinatorTest {
                   Nanos.ofMillis(random.nextInt(1, 80)), 0.03, 0.05, 0.05));
       for (int i = 0; i < 10; i++) {
         Node node = cluster.nodes.get(random.nextInt(SimulatedSearchCluster.DATA_NODE_COUNT));
-        (random.nextBoolean() ? node.failingShards : node.unleasedShards)
+        (random.nextBoolean() ? node.failingShards : node.unreadableShards)
             .add(random.nextInt(SHARD_COUNT));
         cluster.simulation.scheduleEvent(
             Nanos.ofMillis(random.nextInt(100)), () -> node.machine.setPaused(true));

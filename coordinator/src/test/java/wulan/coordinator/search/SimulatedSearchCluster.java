@@ -27,7 +27,7 @@ import wulan.api.search.Hits;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
-import wulan.replication.ReadLeases;
+import wulan.replication.ReadableCopies;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
@@ -75,17 +75,17 @@ final class SimulatedSearchCluster {
 
   private ClusterState state = ClusterState.EMPTY;
 
-  /** A node whose searcher and leases are fakes. */
-  final class Node implements NodeSearcher, ReadLeases, ClusterView {
+  /** A node whose searcher and copies are fakes. */
+  final class Node implements NodeSearcher, ReadableCopies, ClusterView {
     final SimulatedMachine machine;
     final NodeRuntime runtime;
     final SearchCoordinator coordinator;
     final Set<Integer> failingShards = new HashSet<>();
-    final Set<Integer> unleasedShards = new HashSet<>();
+    final Set<Integer> unreadableShards = new HashSet<>();
     int readerReferenceCount;
     int searchCount;
     int fetchedCount;
-    int leaseWaitCount;
+    int readWaitCount;
 
     Node(String name) {
       machine = simulation.addMachine(name);
@@ -176,12 +176,12 @@ final class SimulatedSearchCluster {
 
     @Override
     public boolean isReadable(ShardId shardId) {
-      return !unleasedShards.contains(shardId.number());
+      return !unreadableShards.contains(shardId.number());
     }
 
     @Override
     public void awaitReadable(ShardId shardId, long timeoutNanos, Callback<Unit> callback) {
-      leaseWaitCount++;
+      readWaitCount++;
       runtime
           .getLane(Lane.Kind.DATA)
           .scheduler()
@@ -193,7 +193,7 @@ final class SimulatedSearchCluster {
                 } else {
                   callback.onFailure(
                       new WulanException(
-                          503, "no_shard_available_action_exception", "no read lease"));
+                          503, "no_shard_available_action_exception", "not readable"));
                 }
               });
     }
