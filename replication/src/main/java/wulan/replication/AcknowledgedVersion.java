@@ -27,7 +27,9 @@ final class AcknowledgedVersion {
     return acknowledgedVersion >= version;
   }
 
-  /** Asks the master, until it answers, for the acknowledgement of the committed {@code version}. */
+  /**
+   * Asks the master, until it answers, for the acknowledgement of the committed {@code version}.
+   */
   void requestVersion(long version) {
     requestedVersion = Math.max(requestedVersion, version);
     if (!requestInFlight) {

@@ -333,12 +333,7 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
           new Primary(
               context,
               new ReplicationGroup(
-                  context,
-                  shardId,
-                  routing.primaryTerm(),
-                  log,
-                  driver,
-                  waiters::completeSatisfied),
+                  context, shardId, routing.primaryTerm(), log, driver, waiters::completeSatisfied),
               driver);
     }
     ShardCopy primaryCopy = routing.findAllocation(routing.primaryAllocationId());
@@ -352,8 +347,7 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
           new Header(
               shardId, routing.primaryTerm(), copy.allocationId(), context.identity.bootId(), 0);
       replica =
-          new Replica(
-              context, log, driver, primaryNode.getAddress(), header, routing.historyId());
+          new Replica(context, log, driver, primaryNode.getAddress(), header, routing.historyId());
     }
     if (primary == null && createReport() != null) {
       owner.scheduleReports();

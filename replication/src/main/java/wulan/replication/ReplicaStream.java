@@ -23,7 +23,8 @@ final class ReplicaStream {
   private @Nullable Targets sentTargets;
 
   /** Starts the first session. */
-  ReplicaStream(ReplicationContext context, TermState term, InSyncTracker inSync, ReplicaProgress progress) {
+  ReplicaStream(
+      ReplicationContext context, TermState term, InSyncTracker inSync, ReplicaProgress progress) {
     this.context = context;
     this.term = term;
     this.log = term.log;

@@ -60,7 +60,8 @@ final class ScriptedMaster implements MasterContext {
 
   /** Returns whether no process can serve clients from a state before {@code version}. */
   boolean isAcknowledged(long version) {
-    return links.stream().allMatch(link -> link.getState().version() >= version || !link.hasLease());
+    return links.stream()
+        .allMatch(link -> link.getState().version() >= version || !link.hasLease());
   }
 
   /** Commits one batch. */

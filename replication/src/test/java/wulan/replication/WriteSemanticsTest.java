@@ -7,7 +7,6 @@ import static wulan.replication.ShardFixture.getResults;
 import static wulan.replication.ShardFixture.toBytes;
 import static wulan.replication.ShardFixture.toSource;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,7 +20,6 @@ import wulan.replication.protocol.MaintenanceResponse;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Failure;
-import wulan.runtime.Message;
 
 /** Versions, conditions, partial updates, dynamic mappings and limits on a healthy shard. */
 final class WriteSemanticsTest {

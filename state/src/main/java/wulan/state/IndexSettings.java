@@ -44,6 +44,7 @@ public final class IndexSettings {
   /** 0 makes every acknowledged write visible to searches, and -1 turns periodic refreshes off. */
   public static final Setting<Long> REFRESH_INTERVAL =
       REGISTRY.registerSetting(ofNanos("index.refresh_interval", "0s"));
+
   public static final Setting<Long> TOMBSTONE_RETENTION =
       REGISTRY.registerSetting(ofNanos("index.gc_deletes", "7d"));
 

@@ -319,7 +319,8 @@ final class ScatterRound {
             failure -> failAttempt(attempt, failure)));
   }
 
-  private static void markUnreadableCopies(List<ShardState> states, Map<Integer, Failure> failures) {
+  private static void markUnreadableCopies(
+      List<ShardState> states, Map<Integer, Failure> failures) {
     if (failures.isEmpty()) {
       return;
     }

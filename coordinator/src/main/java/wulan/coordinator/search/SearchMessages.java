@@ -52,7 +52,8 @@ public final class SearchMessages {
    *
    * @param result null if every shard failed
    * @param queueLength the searches that are queued or running on the node
-   * @param serviceNanos the time spent waiting for readable copies and searching, but not in the queue
+   * @param serviceNanos the time spent waiting for readable copies and searching, but not in the
+   *     queue
    */
   @TypeId(712)
   public record ShardsResponse(

@@ -42,8 +42,8 @@ import wulan.state.ShardSearchCounter;
 import wulan.state.admin.SearchLoadReport;
 
 /**
- * Serves the searches of one data node: one request for all of its shards, which are searched
- * once they are {@linkplain ReadableCopies readable}, and reduced to one result. Data loop only.
+ * Serves the searches of one data node: one request for all of its shards, which are searched once
+ * they are {@linkplain ReadableCopies readable}, and reduced to one result. Data loop only.
  */
 public final class ShardSearchService {
   /**
@@ -53,7 +53,9 @@ public final class ShardSearchService {
 
   private static final int MAX_TASK_COUNT = 8;
 
-  /** The most searches that wait for the state lease or a readable copy; a further one is rejected. */
+  /**
+   * The most searches that wait for the state lease or a readable copy; a further one is rejected.
+   */
   static final int MAX_WAIT_COUNT = 10_000;
 
   private static final Failure WAIT_REJECTION =

@@ -1,5 +1,6 @@
 package wulan.master.service;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -12,7 +13,6 @@ import wulan.master.MasterComponent;
 import wulan.master.protocol.JoinRequest;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Scheduler;
@@ -42,15 +42,21 @@ final class NodeMembership implements MasterComponent {
 
   /** Returns the offline nodes at whose address another node has since joined, so they are dead. */
   static Set<NodeId> findReplacedNodes(ClusterState state) {
-    Set<NodeAddress> onlineAddresses =
-        state.nodes().values().stream()
-            .filter(NodeInfo::online)
-            .map(NodeInfo::getAddress)
-            .collect(Collectors.toSet());
     return state.nodes().values().stream()
-        .filter(node -> !node.online() && onlineAddresses.contains(node.getAddress()))
+        .collect(Collectors.groupingBy(NodeInfo::getAddress))
+        .values()
+        .stream()
+        .flatMap(nodes -> nodes.stream().filter(node -> isReplaced(node, nodes)))
         .map(NodeInfo::getId)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** A successor counts even if it is offline too, provided that it joined after the mark. */
+  private static boolean isReplaced(NodeInfo node, List<NodeInfo> nodesAtAddress) {
+    return !node.online()
+        && nodesAtAddress.stream()
+            .filter(other -> !other.getId().equals(node.getId()))
+            .anyMatch(other -> other.online() || other.registeredVersion() >= node.statusVersion());
   }
 
   void addSuspicion(Suspicion suspicion) {

@@ -27,7 +27,8 @@ import wulan.state.admin.MoveCopyRequest;
  * mix.
  */
 public final class RandomWorkload {
-  private static final List<String> REFRESH_INTERVALS = List.of("0s", "0s", "0s", "0s", "-1", "50ms", "1s", "10s");
+  private static final List<String> REFRESH_INTERVALS =
+      List.of("0s", "0s", "0s", "0s", "-1", "50ms", "1s", "10s");
   private static final List<String> PREFERENCES =
       List.of("", "", "_local", "_local", "_primary", "_replica_first", "session");
   private static final List<Integer> TIMEOUT_MILLIS = List.of(200, 2_000, 10_000, 60_000, 60_000);
