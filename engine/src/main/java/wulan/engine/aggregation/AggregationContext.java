@@ -7,6 +7,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.ArrayUtil;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.Bucket;
+import wulan.engine.index.Cancellation;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.MemoryPool;
 
@@ -21,7 +22,8 @@ final class AggregationContext {
   final QueryCompiler compiler;
   final HitLoader.Factory hitLoaders;
   final Supplier<Query> globalQuery;
-  boolean needsScores;
+  final Cancellation cancellation = Cancellation.getCurrent();
+ boolean needsScores;
   private long usedBytes;
   private final MemoryPool.Reservation reservation = MemoryPool.AGGREGATIONS.createReservation();
 

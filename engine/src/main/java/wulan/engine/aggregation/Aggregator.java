@@ -3,20 +3,13 @@ package wulan.engine.aggregation;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Collector;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.Scorable;
-import org.apache.lucene.search.ScoreMode;
-import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
-import wulan.engine.column.DocBits;
 import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
 import wulan.engine.query.QueryCompiler;
-import wulan.engine.store.ShardSnapshot;
 
 /**
  * Computes the aggregations of one request over any number of shards of one index, segment after
@@ -62,27 +55,20 @@ public final class Aggregator implements AutoCloseable {
     collectors.beginSegment(segment);
   }
 
-  /** Adds all matches of the current segment, which has columns, as a set without scores. */
-  public void collectSegment(SearchSegment segment, long[] docs) throws IOException {
-    collectors.collectSet(segment, docs, DocBits.countDocs(docs, segment.getWordCount()));
+  /** Adds all matches of the current segment as a set without scores. */
+  public void collectSegment(SearchSegment segment, DocSet docs) throws IOException { collectors.collectSet(segment, docs, docs.countDocs()); }
+
+  /** Adds the next {@code count} matches of the current segment, with their scores. */
+  public void collectScores(int[] docs, float[] scores, int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      batch.addDocument(context, docs[i], 0, scores[i]);
+      if (batch.size == DocumentBatch.TARGET_SIZE) {
+        flushBatch();
+      }
+    }
   }
 
-  /** Returns a collector that feeds this aggregator from a search of one shard. */
-  public Collector createCollector(
-      int shardOrdinal, ShardSnapshot snapshot, IndexSearcher searcher) {
-    return new Collector() {
-      @Override
-      public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
-        beginSegment(new Segment(shardOrdinal, snapshot, () -> searcher, leaf, null));
-        return new SegmentCollector();
-      }
 
-      @Override
-      public ScoreMode scoreMode() {
-        return needsScores() ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
-      }
-    };
-  }
 
   /** Returns one partial result for each aggregation, for {@link AggregationReducer#mergeParts}. */
   public List<AggregationResult> buildResults() throws IOException {
@@ -100,20 +86,5 @@ public final class Aggregator implements AutoCloseable {
     batch.size = 0;
   }
 
-  private final class SegmentCollector implements LeafCollector {
-    private @Nullable Scorable scorer;
 
-    @Override
-    public void setScorer(Scorable newScorer) {
-      scorer = needsScores() ? newScorer : null;
-    }
-
-    @Override
-    public void collect(int doc) throws IOException {
-      batch.addDocument(context, doc, 0, scorer == null ? 0 : scorer.score());
-      if (batch.size == DocumentBatch.TARGET_SIZE) {
-        flushBatch();
-      }
-    }
-  }
 }

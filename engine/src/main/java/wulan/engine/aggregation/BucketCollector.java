@@ -3,6 +3,7 @@ package wulan.engine.aggregation;
 import java.io.IOException;
 import wulan.api.aggregation.AggregationResult;
 import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
 
 /** Computes one aggregation for all buckets of its parent, which are identified by ordinals. */
 interface BucketCollector {
@@ -21,7 +22,7 @@ interface BucketCollector {
    * Takes all matches of the current segment for parent bucket 0, or returns false to get them in
    * batches.
    */
-  default boolean collectSet(SearchSegment segment, long[] docs, int matchCount)
+  default boolean collectSet(SearchSegment segment, DocSet docs, int matchCount)
       throws IOException {
     return false;
   }

@@ -9,6 +9,7 @@ import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
 
 /** The collectors of sibling aggregations, and the batch that their parent fills for them. */
 final class CollectorGroup {
@@ -56,18 +57,18 @@ final class CollectorGroup {
   }
 
   void collectBatch(DocumentBatch batch) throws IOException {
-    if (batch.size > 0) {
-      for (BucketCollector collector : collectors) {
+    if (batch.size > 0) { for (BucketCollector collector : collectors) { context.cancellation.countSteps(batch.size);
         collector.collectBatch(batch);
       }
     }
   }
 
   /** Collects all matches of a segment into bucket 0, which is the parent's only bucket. */
-  void collectSet(SearchSegment segment, long[] docs, int matchCount) throws IOException {
+  void collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
     List<BucketCollector> remaining = new ArrayList<>(0);
     for (BucketCollector collector : collectors) {
-      if (matchCount > 0 && !collector.collectSet(segment, docs, matchCount)) {
+      context.cancellation.countSteps(matchCount);
+ if (matchCount > 0 && !collector.collectSet(segment, docs, matchCount)) {
         remaining.add(collector);
       }
     }
@@ -75,16 +76,16 @@ final class CollectorGroup {
       return;
     }
     pending.ensureCapacity(DocumentBatch.TARGET_SIZE);
-    int wordCount = segment.getWordCount();
-    for (int i = 0; i < wordCount; i++) {
+    long[] words = docs.getWords(); for (int i = docs.getStart(); i < docs.getEnd(); i++) {
       int size = pending.size;
-      for (long word = docs[i]; word != 0; word &= word - 1) {
+      for (long word = words[i]; word != 0; word &= word - 1) {
         pending.docs[size++] = i * Long.SIZE + Long.numberOfTrailingZeros(word);
       }
       pending.size = size;
-      if (size > DocumentBatch.TARGET_SIZE - Long.SIZE || (size > 0 && i == wordCount - 1)) {
+      if (size > DocumentBatch.TARGET_SIZE - Long.SIZE || (size > 0 && i == docs.getEnd() - 1)) {
         for (BucketCollector collector : remaining) {
-          collector.collectBatch(pending);
+          context.cancellation.countSteps(size);
+ collector.collectBatch(pending);
         }
         pending.size = 0;
       }
@@ -97,7 +98,8 @@ final class CollectorGroup {
     }
     List<AggregationResult> results = new ArrayList<>(collectors.size());
     for (BucketCollector collector : collectors) {
-      results.add(collector.buildResult(bucket));
+      context.cancellation.countSteps(1);
+ results.add(collector.buildResult(bucket));
     }
     return results;
   }
@@ -156,7 +158,7 @@ final class CollectorGroup {
     public void collectBatch(DocumentBatch batch) {}
 
     @Override
-    public boolean collectSet(SearchSegment segment, long[] docs, int matchCount) {
+    public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) {
       return true;
     }
 

@@ -10,9 +10,10 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.column.DocBits;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.query.DocumentFilter;
 import wulan.engine.store.ShardSnapshot;
@@ -28,7 +29,7 @@ final class FiltersCollector extends FixedBucketsCollector {
   // For whole sets of matches, which the search's own planner filters.
   private final List<QueryPlan> plans = new ArrayList<>();
   private @Nullable SearchShard planShard;
-  private long[] filteredDocs = {};
+  
 
   FiltersCollector(
       AggregationContext context,
@@ -51,21 +52,18 @@ final class FiltersCollector extends FixedBucketsCollector {
   }
 
   @Override
-  public boolean collectSet(SearchSegment segment, long[] docs, int matchCount) throws IOException {
+  public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
     if (bucketsPerParent > queries.size() || (bucketsPerParent > 1 && !children.isEmpty())) {
       return false;
     }
     bindPlans(requireNonNull(requireNonNull(unopenedSegment).shard()));
-    int wordCount = segment.getWordCount();
-    filteredDocs = context.growArray(filteredDocs, wordCount);
+    DocSet filteredDocs = Workspace.getCurrent().acquireSet();
     counts = context.growArray(counts, bucketsPerParent);
     for (int i = 0; i < plans.size(); i++) {
-      System.arraycopy(docs, 0, filteredDocs, 0, wordCount);
-      plans.get(i).findMatches(segment.getLeaf().ord, filteredDocs);
-      int count = DocBits.countDocs(filteredDocs, wordCount);
+      plans.get(i).retainMatches(segment.getLeaf().ord, filteredDocs.copyFrom(docs)); int count = filteredDocs.countDocs();
       counts[i] += count;
-      children.collectSet(segment, filteredDocs, count);
-    }
+      children.collectSet(segment, filteredDocs, count); }
+ Workspace.getCurrent().returnSet(filteredDocs);
     return true;
   }
 

@@ -5,47 +5,52 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.SortedSetDocValues;
-import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchSegment;
-import wulan.engine.store.tail.ArrayLeaf;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 
 /** Counts the terms of whole document sets: the fast path of a terms facet on a keyword field. */
 final class KeywordCounter {
   private final String field;
-  private final KeywordColumn.Key columnKey;
+  
   private final ObjLongConsumer<String> consumer;
   private @Nullable Vocabulary vocabulary;
 
   /** By ID of {@link #vocabulary}, the documents that {@link #consumer} has not received yet. */
   private long[] counts = {};
 
-  /** By a mutable segment's own term ID; all zero between calls. */
-  private int[] tailCounts = {};
+  /** By the current segment's ordinal; all zero between calls. */
+ private int[] ordinalCounts = {};
 
   /** {@code consumer} receives terms with positive counts, and can receive a term several times. */
   KeywordCounter(String field, ObjLongConsumer<String> consumer) {
     this.field = field;
-    this.columnKey = new KeywordColumn.Key(field);
+    
     this.consumer = consumer;
   }
 
-  /**
-   * Counts {@code docs}, or returns false without counting if the segment has no suitable array.
-   */
-  boolean countTerms(SearchSegment segment, long[] docs, int matchCount) throws IOException {
-    ArrayLeaf arrays = segment.getArrays();
-    if (arrays != null) {
-      return countTailTerms(segment, arrays, docs);
+  /** Counts {@code docs}, or returns false without counting if the segment has no {@link TermIds}. */
+  boolean countTerms(SearchSegment segment, DocSet docs) throws IOException {
+    Column column = segment.getIndex().findColumn(field);
+    TermIds termIds = column == null ? null : TermIds.findIds(field, column);
+    if (column == null || termIds == null) {
+      return column == null;
     }
-    KeywordColumn column = columnKey.findColumn(segment);
-    if (column != null) {
-      selectVocabulary(column.vocabulary());
-      column.countTerms(docs, segment.getWordCount(), matchCount, counts);
+    selectVocabulary(termIds.vocabulary());
+    int[] ids = termIds.idsByOrdinal();
+    ordinalCounts = ArrayUtil.growNoCopy(ordinalCounts, ids.length);
+    DocSet presentDocs = Workspace.getCurrent().acquireCopy(docs);
+    column.retainPresent(presentDocs);
+    column.countOrdinals(presentDocs, ordinalCounts);
+    Workspace.getCurrent().returnSet(presentDocs);
+    for (int ordinal = 0; ordinal < ids.length; ordinal++) {
+      counts[ids[ordinal]] += ordinalCounts[ordinal];
+      ordinalCounts[ordinal] = 0;
     }
-    return column != null;
+    return true;
   }
 
   void flushCounts() {
@@ -68,43 +73,5 @@ final class KeywordCounter {
     }
   }
 
-  private boolean countTailTerms(SearchSegment segment, ArrayLeaf arrays, long[] docs)
-      throws IOException {
-    ArrayLeaf.Numbers numbers = arrays.getNumbers(field);
-    int[] ordinals = numbers == null ? null : arrays.getOrdinals(field);
-    if (numbers == null || ordinals == null) {
-      return false;
-    }
-    SortedSetDocValues terms = DocValues.getSortedSet(segment.getLeaf().reader(), field);
-    int termCount = (int) terms.getValueCount();
-    if (termCount > Vocabulary.MAX_SEGMENT_TERM_COUNT) {
-      return false;
-    } else if (tailCounts.length < termCount) {
-      tailCounts = new int[termCount];
-    }
-    long[] termIds = numbers.valueByDoc();
-    long[] present = numbers.presentBits();
-    for (int i = 0; i < segment.getWordCount(); i++) {
-      for (long word = present == null ? docs[i] : docs[i] & present[i];
-          word != 0;
-          word &= word - 1) {
-        tailCounts[(int) termIds[i * Long.SIZE + Long.numberOfTrailingZeros(word)]]++;
-      }
-    }
-    Vocabulary shared = vocabulary != null ? vocabulary : Vocabulary.getCurrent(field);
-    for (int termId = 0; termId < termCount; termId++) {
-      if (tailCounts[termId] > 0) {
-        BytesRef term = terms.lookupOrd(ordinals[termId]);
-        int id = shared.addTerm(term);
-        if (id == 0) {
-          consumer.accept(term.utf8ToString(), tailCounts[termId]);
-        } else {
-          selectVocabulary(shared);
-          counts[id] += tailCounts[termId];
-        }
-        tailCounts[termId] = 0;
-      }
-    }
-    return true;
-  }
+
 }

@@ -8,6 +8,7 @@ import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.ValueFormat;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.DocSet;
 import wulan.engine.query.NumericQueries.SortableRange;
 
 /**
@@ -78,7 +79,7 @@ final class RangeCollector extends FixedBucketsCollector {
   }
 
   @Override
-  public boolean collectSet(SearchSegment segment, long[] docs, int matchCount) throws IOException {
+  public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
     SchemaField field = reader.findPlainField();
     if (field == null || !children.isEmpty()) {
       return false;
@@ -86,7 +87,7 @@ final class RangeCollector extends FixedBucketsCollector {
       counter = new RangeCounter(field, ranges);
       counts = context.growArray(counts, bucketsPerParent);
     }
-    return counter.countRanges(segment, docs, matchCount, counts);
+    return counter.countRanges(segment, docs, counts);
   }
 
   @Override

@@ -1,18 +1,19 @@
 package wulan.engine.aggregation;
 
+import java.io.IOException;
 import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
+import wulan.engine.index.Column;
 import wulan.engine.store.ShardSnapshot;
 
 /**
  * One segment of one shard.
  *
  * @param searcherFactory called at most once for each shard and filter aggregation
- * @param shard gives the segment's cached arrays; without them, values are read from doc values
+ * @param shard gives the segment's columns; without it, values are read through Lucene's doc values
  */
 public record Segment(
     int shardOrdinal,
@@ -20,7 +21,5 @@ public record Segment(
     Supplier<IndexSearcher> searcherFactory,
     LeafReaderContext leaf,
     @Nullable SearchShard shard) {
-  @Nullable SearchSegment findColumns() {
-    return shard == null ? null : shard.getSegments()[leaf.ord];
-  }
+  @Nullable Column findColumn(String field) throws IOException { return shard == null ? null : shard.getSegments()[leaf.ord].getIndex().findColumn(field); }
 }

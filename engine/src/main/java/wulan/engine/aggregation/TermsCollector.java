@@ -19,6 +19,7 @@ import wulan.api.aggregation.BucketOrder;
 import wulan.api.aggregation.TermsRefinement;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.DocSet;
 import wulan.state.mapping.FieldType;
 
 /** Computes {@code terms}. */
@@ -77,8 +78,8 @@ final class TermsCollector implements BucketCollector {
   }
 
   @Override
-  public boolean collectSet(SearchSegment segment, long[] docs, int matchCount) throws IOException {
-    return counter != null && counter.countTerms(segment, docs, matchCount);
+  public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
+    return counter != null && counter.countTerms(segment, docs);
   }
 
   private void addCount(String term, long docCount) {

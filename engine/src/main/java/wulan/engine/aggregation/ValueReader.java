@@ -25,9 +25,8 @@ import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueFormat.Kind;
 import wulan.api.aggregation.ValueSource;
 import wulan.engine.column.EncodedPoints;
-import wulan.engine.column.NumericColumn;
-import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
 import wulan.engine.query.NumericQueries;
 import wulan.engine.search.HitFetcher;
 import wulan.engine.store.MetaFields;
@@ -87,10 +86,10 @@ final class ValueReader {
   /** The current segment, until its values are first read. */
   private @Nullable Segment unopenedSegment;
 
-  private final NumericColumn.Key numericKey;
-  private final KeywordColumn.Key keywordKey;
-  private @Nullable NumericColumn numericColumn;
-  private @Nullable KeywordColumn keywordColumn;
+  /** The current segment's numbers, or its terms if they have {@link #termIds}. */
+  private @Nullable Column column;
+
+  private @Nullable TermIds termIds;
 
   /** By ID of {@link #vocabulary}, the value + 1, or 0 if it has not been looked up. */
   private long[] valuesByTermId = {};
@@ -105,8 +104,7 @@ final class ValueReader {
     field =
         ValueSources.findField(
             context, source.field(), aggregationType, readsPoints ? Usage.POINTS : usage);
-    numericKey = new NumericColumn.Key(field == null ? "" : field.getPath());
-    keywordKey = new KeywordColumn.Key(field == null ? "" : field.getPath());
+    
     // Every document has one string in _index and in _id, as it has in an unmapped field with
     // [missing]. The IDs replace that string unless only its presence matters.
     boolean isId = source.field().equals(MetaFields.ID);
@@ -175,21 +173,19 @@ final class ValueReader {
   }
 
   private void openSegment(Segment segment) throws IOException {
-    SearchSegment columns = segment.findColumns();
-    numericColumn = null;
-    keywordColumn = null;
-    if (columns != null && field != null && field.getType() == FieldType.KEYWORD) {
-      keywordColumn = keywordKey.findColumn(columns);
-    } else if (columns != null && field != null && !hasStringKeys()) {
-      numericColumn = numericKey.findColumn(columns);
-    }
-    if (keywordColumn != null) {
-      if (keywordColumn.vocabulary() != vocabulary) {
-        vocabulary = keywordColumn.vocabulary();
+    column = field == null ? null : segment.findColumn(field.getPath());
+    termIds =
+        column != null && field != null && field.getType() == FieldType.KEYWORD
+            ? TermIds.findIds(field.getPath(), column)
+            : null;
+    if (termIds != null) {
+      if (termIds.vocabulary() != vocabulary) {
+        vocabulary = termIds.vocabulary();
         Arrays.fill(valuesByTermId, 0);
       }
-      valuesByTermId = context.growArray(valuesByTermId, keywordColumn.vocabulary().getSize());
-    } else if (numericColumn == null) {
+      valuesByTermId = context.growArray(valuesByTermId, termIds.vocabulary().getSize());
+    } else if (column == null || hasStringKeys() || !column.isSingleValued()) {
+      column = null;
       openDocValues(segment);
     }
   }
@@ -216,10 +212,7 @@ final class ValueReader {
       unopenedSegment = null;
     }
     ensureCapacity(batch.size);
-    if (numericColumn != null) {
-      return readNumericColumn(numericColumn, batch);
-    }
-    return keywordColumn != null ? readKeywordColumn(keywordColumn, batch) : readDocValues(batch);
+    if (column == null) { return readDocValues(batch); } return termIds == null ? readNumericColumn(column, batch) : readKeywordColumn(column, termIds, batch);
   }
 
   private void ensureCapacity(long minLength) {
@@ -239,36 +232,37 @@ final class ValueReader {
     return batch.size;
   }
 
-  private int readNumericColumn(NumericColumn column, DocumentBatch batch) {
+  private int readNumericColumn(Column numberColumn, DocumentBatch batch) {
     int length = 0;
     for (int entry = 0; entry < batch.size; entry++) {
-      int doc = batch.docs[entry];
-      boolean hasValue = column.hasValue(doc);
+      int index = numberColumn.findValueIndex(batch.docs[entry]);
+      boolean hasValue = index != Column.NO_VALUE;
       if (hasValue || hasMissingValue) {
-        values[length] = hasValue ? convertNumber(column.values()[doc]) : missingValue;
+        values[length] = hasValue ? convertNumber(numberColumn.getValue(index)) : missingValue;
         entries[length++] = entry;
       }
     }
     return length;
   }
 
-  private int readKeywordColumn(KeywordColumn column, DocumentBatch batch) {
-    int[] starts = column.starts();
+  private int readKeywordColumn(Column termColumn, TermIds ids, DocumentBatch batch) {
     int length = 0;
     for (int entry = 0; entry < batch.size; entry++) {
       int doc = batch.docs[entry];
-      int start = starts == null ? doc : starts[doc];
-      int end = starts == null ? doc + 1 : starts[doc + 1];
-      ensureCapacity((long) length + end - start);
-      for (int index = start; index < end; index++) {
-        int id = column.ids()[index];
-        if (id != 0 && valuesByTermId[id] == 0) {
-          valuesByTermId[id] = convertTerm(new BytesRef(column.vocabulary().getTerm(id))) + 1;
+      int start = termColumn.findValueIndex(doc);
+      int count = start == Column.NO_VALUE ? 0 : termColumn.getValueCount(doc);
+      ensureCapacity(length + count + 1L);
+      for (int index = start; index < start + count; index++) {
+        int id = ids.idsByOrdinal()[(int) termColumn.getValue(index)];
+        if (valuesByTermId[id] == 0) {
+          valuesByTermId[id] = convertTerm(new BytesRef(ids.vocabulary().getTerm(id))) + 1;
         }
-        if (id != 0 || hasMissingValue) {
-          values[length] = id == 0 ? missingValue : valuesByTermId[id] - 1;
-          entries[length++] = entry;
-        }
+        values[length] = valuesByTermId[id] - 1;
+        entries[length++] = entry;
+      }
+      if (count == 0 && hasMissingValue) {
+        values[length] = missingValue;
+        entries[length++] = entry;
       }
     }
     return length;

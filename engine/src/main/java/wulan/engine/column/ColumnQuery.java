@@ -1,6 +1,7 @@
 package wulan.engine.column;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -9,7 +10,7 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 
 /**
- * A constant-score query on the doc values of one field. The array-based search reads its
+ * A constant-score query on the doc values of one field. The executor reads its
  * parameters; Lucene evaluates an equivalent query, which is built only then. Thread-safe.
  */
 public final class ColumnQuery extends Query {
@@ -18,6 +19,9 @@ public final class ColumnQuery extends Query {
 
   /** An inclusive range of sortable longs. */
   public record Range(long min, long max) implements Condition {}
+
+  /** Any of at least one sortable long. */
+  public record ValueSet(List<Long> values) implements Condition {}
 
   /** The encoded points within a distance. */
   public record Circle(double latitude, double longitude, double meters) implements Condition {}

@@ -36,38 +36,66 @@ public final class DistanceBounds {
     return computeHaversine(meters) * (1 - RELATIVE_MARGIN) - ABSOLUTE_MARGIN;
   }
 
-  /** Returns a value that no encoded point within {@code meters} is below. */
-  public long computeMinPoint(double meters) {
-    return (long) encodeLatitude(halfLatitude - computeHalfAngle(meters)) << 32;
-  }
 
-  /** Returns a value that no encoded point within {@code meters} is above. */
-  public long computeMaxPoint(double meters) {
-    return (long) encodeLatitude(halfLatitude + computeHalfAngle(meters)) << 32 | 0xFFFFFFFFL;
-  }
+
+
 
   public double computeLowerBound(long point) {
     double a = computeLatitudeHalfDifference(point);
-    double b = computeLongitudeHalfDifference(point);
-    double latitudeSine = a - a * a * a * (1 / 6.0);
-    double longitudeSine = b - b * b * b * (1 / 6.0);
+    return computeLowerBound(a, a, computeLongitudeHalfDifference(point));
+  }
+
+  /** Returns a bound for all points in the box with the encoded corners {@code min}, {@code max}. */
+  public double computeLowerBound(long min, long max) {
+    double southOffset = computeLatitudeOffset(min);
+    double northOffset = computeLatitudeOffset(max);
+    boolean spansLongitude = computeLongitudeOffset(min) <= 0 && computeLongitudeOffset(max) >= 0;
+    return computeLowerBound(
+        Math.max(0, Math.max(southOffset, -northOffset)),
+        Math.max(-southOffset, northOffset),
+        spansLongitude
+            ? 0
+            : Math.min(computeLongitudeHalfDifference(min), computeLongitudeHalfDifference(max)));
+  }
+
+  private double computeLowerBound(double minA, double maxA, double minB) {
+    double latitudeSine = minA - minA * minA * minA * (1 / 6.0);
+    double longitudeSine = minB - minB * minB * minB * (1 / 6.0);
     // A negative product only lowers the bound.
     return latitudeSine * latitudeSine
-        + latitudeCosine * (latitudeCosine - 2 * a) * longitudeSine * longitudeSine;
+        + latitudeCosine * (latitudeCosine - 2 * maxA) * longitudeSine * longitudeSine;
   }
 
   public double computeUpperBound(long point) {
-    double a = computeLatitudeHalfDifference(point);
-    double b = computeLongitudeHalfDifference(point);
-    return a * a + latitudeCosine * (latitudeCosine + 2 * a) * b * b;
+    return computeHaversineBound(
+        computeLatitudeHalfDifference(point), computeLongitudeHalfDifference(point));
+  }
+
+  /** Returns a bound for all points in the box with the encoded corners {@code min}, {@code max}. */
+  public double computeUpperBound(long min, long max) {
+    return computeHaversineBound(
+        Math.max(-computeLatitudeOffset(min), computeLatitudeOffset(max)),
+        Math.max(-computeLongitudeOffset(min), computeLongitudeOffset(max)));
+  }
+
+  private double computeHaversineBound(double maxA, double maxB) {
+    return maxA * maxA + latitudeCosine * (latitudeCosine + 2 * maxA) * maxB * maxB;
+  }
+
+  private double computeLatitudeOffset(long point) {
+    return (int) (point >> 32) * HALF_RADIANS_PER_LATITUDE_UNIT - halfLatitude;
+  }
+
+  private double computeLongitudeOffset(long point) {
+    return (int) point * HALF_RADIANS_PER_LONGITUDE_UNIT - halfLongitude;
   }
 
   private double computeLatitudeHalfDifference(long point) {
-    return Math.abs((int) (point >> 32) * HALF_RADIANS_PER_LATITUDE_UNIT - halfLatitude);
+    return Math.abs(computeLatitudeOffset(point));
   }
 
   private double computeLongitudeHalfDifference(long point) {
-    double difference = Math.abs((int) point * HALF_RADIANS_PER_LONGITUDE_UNIT - halfLongitude);
+    double difference = Math.abs(computeLongitudeOffset(point));
     return difference > Math.PI / 2 ? Math.PI - difference : difference;
   }
 
@@ -76,13 +104,7 @@ public final class DistanceBounds {
     return sine * sine;
   }
 
-  /** The conversion saturates at the poles. */
-  private static int encodeLatitude(double halfRadians) {
-    return (int) (halfRadians / HALF_RADIANS_PER_LATITUDE_UNIT);
-  }
 
-  /** Includes a margin of 10 meters for rounding. */
-  private static double computeHalfAngle(double meters) {
-    return (meters * (1 + RELATIVE_MARGIN) + 10) / EARTH_RADIUS_METERS / 2;
-  }
+
+
 }

@@ -1,6 +1,7 @@
 package wulan.engine.column;
 
 import org.apache.lucene.util.SmallFloat;
+import wulan.engine.index.Impacts;
 
 /**
  * BM25 for one field of one shard. Every floating-point operation is the one that Lucene's {@code
@@ -43,8 +44,23 @@ public final class FieldStatistics {
     return boost * (float) Math.log(1 + (docCount - docFreq + 0.5) / (docFreq + 0.5));
   }
 
-  /** Returns the score of a posting whose {@code impact} is as in {@link TermPostings}. */
-  public float computeScore(float weight, int impact) {
-    return weight - weight / (1f + (impact >>> 8) * inverseNorms[impact & 0xFF]);
+  /** Returns the score of a posting. {@code norm} is an unsigned byte. */
+  public float computeScore(float weight, int frequency, int norm) {
+    return weight - weight / (1f + frequency * inverseNorms[norm]);
+  }
+
+  /** Returns a bound on the scores of the postings that have {@code bestImpacts}. */
+  public float computeMaxScore(float weight, int[] bestImpacts) {
+    float maxScore = 0;
+    for (int impact : bestImpacts) {
+      int frequency = Impacts.getFrequency(impact);
+      maxScore =
+          Math.max(
+              maxScore,
+              frequency == Impacts.MAX_FREQUENCY
+                  ? weight
+                  : computeScore(weight, frequency, Impacts.getNorm(impact)));
+    }
+    return maxScore;
   }
 }

@@ -8,7 +8,7 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Terms;
 import wulan.engine.store.ShardSnapshot;
 
-/** A snapshot as the array-based search reads it. Thread-safe; valid while the snapshot is open. */
+/** A snapshot as the executor reads it. Thread-safe; valid while the snapshot is open. */
 public final class SearchShard {
   private final ShardSnapshot snapshot;
   private final SearchSegment[] segments;
@@ -16,17 +16,22 @@ public final class SearchShard {
   /** Replaced as a whole when a field is added; a lost race only repeats a computation. */
   private volatile FieldStatistics[] fieldStatistics = {};
 
-  SearchShard(ShardSnapshot snapshot, SegmentCaches caches) {
+  private SearchShard(ShardSnapshot snapshot) {
     this.snapshot = snapshot;
     List<LeafReaderContext> leaves = snapshot.getReader().leaves();
     segments = new SearchSegment[leaves.size()];
     try {
       for (int i = 0; i < segments.length; i++) {
-        segments[i] = new SearchSegment(snapshot, leaves.get(i), caches);
+        segments[i] = new SearchSegment(snapshot, leaves.get(i));
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Returns the one instance of {@code snapshot}. */
+  public static SearchShard getShard(ShardSnapshot snapshot) {
+    return snapshot.getAttachment(SearchShard.class, SearchShard::new);
   }
 
   public ShardSnapshot getSnapshot() {

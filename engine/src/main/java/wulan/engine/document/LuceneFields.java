@@ -3,26 +3,20 @@ package wulan.engine.document;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.Document;
-import org.apache.lucene.document.DoublePoint;
 import org.apache.lucene.document.Field;
-import org.apache.lucene.document.FloatPoint;
-import org.apache.lucene.document.InetAddressPoint;
-import org.apache.lucene.document.IntPoint;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.LatLonDocValuesField;
-import org.apache.lucene.document.LatLonPoint;
-import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.NumericUtils;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.GeoPoint;
 
 /**
  * Adds converted values to a Lucene document, in the structures that the field's mapping enables.
+ * Numbers, addresses and points are searched in their doc values, so an indexed one always has them.
  */
 final class LuceneFields {
   private static final BytesRef TRUE_TERM = new BytesRef("T");
@@ -32,19 +26,11 @@ final class LuceneFields {
 
   static void addNumber(Document document, SchemaField field, long sortableLong) {
     String name = field.getPath();
-    if (field.isIndexed()) {
-      document.add(
-          switch (field.getType()) {
-            case BOOLEAN ->
-                new Field(name, sortableLong == 0 ? FALSE_TERM : TRUE_TERM, field.postingsType);
-            case INTEGER, SHORT, BYTE -> new IntPoint(name, (int) sortableLong);
-            case FLOAT, HALF_FLOAT ->
-                new FloatPoint(name, NumericUtils.sortableIntToFloat((int) sortableLong));
-            case DOUBLE -> new DoublePoint(name, NumericUtils.sortableLongToDouble(sortableLong));
-            default -> new LongPoint(name, sortableLong);
-          });
+    boolean hasTerm = field.isIndexed() && field.getType() == FieldType.BOOLEAN;
+    if (hasTerm) {
+      document.add(new Field(name, sortableLong == 0 ? FALSE_TERM : TRUE_TERM, field.postingsType));
     }
-    if (field.hasDocValues()) {
+    if (field.hasDocValues() || (field.isIndexed() && !hasTerm)) {
       document.add(new SortedNumericDocValuesField(name, sortableLong));
     }
   }
@@ -53,7 +39,8 @@ final class LuceneFields {
   static void addTerm(Document document, SchemaField field, BytesRef term) {
     String name = field.getPath();
     if (field.isIndexed() && field.getType() == FieldType.IP) {
-      document.add(new InetAddressPoint(name, InetAddressPoint.decode(term.bytes)));
+      document.add(new SortedSetDocValuesField(name, term));
+ return;
     } else if (field.isIndexed()
         && field.hasDocValues()
         && field.postingsType.omitNorms()
@@ -83,10 +70,7 @@ final class LuceneFields {
   }
 
   static void addPoint(Document document, SchemaField field, GeoPoint point) {
-    if (field.isIndexed()) {
-      document.add(new LatLonPoint(field.getPath(), point.lat(), point.lon()));
-    }
-    if (field.hasDocValues()) {
+    if (field.isIndexed() || field.hasDocValues()) {
       document.add(new LatLonDocValuesField(field.getPath(), point.lat(), point.lon()));
     }
   }

@@ -5,7 +5,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import wulan.engine.column.DocBits;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 
 /** Matches all required clauses, no prohibited one, and a minimum number of optional ones. */
 final class BooleanFilter extends Matcher {
@@ -57,70 +58,75 @@ final class BooleanFilter extends Matcher {
   }
 
   @Override
-  void retainMatches(PlanContext context, long[] docs) throws IOException {
-    int wordCount = context.wordCount;
-    for (Matcher matcher : required) {
-      matcher.retainMatches(context, docs);
-      if (!evaluatesAllClauses && DocBits.isEmpty(docs, wordCount)) {
-        return;
-      }
-    }
-    if (prohibited.length > 0) {
-      long[] excluded = findUnion(prohibited, context, docs);
-      DocBits.subtractSet(docs, excluded, wordCount);
-      context.workspace.returnDocSet(excluded);
-    }
-    if (minimumMatchCount > 1) {
-      retainFrequentMatches(context, docs);
-    } else if (minimumMatchCount == 1 || optional.length > 0) {
-      long[] union = findUnion(optional, context, docs);
-      if (minimumMatchCount == 1) {
-        DocBits.intersectSets(docs, union, wordCount);
-      }
-      context.workspace.returnDocSet(union);
+  void narrowSpan(PlanContext context, DocSet docs) throws IOException {
+    for (int i = 0; i < required.length && docs.getStart() < docs.getEnd(); i++) {
+      required[i].narrowSpan(context, docs);
     }
   }
 
   @Override
-  void addMatches(PlanContext context, long[] candidates, long[] result) throws IOException {
+  void retainMatches(PlanContext context, DocSet docs) throws IOException {
+    for (Matcher matcher : required) {
+      context.countPass(docs);
+ matcher.retainMatches(context, docs); if (!docs.trimSpan() && !evaluatesAllClauses) {
+        return;
+      }
+    }
+    if (prohibited.length > 0) {
+      DocSet excluded = findUnion(prohibited, context, docs);
+      docs.subtractSet(excluded);
+      context.workspace.returnSet(excluded);
+    }
+    if (minimumMatchCount > 1) {
+      retainFrequentMatches(context, docs);
+    } else if (minimumMatchCount == 1 || optional.length > 0) {
+      DocSet union = findUnion(optional, context, docs);
+      if (minimumMatchCount == 1) {
+        docs.intersectSet(union);
+      }
+      context.workspace.returnSet(union);
+    }
+  }
+
+  @Override
+  void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
     if (minimumMatchCount != 1 || required.length > 0 || prohibited.length > 0) {
       super.addMatches(context, candidates, result);
       return;
     }
     for (Matcher matcher : optional) {
-      matcher.addMatches(context, candidates, result);
+      context.countPass(candidates);
+ matcher.addMatches(context, candidates, result);
     }
   }
 
   /** Keeps the documents that match at least {@link #minimumMatchCount} optional clauses. */
-  private void retainFrequentMatches(PlanContext context, long[] docs) throws IOException {
+  private void retainFrequentMatches(PlanContext context, DocSet docs) throws IOException {
     Workspace workspace = context.workspace;
-    int wordCount = context.wordCount;
     // At index k, the documents that have matched more than k clauses.
-    long[][] levels = new long[minimumMatchCount][];
-    Arrays.setAll(levels, _ -> workspace.acquireEmptyDocSet(wordCount));
+    DocSet[] levels = new DocSet[minimumMatchCount];
+    Arrays.setAll(levels, _ -> workspace.acquireEmptySet(docs));
     for (Matcher matcher : optional) {
-      long[] matches = workspace.acquireCopy(docs, wordCount);
+      context.countPass(docs);
+ DocSet matches = workspace.acquireCopy(docs);
       matcher.retainMatches(context, matches);
-      for (int k = minimumMatchCount - 1; k > 0; k--) {
-        long[] level = levels[k];
-        long[] previousLevel = levels[k - 1];
-        for (int i = 0; i < wordCount; i++) {
-          level[i] |= previousLevel[i] & matches[i];
+      long[] matchWords = matches.getWords();
+      for (int k = minimumMatchCount - 1; k > 0; k--) { long[] level = levels[k].getWords(); long[] previousLevel = levels[k - 1].getWords(); for (int i = matches.getStart(); i < matches.getEnd(); i++) { level[i] |= previousLevel[i] & matchWords[i];
         }
       }
-      DocBits.unionSets(levels[0], matches, wordCount);
-      workspace.returnDocSet(matches);
+      levels[0].unionSet(matches);
+      workspace.returnSet(matches);
     }
-    DocBits.intersectSets(docs, levels[minimumMatchCount - 1], wordCount);
-    Arrays.stream(levels).forEach(workspace::returnDocSet);
+    docs.intersectSet(levels[minimumMatchCount - 1]);
+    Arrays.stream(levels).forEach(workspace::returnSet);
   }
 
-  private static long[] findUnion(Matcher[] matchers, PlanContext context, long[] candidates)
+  private static DocSet findUnion(Matcher[] matchers, PlanContext context, DocSet candidates)
       throws IOException {
-    long[] union = context.workspace.acquireEmptyDocSet(context.wordCount);
+    DocSet union = context.workspace.acquireEmptySet(candidates);
     for (Matcher matcher : matchers) {
-      matcher.addMatches(context, candidates, union);
+      context.countPass(candidates);
+ matcher.addMatches(context, candidates, union);
     }
     return union;
   }

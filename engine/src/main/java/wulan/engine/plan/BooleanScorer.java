@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.ArrayUtil;
-import wulan.engine.column.DocBits;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 
 /**
  * Sums scores as Lucene does: required and optional clauses each in a double, and the two rounded
@@ -18,7 +18,7 @@ final class BooleanScorer extends CompositeScorer {
   private final boolean pureDisjunction;
 
   /** The matches among the last candidates; not kept for a pure disjunction. */
-  private long[] matches = {};
+  private final DocSet matches = new DocSet();
 
   BooleanScorer(
       List<ScoringMatcher> required,
@@ -43,11 +43,10 @@ final class BooleanScorer extends CompositeScorer {
   }
 
   @Override
-  void retainMatches(PlanContext context, long[] docs) throws IOException {
+  void retainMatches(PlanContext context, DocSet docs) throws IOException {
     super.retainMatches(context, docs);
     if (!pureDisjunction) {
-      matches = ArrayUtil.growNoCopy(matches, context.wordCount);
-      System.arraycopy(docs, 0, matches, 0, context.wordCount);
+      matches.copyFrom(docs);
     }
   }
 
@@ -74,8 +73,8 @@ final class BooleanScorer extends CompositeScorer {
   }
 
   @Override
-  void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
-    Workspace.ScoreBuffers buffers = context.workspace.acquireScoreBuffers();
+  void computeScores(PlanContext context, int[] docs, int count, float[] scores) throws IOException {
+    Workspace.Batch buffers = context.workspace.acquireBatch();
     double[] sums = buffers.sums;
     if (pureDisjunction) {
       // The sign bit of the sum tells whether any clause has matched, since -0 + 0 is 0.
@@ -90,10 +89,10 @@ final class BooleanScorer extends CompositeScorer {
       }
       sumScores(optional, context, docs, count, buffers);
       for (int i = 0; i < count; i++) {
-        scores[i] = DocBits.containsDoc(matches, docs[i]) ? scores[i] + (float) sums[i] : NO_MATCH;
+        scores[i] = matches.containsDoc(docs[i]) ? scores[i] + (float) sums[i] : NO_MATCH;
       }
     }
-    context.workspace.returnScoreBuffers(buffers);
+    context.workspace.returnBatch(buffers);
   }
 
   /** Leaves in {@code buffers.sums} the sums over the matching clauses, or -0 if there is none. */
@@ -102,7 +101,7 @@ final class BooleanScorer extends CompositeScorer {
       PlanContext context,
       int[] docs,
       int count,
-      Workspace.ScoreBuffers buffers) {
+      Workspace.Batch buffers) throws IOException {
     float[] clauseScores = buffers.scores;
     double[] sums = buffers.sums;
     Arrays.fill(sums, 0, count, -0.0);

@@ -1,51 +1,32 @@
 package wulan.engine.plan;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import wulan.engine.column.ColumnQuery;
-import wulan.engine.column.DocBits;
-import wulan.engine.column.NumericColumn;
-import wulan.engine.column.SortedColumn;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
 
-/** Tests the candidates' values in a column, or leaves a segment without one to Lucene. */
+/** Tests the candidates' values in one field's column. A document matches if any value does. */
 abstract class ColumnFilter extends Matcher {
-  private final NumericColumn.Key columnKey;
-  private final SortedColumn.Key sortedKey;
-  private final LuceneMatcher fallback;
+  private final String field;
 
-  ColumnFilter(ColumnQuery query) {
-    columnKey = new NumericColumn.Key(query.getField());
-    sortedKey = new SortedColumn.Key(query.getField(), columnKey);
-    fallback = new LuceneMatcher(query, false, 1);
+  ColumnFilter(String field) {
+    this.field = field;
   }
 
   @Override
-  final void bindShard(PlanContext context) {
-    fallback.bindShard(context);
+  Cost getCost() {
+    return Cost.RANGE;
   }
 
   @Override
-  final void retainMatches(PlanContext context, long[] docs) throws IOException {
-    NumericColumn column = columnKey.findColumn(context.segment);
+  final void retainMatches(PlanContext context, DocSet docs) throws IOException {
+    Column column = context.segment.getIndex().findColumn(field);
     if (column == null) {
-      fallback.retainMatches(context, docs);
+      docs.narrowSpan(0, 0);
     } else {
-      column.retainPresent(docs, context.wordCount);
-      retainMatchingValues(context, column.values(), docs);
+      retainMatchingValues(column, docs);
     }
   }
 
-  /** Removes the documents whose value does not match from {@code docs}, which all have one. */
-  abstract void retainMatchingValues(PlanContext context, long[] values, long[] docs)
-      throws IOException;
-
-  /** Returns the sorted column if it is available and pays off for this many {@code docs}. */
-  final @Nullable SortedColumn findSortedColumn(PlanContext context, long[] docs)
-      throws IOException {
-    boolean paysOff =
-        context.segment.getMaxDoc() >= SortedColumn.MIN_DOC_COUNT
-            && SortedColumn.isFasterThanScan(
-                DocBits.countDocs(docs, context.wordCount), context.wordCount);
-    return paysOff ? sortedKey.findColumn(context.segment) : null;
-  }
+  /** Removes from {@code docs} the documents without a matching value. */
+  abstract void retainMatchingValues(Column column, DocSet docs);
 }

@@ -2,6 +2,7 @@ package wulan.engine.plan;
 
 import java.io.IOException;
 import java.util.List;
+import wulan.engine.index.DocSet;
 
 /** A clause whose matches are those of a {@link BooleanFilter} over its children. */
 abstract class CompositeScorer extends ScoringMatcher {
@@ -24,12 +25,17 @@ abstract class CompositeScorer extends ScoringMatcher {
   }
 
   @Override
-  void retainMatches(PlanContext context, long[] docs) throws IOException {
+  final void narrowSpan(PlanContext context, DocSet docs) throws IOException {
+    filter.narrowSpan(context, docs);
+  }
+
+  @Override
+  void retainMatches(PlanContext context, DocSet docs) throws IOException {
     filter.retainMatches(context, docs);
   }
 
   @Override
-  final void addMatches(PlanContext context, long[] candidates, long[] result) throws IOException {
+  final void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
     if (isPureDisjunction()) {
       filter.addMatches(context, candidates, result);
     } else {

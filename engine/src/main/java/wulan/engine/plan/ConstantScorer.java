@@ -1,14 +1,13 @@
 package wulan.engine.plan;
 
 import java.io.IOException;
-import org.apache.lucene.util.ArrayUtil;
-import wulan.engine.column.DocBits;
+import wulan.engine.index.DocSet;
 
 /** Gives every match of a filter the same score. */
 final class ConstantScorer extends ScoringMatcher.Leaf {
   private final Matcher filter;
   private final float score;
-  private long[] matches = {};
+  private final DocSet matches = new DocSet();
 
   ConstantScorer(Matcher filter, float score) {
     this.filter = filter;
@@ -34,26 +33,30 @@ final class ConstantScorer extends ScoringMatcher.Leaf {
   }
 
   @Override
-  void retainMatches(PlanContext context, long[] docs) throws IOException {
+  void narrowSpan(PlanContext context, DocSet docs) throws IOException {
+    filter.narrowSpan(context, docs);
+  }
+
+  @Override
+  void retainMatches(PlanContext context, DocSet docs) throws IOException {
     filter.retainMatches(context, docs);
-    matches = ArrayUtil.growNoCopy(matches, context.wordCount);
-    System.arraycopy(docs, 0, matches, 0, context.wordCount);
+    matches.copyFrom(docs);
   }
 
   @Override
-  void retainKnownMatches(PlanContext context, long[] docs) {
-    DocBits.intersectSets(docs, matches, context.wordCount);
+  void retainKnownMatches(PlanContext context, DocSet docs) {
+    docs.intersectSet(matches);
   }
 
   @Override
-  void resetMaxScore(PlanContext context) {
-    maxScore = DocBits.isEmpty(matches, context.wordCount) ? NO_MATCH : score;
+  void resetMaxScore(PlanContext context, DocSet docs) {
+    maxScore = matches.trimSpan() ? score : NO_MATCH;
   }
 
   @Override
   void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
     for (int i = 0; i < count; i++) {
-      scores[i] = DocBits.containsDoc(matches, docs[i]) ? score : NO_MATCH;
+      scores[i] = matches.containsDoc(docs[i]) ? score : NO_MATCH;
     }
   }
 }

@@ -1,7 +1,9 @@
 package wulan.engine.plan;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import wulan.engine.index.Workspace;
 
 /** The best clause's score plus a fraction of the others', in Lucene's arithmetic. */
 final class DisjunctionMaxScorer extends CompositeScorer {
@@ -35,8 +37,8 @@ final class DisjunctionMaxScorer extends CompositeScorer {
   }
 
   @Override
-  void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
-    Workspace.ScoreBuffers buffers = context.workspace.acquireScoreBuffers();
+  void computeScores(PlanContext context, int[] docs, int count, float[] scores) throws IOException {
+    Workspace.Batch buffers = context.workspace.acquireBatch();
     float[] clauseScores = buffers.scores;
     double[] otherSums = buffers.sums;
     Arrays.fill(scores, 0, count, NO_MATCH);
@@ -56,6 +58,6 @@ final class DisjunctionMaxScorer extends CompositeScorer {
     for (int i = 0; tieBreaker != 0 && i < count; i++) {
       scores[i] = (float) (scores[i] + otherSums[i] * tieBreaker);
     }
-    context.workspace.returnScoreBuffers(buffers);
+    context.workspace.returnBatch(buffers);
   }
 }

@@ -1,17 +1,14 @@
 package wulan.engine.plan;
 
-import java.io.IOException;
 import org.apache.lucene.geo.GeoUtils;
+import org.apache.lucene.index.PointValues.Relation;
 import org.apache.lucene.util.SloppyMath;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.DistanceBounds;
-import wulan.engine.column.DocBits;
-import wulan.engine.column.DocCursor;
 import wulan.engine.column.EncodedPoints;
-import wulan.engine.column.SortedColumn;
 
 /** Matches the points in a circle. Only those near its edge need Lucene's exact test. */
-final class DistanceFilter extends ColumnFilter {
+final class DistanceFilter extends PointFilter {
   private final ColumnQuery.Circle circle;
   private final DistanceBounds bounds;
   private final double innerLimit;
@@ -20,8 +17,8 @@ final class DistanceFilter extends ColumnFilter {
   /** Lucene's limit on the sort key, found by a binary search when it is first needed. */
   private double exactLimit = Double.NaN;
 
-  DistanceFilter(ColumnQuery query, ColumnQuery.Circle circle) {
-    super(query);
+  DistanceFilter(String field, ColumnQuery.Circle circle) {
+    super(field);
     this.circle = circle;
     this.bounds = new DistanceBounds(circle.latitude(), circle.longitude());
     this.innerLimit = DistanceBounds.computeInnerLimit(circle.meters());
@@ -29,31 +26,19 @@ final class DistanceFilter extends ColumnFilter {
   }
 
   @Override
-  Cost getCost() {
-    return Cost.DISTANCE;
+  Relation relateBox(long min, long max) {
+    if (bounds.computeLowerBound(min, max) > outerLimit) {
+      return Relation.CELL_OUTSIDE_QUERY;
+    }
+    return bounds.computeUpperBound(min, max) < innerLimit
+        ? Relation.CELL_INSIDE_QUERY
+        : Relation.CELL_CROSSES_QUERY;
   }
 
   @Override
-  void retainMatchingValues(PlanContext context, long[] values, long[] docs) throws IOException {
-    SortedColumn sorted = findSortedColumn(context, docs);
-    if (sorted != null) {
-      // Encoded points sort by latitude.
-      sorted.retainBuckets(
-          docs,
-          context.wordCount,
-          bounds.computeMinPoint(circle.meters()),
-          bounds.computeMaxPoint(circle.meters()));
-    }
-    DocCursor cursor = context.workspace.openCursor(docs, context.wordCount, false);
-    for (int count = cursor.gatherValues(values); count > 0; count = cursor.gatherValues(values)) {
-      for (int i = 0; i < count; i++) {
-        long point = cursor.values[i];
-        if (bounds.computeLowerBound(point) > outerLimit
-            || (bounds.computeUpperBound(point) >= innerLimit && !isWithinCircle(point))) {
-          DocBits.removeDoc(docs, cursor.docs[i]);
-        }
-      }
-    }
+  boolean containsPoint(long point) {
+    return bounds.computeLowerBound(point) <= outerLimit
+        && (bounds.computeUpperBound(point) < innerLimit || isWithinCircle(point));
   }
 
   private boolean isWithinCircle(long point) {

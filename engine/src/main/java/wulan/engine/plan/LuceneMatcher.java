@@ -1,6 +1,8 @@
 package wulan.engine.plan;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -11,18 +13,30 @@ import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.column.DocBits;
-import wulan.engine.store.tail.SortedDocs;
+import wulan.engine.index.ArrayPostings;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SortedDocs;
 import wulan.runtime.WulanException;
 
 /** Any other clause: Lucene evaluates it, on the candidates only. */
 final class LuceneMatcher extends ScoringMatcher.Leaf {
+  /** A document whose score is an error. It fails the search only if the whole query matches it. */
+  private record ScoreFailure(int doc, WulanException exception) {}
+
+  /** Beyond this many, the failures of a segment share the last one's exception. */
+  private static final int MAX_DISTINCT_FAILURE_COUNT = 16;
+
   private final Query query;
   private final boolean scored;
   private final float boost;
+  private final List<ScoreFailure> failures = new ArrayList<>();
   private @Nullable Weight weight;
   private int[] matchedDocs = {};
+
+  /** NaN for a failure. */
   private float[] matchedScores = {};
+
   private int matchCount;
 
   LuceneMatcher(Query query, boolean scored, float boost) {
@@ -42,9 +56,10 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
   }
 
   @Override
-  void retainMatches(PlanContext context, long[] docs) throws IOException {
+  void retainMatches(PlanContext context, DocSet docs) throws IOException {
     matchCount = 0;
-    int candidateCount = DocBits.countDocs(docs, context.wordCount);
+    failures.clear();
+    int candidateCount = docs.countDocs();
     if (candidateCount == 0) {
       return;
     }
@@ -57,55 +72,78 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
               : searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1);
     }
     ScorerSupplier supplier = weight.scorerSupplier(context.segment.getLeaf());
-    long[] matches = context.workspace.acquireEmptyDocSet(context.wordCount);
+    DocSet matches = context.workspace.acquireEmptySet(docs);
     if (supplier != null) {
-      findMatches(supplier.get(candidateCount), docs, context.wordCount, matches);
+      findMatches(supplier.get(candidateCount), docs, matches, context.cancellation);
     }
-    System.arraycopy(matches, 0, docs, 0, context.wordCount);
-    context.workspace.returnDocSet(matches);
+    docs.intersectSet(matches);
+    context.workspace.returnSet(matches);
   }
 
-  private void findMatches(Scorer scorer, long[] candidates, int wordCount, long[] matches)
+  private void findMatches(
+      Scorer scorer, DocSet candidates, DocSet matches, Cancellation cancellation)
       throws IOException {
     TwoPhaseIterator twoPhase = scorer.twoPhaseIterator();
     DocIdSetIterator approximation =
         twoPhase == null ? scorer.iterator() : twoPhase.approximation();
-    int doc = DocBits.findNext(candidates, wordCount, 0);
+    int doc = candidates.findNextDoc(0);
     while (doc != DocIdSetIterator.NO_MORE_DOCS) {
+      cancellation.countSteps(1);
       int found = approximation.docID() < doc ? approximation.advance(doc) : doc;
       if (found == DocIdSetIterator.NO_MORE_DOCS) {
         return;
       } else if (found == doc && (twoPhase == null || twoPhase.matches())) {
-        DocBits.addDoc(matches, doc);
+        matches.addDoc(doc);
         if (scored) {
           matchedDocs = ArrayUtil.grow(matchedDocs, matchCount + 1);
           matchedScores = ArrayUtil.grow(matchedScores, matchCount + 1);
           matchedDocs[matchCount] = doc;
-          matchedScores[matchCount++] = computeScore(scorer);
+          matchedScores[matchCount++] = computeScore(scorer, doc, cancellation);
         }
       }
-      doc = DocBits.findNext(candidates, wordCount, Math.max(found, doc + 1));
+      doc = candidates.findNextDoc(Math.max(found, doc + 1));
+    }
+  }
+
+  private float computeScore(Scorer scorer, int doc, Cancellation cancellation) throws IOException {
+    try {
+      float score = scorer.score();
+      if (!(score >= 0)) {
+        throw WulanException.createIllegalArgument(
+            "a clause must have a score of at least 0, but had [" + score + "]");
+      }
+      return score;
+    } catch (WulanException exception) {
+      // The exception can be that of a cancellation, which this repeats.
+      cancellation.checkNow();
+      if (failures.size() < MAX_DISTINCT_FAILURE_COUNT) {
+        failures.add(new ScoreFailure(doc, exception));
+      }
+      return Float.NaN;
     }
   }
 
   @Override
-  void retainKnownMatches(PlanContext context, long[] docs) {
-    long[] matches = context.workspace.acquireEmptyDocSet(context.wordCount);
-    for (int i = 0; i < matchCount; i++) {
-      DocBits.addDoc(matches, matchedDocs[i]);
-    }
-    DocBits.intersectSets(docs, matches, context.wordCount);
-    context.workspace.returnDocSet(matches);
+  void retainKnownMatches(PlanContext context, DocSet docs) {
+    TermFilter.retainPostings(
+        matchCount == 0 ? null : new ArrayPostings(matchedDocs, 0, matchCount, 1, null), docs);
   }
 
   @Override
-  void resetMaxScore(PlanContext context) {
+  void resetMaxScore(PlanContext context, DocSet matches) {
     maxScore = NO_MATCH;
     for (int i = 0; i < matchCount; i++) {
-      if (!(matchedScores[i] >= 0)) {
-        throw new UnsupportedPlanException();
+      int doc = matchedDocs[i];
+      if (matches.containsDoc(doc)) {
+        if (Float.isNaN(matchedScores[i])) {
+          throw failures.stream()
+              .filter(failure -> failure.doc() == doc)
+              .findFirst()
+              .orElse(failures.getLast())
+              .exception();
+        }
+        maxScore = Math.max(maxScore, matchedScores[i]);
       }
-      maxScore = Math.max(maxScore, matchedScores[i]);
     }
   }
 
@@ -116,18 +154,6 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
       index = SortedDocs.findIndex(matchedDocs, index, matchCount, 1, docs[i]);
       scores[i] =
           index < matchCount && matchedDocs[index] == docs[i] ? matchedScores[index] : NO_MATCH;
-    }
-  }
-
-  /**
-   * A function that refuses this document may never see it in Lucene, which applies all filters
-   * first.
-   */
-  private static float computeScore(Scorer scorer) throws IOException {
-    try {
-      return scorer.score();
-    } catch (WulanException _) {
-      throw new UnsupportedPlanException();
     }
   }
 }

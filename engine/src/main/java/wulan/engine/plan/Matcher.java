@@ -2,7 +2,7 @@ package wulan.engine.plan;
 
 import java.io.IOException;
 import java.util.List;
-import wulan.engine.column.DocBits;
+import wulan.engine.index.DocSet;
 
 /**
  * Evaluates one clause on whole sets of documents. Used by one thread, shard after shard, and
@@ -13,7 +13,7 @@ abstract class Matcher {
   enum Cost {
     POSTINGS,
     RANGE,
-    DISTANCE,
+    POINTS,
     LUCENE
   }
 
@@ -22,15 +22,24 @@ abstract class Matcher {
   /** Prepares for the segments of the context's shard. */
   void bindShard(PlanContext context) throws IOException {}
 
-  /** Removes from {@code docs} the documents that do not match. */
-  abstract void retainMatches(PlanContext context, long[] docs) throws IOException;
+  /**
+   * Removes from the span of {@code docs} blocks that certainly have no match, without reading or
+   * writing its words. It is optional, and cheaper than {@link #retainMatches}.
+   */
+  void narrowSpan(PlanContext context, DocSet docs) throws IOException {}
 
-  /** Adds to {@code result} the matches among {@code candidates}, and possibly other matches. */
-  void addMatches(PlanContext context, long[] candidates, long[] result) throws IOException {
-    long[] matches = context.workspace.acquireCopy(candidates, context.wordCount);
+  /** Removes from {@code docs} the documents that do not match. */
+  abstract void retainMatches(PlanContext context, DocSet docs) throws IOException;
+
+  /**
+   * Adds to {@code result}, which has the span of {@code candidates}, the matches among them, and
+   * possibly other matches.
+   */
+  void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
+    DocSet matches = context.workspace.acquireCopy(candidates);
     retainMatches(context, matches);
-    DocBits.unionSets(result, matches, context.wordCount);
-    context.workspace.returnDocSet(matches);
+    result.unionSet(matches);
+    context.workspace.returnSet(matches);
   }
 
   /** Returns the highest cost among {@code matchers}. */

@@ -26,10 +26,10 @@ import wulan.engine.store.MetaFields;
 
 /** Converts Lucene queries to matchers. One instance counts the clauses of one plan. */
 final class MatcherFactory {
-  /** A larger query is left to Lucene, since each clause costs a pass over the segment. */
+  /** Further clauses are left to Lucene, since each one costs a pass over the segment. */
   private static final int MAX_CLAUSE_COUNT = 512;
 
-  /** A larger {@code terms} query is one Lucene clause, which does not fill the cache. */
+  /** A larger {@code terms} query is one Lucene clause, which reads only the candidates' terms. */
   private static final int MAX_TERM_SET_SIZE = 32;
 
   private static final int MAX_MINIMUM_MATCH_COUNT = 16;
@@ -51,17 +51,17 @@ final class MatcherFactory {
   }
 
   /** Returns the matcher of {@code query}, which need not be rewritten. */
-  Matcher createFilter(Query query) throws IOException {
-    countClause();
+  Matcher createFilter(Query query) throws IOException { if (!admitClauses(query)) { return new LuceneMatcher(query, false, 1); }
     return switch (query) {
       case TermQuery term -> new TermFilter(term.getTerm());
       case ConstantScoreQuery constant -> createFilter(constant.getQuery());
       case BoostQuery boosted -> createFilter(boosted.getQuery());
       case ColumnQuery column ->
           switch (column.getCondition()) {
-            case ColumnQuery.Range range -> new RangeFilter(column, range);
-            case ColumnQuery.Box box -> new BoxFilter(column, box);
-            case ColumnQuery.Circle circle -> new DistanceFilter(column, circle);
+            case ColumnQuery.Range range -> new RangeFilter(column.getField(), range);
+ case ColumnQuery.ValueSet set -> new ValueSetFilter(column.getField(), set);
+            case ColumnQuery.Box box -> new BoxFilter(column.getField(), box);
+            case ColumnQuery.Circle circle -> new DistanceFilter(column.getField(), circle);
           };
       case BooleanQuery bool -> createBooleanFilter(bool);
       case DisjunctionMaxQuery disjunction ->
@@ -71,7 +71,7 @@ final class MatcherFactory {
       // Candidates are always top-level documents.
       case FieldExistsQuery exists when exists.getField().equals(MetaFields.PRIMARY_TERM) ->
           BooleanFilter.matchAll(List.of());
-      case FieldExistsQuery exists -> new ExistsFilter(exists);
+      case FieldExistsQuery exists -> new ExistsFilter(exists.getField());
       case IndexOrDocValuesQuery either when isSmallTermSet(either.getIndexQuery()) ->
           createFilter(either.getIndexQuery());
       case TermInSetQuery termSet when isSmallTermSet(termSet) -> createTermSetFilter(termSet);
@@ -80,8 +80,7 @@ final class MatcherFactory {
   }
 
   /** Returns the scorer of {@code query}, which has been rewritten. */
-  ScoringMatcher createScorer(Query query, float boost) throws IOException {
-    countClause();
+  ScoringMatcher createScorer(Query query, float boost) throws IOException { if (!admitClauses(query)) { return new LuceneMatcher(query, true, boost); }
     return switch (query) {
       case TermQuery term -> new TermScorer(term, boost);
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
@@ -146,17 +145,13 @@ final class MatcherFactory {
     List<Matcher> filters = new ArrayList<>();
     BytesRefIterator terms = termSet.getBytesRefIterator();
     for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-      countClause();
       filters.add(new TermFilter(new Term(termSet.getField(), term)));
     }
     return BooleanFilter.matchAny(filters);
   }
 
   /** Without a required clause, Lucene needs one optional clause to match. */
-  private static int getMinimumMatchCount(BooleanQuery bool) {
-    if (bool.getMinimumNumberShouldMatch() > MAX_MINIMUM_MATCH_COUNT) {
-      throw new UnsupportedPlanException();
-    }
+  static int getMinimumMatchCount(BooleanQuery bool) {
     boolean hasRequiredClause =
         !bool.getClauses(Occur.MUST).isEmpty() || !bool.getClauses(Occur.FILTER).isEmpty();
     return Math.max(bool.getMinimumNumberShouldMatch(), hasRequiredClause ? 0 : 1);
@@ -169,9 +164,20 @@ final class MatcherFactory {
         && termSet.getTermsCount() <= MAX_TERM_SET_SIZE;
   }
 
-  private void countClause() {
-    if (++clauseCount > MAX_CLAUSE_COUNT) {
-      throw new UnsupportedPlanException();
-    }
+  /** Counts the direct clauses of {@code query}, or returns false if Lucene is to evaluate it. */
+  private boolean admitClauses(Query query) {
+    int childCount =
+        switch (query) {
+          case BooleanQuery bool ->
+              bool.getMinimumNumberShouldMatch() > MAX_MINIMUM_MATCH_COUNT
+                  ? Integer.MAX_VALUE
+                  : bool.clauses().size();
+          case DisjunctionMaxQuery disjunction -> disjunction.getDisjuncts().size();
+          case TermInSetQuery termSet when isSmallTermSet(termSet) -> (int) termSet.getTermsCount();
+          default -> 0;
+        };
+    boolean admitted = childCount <= MAX_CLAUSE_COUNT - clauseCount;
+    clauseCount += admitted ? childCount : 0;
+    return admitted;
   }
 }

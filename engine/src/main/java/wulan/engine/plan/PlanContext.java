@@ -6,12 +6,16 @@ import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ScoreStatistics;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 import wulan.engine.store.ShardSnapshot;
 
 /** The shard and segment that a plan is evaluating. Used by one thread. */
 @SuppressWarnings("NullAway.Init") // A plan binds a shard and a segment before it uses them.
 final class PlanContext {
   final Workspace workspace = Workspace.getCurrent();
+  final Cancellation cancellation = Cancellation.getCurrent();
 
   /** The statistics to score with, or null for each shard's own. */
   final @Nullable ScoreStatistics globalStatistics;
@@ -19,7 +23,7 @@ final class PlanContext {
   SearchShard shard;
   SearchSegment segment;
   int segmentIndex;
-  int wordCount;
+  
   private final Function<ShardSnapshot, IndexSearcher> searcherFactory;
   private @Nullable IndexSearcher searcher;
 
@@ -38,7 +42,12 @@ final class PlanContext {
   void bindSegment(int index) {
     segmentIndex = index;
     segment = shard.getSegments()[index];
-    wordCount = segment.getWordCount();
+    
+  }
+
+  /** Reports one clause's pass over {@code docs} to the cancellation. */
+  void countPass(DocSet docs) {
+    cancellation.countSteps(1 + docs.getEnd() - docs.getStart());
   }
 
   IndexSearcher getSearcher() {

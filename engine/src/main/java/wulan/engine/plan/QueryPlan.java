@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.index.MultiReader;
@@ -14,15 +15,16 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ScoreStatistics;
-import wulan.engine.column.DocBits;
-import wulan.engine.column.DocCursor;
 import wulan.engine.column.SearchShard;
+import wulan.engine.index.DocCursor;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 import wulan.engine.store.ShardSnapshot;
 
 /**
- * A query, evaluated on bit sets and arrays with exactly the matches and scores of Lucene. Used by
- * one thread: {@link #bindShard}, then for each segment {@link #findMatches} and optionally {@link
- * #scoreMatches}. Any method can throw {@link UnsupportedPlanException}.
+ * A query, evaluated on sets of documents with exactly the matches and scores of Lucene. Used by one
+ * thread: {@link #bindShard}, then for each segment {@link #findMatches} or {@link #retainMatches},
+ * and optionally {@link #scoreMatches}.
  */
 public final class QueryPlan {
   /** Up to this many matches are all scored, which costs less than pruning. */
@@ -81,10 +83,23 @@ public final class QueryPlan {
     root.bindShard(context);
   }
 
-  /** Removes from {@code docs}, live top-level documents of a segment, those that do not match. */
-  public void findMatches(int segmentIndex, long[] docs) throws IOException {
+  /** Sets {@code docs} to the matches among the live top-level documents of a segment. */
+  public void findMatches(int segmentIndex, DocSet docs) throws IOException {
     context.bindSegment(segmentIndex);
+    docs.resetSpan(0, DocSet.countBlocks(context.segment.getIndex().getMaxDoc()));
+    root.narrowSpan(context, docs);
+    if (docs.getStart() < docs.getEnd()) {
+      context.segment.fillSearchableDocs(docs);
+      retainMatches(segmentIndex, docs);
+    }
+  }
+
+  /** Removes from {@code docs}, live top-level documents of a segment, those that do not match. */
+  public void retainMatches(int segmentIndex, DocSet docs) throws IOException {
+    context.bindSegment(segmentIndex);
+    context.countPass(docs);
     root.retainMatches(context, docs);
+    docs.trimSpan();
   }
 
   /** Returns the score of every match in the bound shard, or NaN if the scores can differ. */
@@ -100,24 +115,37 @@ public final class QueryPlan {
    * <p>The leaf with the highest bound has its matches scored first. The remaining documents lack
    * that leaf, which lowers the query's bound, until it is no longer competitive.
    */
-  public void scoreMatches(long[] docs, int count, ScoreCollector collector) throws IOException {
-    ScoringMatcher rootScorer = requireNonNull(scorer);
-    for (ScoringMatcher.Leaf leaf : leaves) {
-      leaf.resetMaxScore(context);
-    }
+  public void scoreMatches(DocSet docs, int count, ScoreCollector collector) throws IOException {
+    ScoringMatcher rootScorer = requireNonNull(scorer); resetMaxScores(docs);
     int remainingCount = count;
     while (remainingCount > 0 && rootScorer.getMaxScore() >= collector.getMinCompetitiveScore()) {
       ScoringMatcher.Leaf leaf = remainingCount <= MAX_UNPRUNED_COUNT ? null : findBestLeaf();
       if (leaf == null) {
-        scoreAll(rootScorer, docs, collector);
-        return;
+        scoreAll(docs, collector); return;
       }
-      long[] leafDocs = context.workspace.acquireCopy(docs, context.wordCount);
+      DocSet leafDocs = context.workspace.acquireCopy(docs);
       leaf.retainKnownMatches(context, leafDocs);
-      remainingCount -= scoreAll(rootScorer, leafDocs, collector);
-      DocBits.subtractSet(docs, leafDocs, context.wordCount);
-      context.workspace.returnDocSet(leafDocs);
+      remainingCount -= scoreAll(leafDocs, collector);
+      docs.subtractSet(leafDocs);
+      context.workspace.returnSet(leafDocs);
       leaf.maxScore = ScoringMatcher.NO_MATCH;
+    }
+  }
+
+  /**
+   * Passes all of {@code docs}, matches of the last segment, to {@code collector} in ascending
+   * order. The collector may remove the documents that it has received from {@code docs}.
+   */
+  public void scoreInOrder(DocSet docs, ScoreCollector collector) throws IOException {
+    if (docs.trimSpan()) {
+      resetMaxScores(docs);
+      scoreAll(docs, collector);
+    }
+  }
+
+  private void resetMaxScores(DocSet docs) throws IOException {
+    for (ScoringMatcher.Leaf leaf : leaves) {
+      leaf.resetMaxScore(context, docs);
     }
   }
 
@@ -132,17 +160,21 @@ public final class QueryPlan {
   }
 
   /** Returns the number of {@code docs}. */
-  private int scoreAll(ScoringMatcher rootScorer, long[] docs, ScoreCollector collector)
-      throws IOException {
-    DocCursor cursor = context.workspace.openCursor(docs, context.wordCount, false);
-    Workspace.ScoreBuffers buffers = context.workspace.acquireScoreBuffers();
+  private int scoreAll(DocSet docs, ScoreCollector collector) throws IOException {
+    Workspace.Batch batch = context.workspace.acquireBatch();
+    DocCursor cursor = batch.cursor.resetCursor(docs);
     int totalCount = 0;
     for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
-      rootScorer.computeScores(context, cursor.docs, count, buffers.scores);
-      collector.collectScores(cursor.docs, buffers.scores, count);
+      context.cancellation.countSteps(count * (1 + leaves.size()));
+      if (scorer == null) {
+        Arrays.fill(batch.scores, 0, count, constantScore);
+      } else {
+        scorer.computeScores(context, cursor.docs, count, batch.scores);
+      }
+      collector.collectScores(cursor.docs, batch.scores, count);
       totalCount += count;
     }
-    context.workspace.returnScoreBuffers(buffers);
+    context.workspace.returnBatch(batch);
     return totalCount;
   }
 

@@ -3,9 +3,12 @@ package wulan.engine.plan;
 import java.io.IOException;
 
 /** Receives scored matches. */
+@FunctionalInterface
 public interface ScoreCollector {
   /** Returns the score below which a match is of no interest. It only rises. */
-  float getMinCompetitiveScore();
+  default float getMinCompetitiveScore() {
+ return 0;
+ }
 
   /** Receives ascending {@code docs} with their {@code scores}; batches come in no order. */
   void collectScores(int[] docs, float[] scores, int count) throws IOException;

@@ -1,6 +1,8 @@
 package wulan.engine.plan;
 
+import java.io.IOException;
 import java.util.List;
+import wulan.engine.index.DocSet;
 
 /**
  * A clause that also scores. Its scores are defined for the candidates of the last call of {@link
@@ -12,7 +14,7 @@ abstract class ScoringMatcher extends Matcher {
   static final float NO_MATCH = -1;
 
   /** Sets {@code scores[i]} to the score of the ascending {@code docs[i]}, or {@link #NO_MATCH}. */
-  abstract void computeScores(PlanContext context, int[] docs, int count, float[] scores);
+  abstract void computeScores(PlanContext context, int[] docs, int count, float[] scores) throws IOException;
 
   /**
    * Returns a bound on the score of the segment's documents that match no exhausted leaf, or {@link
@@ -27,11 +29,11 @@ abstract class ScoringMatcher extends Matcher {
     /** The highest score in the current segment; {@link #NO_MATCH} once all matches are ranked. */
     float maxScore;
 
-    /** Sets {@link #maxScore} for the current segment. */
-    abstract void resetMaxScore(PlanContext context);
+    /** Sets {@link #maxScore} for {@code docs}, the matches of the whole query in the segment. */
+    abstract void resetMaxScore(PlanContext context, DocSet docs) throws IOException;
 
     /** Removes from {@code docs}, which were candidates, those that do not match. */
-    abstract void retainKnownMatches(PlanContext context, long[] docs);
+    abstract void retainKnownMatches(PlanContext context, DocSet docs);
 
     @Override
     final float getMaxScore() {

@@ -2,14 +2,41 @@ package wulan.engine.plan;
 
 import java.io.IOException;
 import org.apache.lucene.index.Term;
-import wulan.engine.column.TermPostings;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Postings;
 
 /** Matches the documents that have a term. */
 final class TermFilter extends Matcher {
-  private final TermPostings.Key key;
+  private final Term term;
+
+  /** The segment that {@link #postings} belong to. */
+  private @Nullable SearchSegment segment;
+
+  private @Nullable Postings postings;
 
   TermFilter(Term term) {
-    key = new TermPostings.Key(term, false);
+    this.term = term;
+  }
+
+  /** Removes from the span of {@code docs} the blocks before and after {@code postings}. */
+  static void narrowToPostings(@Nullable Postings postings, DocSet docs) {
+    if (postings == null) {
+      docs.narrowSpan(0, 0);
+    } else {
+      docs.narrowSpan(
+          postings.getFirstDoc() >> DocSet.BLOCK_SHIFT,
+          (postings.getLastDoc() >> DocSet.BLOCK_SHIFT) + 1);
+    }
+  }
+
+  static void retainPostings(@Nullable Postings postings, DocSet docs) {
+    if (postings == null) {
+      docs.narrowSpan(0, 0);
+    } else {
+      postings.retainIn(docs);
+    }
   }
 
   @Override
@@ -18,12 +45,28 @@ final class TermFilter extends Matcher {
   }
 
   @Override
-  void retainMatches(PlanContext context, long[] docs) throws IOException {
-    context.segment.getValue(key).retainIn(docs, context.wordCount);
+  void narrowSpan(PlanContext context, DocSet docs) throws IOException {
+    narrowToPostings(findPostings(context), docs);
   }
 
   @Override
-  void addMatches(PlanContext context, long[] candidates, long[] result) throws IOException {
-    context.segment.getValue(key).addTo(result, context.wordCount);
+  void retainMatches(PlanContext context, DocSet docs) throws IOException {
+    retainPostings(findPostings(context), docs);
+  }
+
+  @Override
+  void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
+    Postings found = findPostings(context);
+    if (found != null) {
+      found.addTo(result);
+    }
+  }
+
+  private @Nullable Postings findPostings(PlanContext context) throws IOException {
+    if (segment != context.segment) {
+      postings = context.segment.getIndex().findPostings(term.field(), term.bytes());
+      segment = context.segment;
+    }
+    return postings;
   }
 }

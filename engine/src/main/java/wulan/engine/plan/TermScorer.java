@@ -3,6 +3,7 @@ package wulan.engine.plan;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.ArrayUtil;
@@ -10,21 +11,26 @@ import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ScoreStatistics;
 import wulan.engine.column.FieldStatistics;
 import wulan.engine.column.SearchSegment;
-import wulan.engine.column.TermPostings;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Impacts;
+import wulan.engine.index.Postings;
+import wulan.engine.index.Workspace;
 
 /** Scores one term with BM25. */
 final class TermScorer extends ScoringMatcher.Leaf {
   private final TermQuery query;
   private final float boost;
-  private final TermPostings.Key key;
-  private TermPostings[] postingsBySegment = {};
+  
+  private @Nullable Postings[] postingsBySegment = {};
   private @Nullable FieldStatistics statistics;
   private float weight;
+ private @Nullable Column norms;
 
   TermScorer(TermQuery query, float boost) {
     this.query = query;
     this.boost = boost;
-    this.key = new TermPostings.Key(query.getTerm(), true);
+    
   }
 
   @Override
@@ -34,17 +40,19 @@ final class TermScorer extends ScoringMatcher.Leaf {
 
   @Override
   void bindShard(PlanContext context) throws IOException {
-    SearchSegment[] segments = context.shard.getSegments();
+    Term term = query.getTerm();
+ SearchSegment[] segments = context.shard.getSegments();
     postingsBySegment = ArrayUtil.grow(postingsBySegment, segments.length);
     long docFreq = 0;
     for (int i = 0; i < segments.length; i++) {
-      postingsBySegment[i] = segments[i].getValue(key);
-      docFreq += postingsBySegment[i].getDocFreq();
+      Postings postings = segments[i].getIndex().findPostings(term.field(), term.bytes());
+      postingsBySegment[i] = postings;
+      docFreq += postings == null ? 0 : postings.getDocFreq();
     }
     if (docFreq == 0) {
       return;
     }
-    Term term = query.getTerm();
+    
     // A rewritten fuzzy query carries the blended document frequency of its terms.
     docFreq = query.getTermStates() == null ? docFreq : query.getTermStates().docFreq();
     ScoreStatistics global = context.globalStatistics;
@@ -70,32 +78,61 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   @Override
-  void retainMatches(PlanContext context, long[] docs) {
+  void narrowSpan(PlanContext context, DocSet docs) {
+    TermFilter.narrowToPostings(postingsBySegment[context.segmentIndex], docs);
+  }
+
+  @Override
+  void retainMatches(PlanContext context, DocSet docs) {
     retainKnownMatches(context, docs);
   }
 
   @Override
-  void addMatches(PlanContext context, long[] candidates, long[] result) {
-    postingsBySegment[context.segmentIndex].addTo(result, context.wordCount);
+  void addMatches(PlanContext context, DocSet candidates, DocSet result) {
+    Postings postings = postingsBySegment[context.segmentIndex];
+ if (postings != null) { postings.addTo(result); }
   }
 
   @Override
-  void retainKnownMatches(PlanContext context, long[] docs) {
-    postingsBySegment[context.segmentIndex].retainIn(docs, context.wordCount);
+  void retainKnownMatches(PlanContext context, DocSet docs) {
+    TermFilter.retainPostings(postingsBySegment[context.segmentIndex], docs);
   }
 
   @Override
-  void resetMaxScore(PlanContext context) {
-    TermPostings postings = postingsBySegment[context.segmentIndex];
-    maxScore =
-        postings.getDocFreq() == 0
-            ? NO_MATCH
-            : postings.computeMaxScore(requireNonNull(statistics), weight);
+  void resetMaxScore(PlanContext context, DocSet docs) throws IOException {
+    Postings postings = postingsBySegment[context.segmentIndex];
+    maxScore = NO_MATCH;
+    if (postings != null) {
+      maxScore = requireNonNull(statistics).computeMaxScore(weight, postings.getBestImpacts());
+      norms = context.segment.getIndex().findNorms(query.getTerm().field());
+    }
   }
 
   @Override
   void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
-    postingsBySegment[context.segmentIndex].computeScores(
-        requireNonNull(statistics), weight, docs, count, scores, NO_MATCH);
+    FieldStatistics fieldStatistics = requireNonNull(statistics);
+    Workspace.Batch batch = context.workspace.acquireBatch();
+    int[] frequencies = batch.integers;
+    requireNonNull(postingsBySegment[context.segmentIndex])
+        .readFrequencies(docs, count, frequencies);
+    // The matches are gathered first, so that the cache misses of their norms overlap.
+    int matchCount = 0;
+    for (int i = 0; i < count; i++) {
+      scores[i] = NO_MATCH;
+      batch.indexes[matchCount] = i;
+      batch.cursor.docs[matchCount] = docs[i];
+      matchCount += frequencies[i] > 0 ? 1 : 0;
+    }
+    long[] normValues = batch.cursor.values;
+    if (norms == null) {
+      Arrays.fill(normValues, 0, matchCount, Impacts.DEFAULT_NORM);
+    } else {
+      norms.readValues(batch.cursor.docs, matchCount, normValues);
+    }
+    for (int match = 0; match < matchCount; match++) {
+      int i = batch.indexes[match];
+      scores[i] = fieldStatistics.computeScore(weight, frequencies[i], (int) normValues[match]);
+    }
+    context.workspace.returnBatch(batch);
   }
 }

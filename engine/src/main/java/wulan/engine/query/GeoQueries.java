@@ -2,9 +2,7 @@ package wulan.engine.query;
 
 import java.util.function.Function;
 import org.apache.lucene.document.LatLonDocValuesField;
-import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.geo.Polygon;
-import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.Query;
 import wulan.api.query.Query.GeoBoundingBox;
 import wulan.api.query.Query.GeoDistance;
@@ -25,7 +23,6 @@ record GeoQueries(Compilation compilation) {
     return compileGeo(
         request.field(),
         request.ignoreUnmapped(),
-        name -> LatLonPoint.newPolygonQuery(name, polygon),
         name -> LatLonDocValuesField.newSlowPolygonQuery(name, polygon));
   }
 
@@ -35,12 +32,10 @@ record GeoQueries(Compilation compilation) {
             geo.field(),
             geo.ignoreUnmapped(),
             name ->
-                LatLonPoint.newDistanceQuery(name, geo.latitude(), geo.longitude(), geo.meters()),
-            name ->
                 LatLonDocValuesField.newSlowDistanceQuery(
                     name, geo.latitude(), geo.longitude(), geo.meters()));
     SchemaField field = compilation.findLeafField(geo.field());
-    return field == null || !field.hasDocValues()
+    return field == null 
         ? query
         : new ColumnQuery(
             field.getPath(),
@@ -53,13 +48,12 @@ record GeoQueries(Compilation compilation) {
         compileGeo(
             box.field(),
             box.ignoreUnmapped(),
-            name -> LatLonPoint.newBoxQuery(name, box.bottom(), box.top(), box.left(), box.right()),
             name ->
                 LatLonDocValuesField.newSlowBoxQuery(
                     name, box.bottom(), box.top(), box.left(), box.right()));
     SchemaField field = compilation.findLeafField(box.field());
     boolean isOrdinary = box.left() <= box.right() && box.left() < 180 && box.bottom() < 90;
-    return field == null || !field.hasDocValues() || !isOrdinary
+    return field == null  || !isOrdinary
         ? query
         : new ColumnQuery(
             field.getPath(),
@@ -70,7 +64,7 @@ record GeoQueries(Compilation compilation) {
   private Query compileGeo(
       String path,
       boolean ignoreUnmapped,
-      Function<String, Query> pointsFactory,
+      
       Function<String, Query> docValuesFactory) {
     compilation.countLeaf();
     SchemaField field = compilation.findLeafField(path);
@@ -80,10 +74,6 @@ record GeoQueries(Compilation compilation) {
       throw WulanException.createIllegalArgument("failed to find geo_point field [" + path + "]");
     }
     ValueQueries.checkSearchable(field);
-    String name = field.getPath();
-    if (field.isIndexed() && field.hasDocValues()) {
-      return new IndexOrDocValuesQuery(pointsFactory.apply(name), docValuesFactory.apply(name));
-    }
-    return (field.isIndexed() ? pointsFactory : docValuesFactory).apply(name);
-  }
+    return docValuesFactory.apply(field.getPath());
+ }
 }

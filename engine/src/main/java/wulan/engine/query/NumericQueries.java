@@ -5,10 +5,6 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.document.IntField;
-import org.apache.lucene.document.IntPoint;
-import org.apache.lucene.document.LongField;
-import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
@@ -87,38 +83,23 @@ public final class NumericQueries {
     String path = field.getPath();
     if (min > max) {
       return Compilation.MATCH_NONE;
-    } else if (!field.hasDocValues()
-        || field.getType() == FieldType.BOOLEAN) { // A boolean is scored.
-      return createLuceneRangeQuery(field, min, max);
+    } else if (field.getType() == FieldType.BOOLEAN && field.isIndexed()) { // A boolean is scored.
+      return createBooleanQuery(field, min, max);
     }
     return new ColumnQuery(
-        path, new ColumnQuery.Range(min, max), () -> createLuceneRangeQuery(field, min, max));
+        path,
+        new ColumnQuery.Range(min, max),
+        () -> SortedNumericDocValuesField.newSlowRangeQuery(path, min, max));
   }
 
-  private static Query createLuceneRangeQuery(SchemaField field, long min, long max) {
-    String path = field.getPath();
-    if (!field.isIndexed()) {
-      return SortedNumericDocValuesField.newSlowRangeQuery(path, min, max);
-    } else if (field.getType() == FieldType.BOOLEAN) {
-      List<BytesRef> terms = new ArrayList<>();
-      for (long value = Math.max(0, min); value <= Math.min(1, max); value++) {
-        terms.add(field.toTerm(Boolean.toString(value == 1)));
-      }
-      return terms.size() == 1
-          ? new TermQuery(new Term(path, terms.getFirst()))
-          : new TermInSetQuery(path, terms);
-    } else if (hasLongPoints(field)) {
-      return field.hasDocValues()
-          ? LongField.newRangeQuery(path, min, max)
-          : LongPoint.newRangeQuery(path, min, max);
-    } else if (min > Integer.MAX_VALUE || max < Integer.MIN_VALUE) {
-      return Compilation.MATCH_NONE;
+  private static Query createBooleanQuery(SchemaField field, long min, long max) {
+    List<BytesRef> terms = new ArrayList<>();
+    for (long value = Math.max(0, min); value <= Math.min(1, max); value++) {
+      terms.add(field.toTerm(Boolean.toString(value == 1)));
     }
-    int intMin = Math.clamp(min, Integer.MIN_VALUE, Integer.MAX_VALUE);
-    int intMax = Math.clamp(max, Integer.MIN_VALUE, Integer.MAX_VALUE);
-    return field.hasDocValues()
-        ? IntField.newRangeQuery(path, intMin, intMax)
-        : IntPoint.newRangeQuery(path, intMin, intMax);
+    return terms.size() == 1
+        ? new TermQuery(new Term(field.getPath(), terms.getFirst()))
+        : new TermInSetQuery(field.getPath(), terms);
   }
 
   static Query createSetQuery(SchemaField field, List<String> texts) {
@@ -137,17 +118,11 @@ public final class NumericQueries {
       return values.length == 0
           ? Compilation.MATCH_NONE
           : createRangeQuery(field, values[0], values[0]);
-    } else if (!field.isIndexed()) {
-      return SortedNumericDocValuesField.newSlowSetQuery(path, values);
-    } else if (hasLongPoints(field)) {
-      return field.hasDocValues()
-          ? LongField.newSetQuery(path, values)
-          : LongPoint.newSetQuery(path, values);
     }
-    int[] intValues = Arrays.stream(values).mapToInt(Math::toIntExact).toArray();
-    return field.hasDocValues()
-        ? IntField.newSetQuery(path, intValues)
-        : IntPoint.newSetQuery(path, intValues);
+    return new ColumnQuery(
+        path,
+        new ColumnQuery.ValueSet(Arrays.stream(values).boxed().toList()),
+        () -> SortedNumericDocValuesField.newSlowSetQuery(path, values));
   }
 
   /**
@@ -190,8 +165,5 @@ public final class NumericQueries {
     throw WulanException.createIllegalArgument("For input string: \"" + text + "\"");
   }
 
-  private static boolean hasLongPoints(SchemaField field) {
-    FieldType type = field.getType();
-    return type == FieldType.LONG || type == FieldType.DOUBLE || type == FieldType.DATE;
-  }
+
 }

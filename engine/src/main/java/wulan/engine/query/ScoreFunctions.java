@@ -10,8 +10,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongToDoubleFunction;
-import org.apache.lucene.document.LatLonPoint;
-import org.apache.lucene.document.LongField;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
@@ -78,16 +76,13 @@ final class ScoreFunctions {
     }
     double pivot = parseLength(field, "pivot", feature.pivot());
     if (isDate) {
-      return LongField.newDistanceFeatureQuery(
-          field.getPath(),
-          1,
-          compilation.compiler.parseDate(
-              feature.origin().asText(), field.getDateFormat(), null, true),
-          (long) pivot);
+      long origin =
+          compilation.compiler.parseDate(feature.origin().asText(), field.getDateFormat(), null, true);
+      return new DistanceFeatureQuery(
+          field.getPath(), Math.floor(pivot), value -> Math.abs((double) value - (double) origin));
     }
-    GeoPoint origin = GeoPoint.parsePoint(feature.origin());
-    return LatLonPoint.newDistanceFeatureQuery(
-        field.getPath(), 1, origin.lat(), origin.lon(), pivot);
+    return new DistanceFeatureQuery(
+        field.getPath(), pivot, createPointDistance(GeoPoint.parsePoint(feature.origin())));
   }
 
   private static SegmentFunction compileFactor(Compilation compilation, FieldValueFactor factor) {
@@ -180,7 +175,16 @@ final class ScoreFunctions {
     };
   }
 
-  private static LongToDoubleFunction createDistanceFunction(
+  private static LongToDoubleFunction createPointDistance(GeoPoint origin) {
+return value ->
+          SloppyMath.haversinMeters(
+              origin.lat(),
+              origin.lon(),
+              EncodedPoints.decodeLatitude(value),
+              EncodedPoints.decodeLongitude(value));
+}
+
+ private static LongToDoubleFunction createDistanceFunction(
       Compilation compilation, SchemaField field, Decay decay) {
     JsonNode json = decay.origin();
     if (field.getType() == FieldType.DATE) {
@@ -193,13 +197,7 @@ final class ScoreFunctions {
       throw WulanException.createIllegalArgument(
           "[origin] must be set for field [" + decay.field() + "]");
     } else if (field.getType() == FieldType.GEO_POINT) {
-      GeoPoint origin = GeoPoint.parsePoint(json);
-      return value ->
-          SloppyMath.haversinMeters(
-              origin.lat(),
-              origin.lon(),
-              EncodedPoints.decodeLatitude(value),
-              EncodedPoints.decodeLongitude(value));
+      return createPointDistance(GeoPoint.parsePoint(json));
     }
     double origin = Double.parseDouble(json.asText());
     return value -> Math.abs(field.toDouble(value) - origin);

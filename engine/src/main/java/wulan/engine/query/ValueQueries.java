@@ -1,9 +1,7 @@
 package wulan.engine.query;
 
-import java.net.InetAddress;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import org.apache.lucene.document.InetAddressPoint;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.index.Term;
@@ -134,24 +132,9 @@ final class ValueQueries {
       PatternQueries.checkLength(
           Math.max(lower == null ? 0 : lower.length, upper == null ? 0 : upper.length));
       return new TermRangeQuery(path, lower, upper, includeLower, includeUpper);
-    } else if (!field.isIndexed()) {
-      return SortedSetDocValuesField.newSlowRangeQuery(
+    }
+ return SortedSetDocValuesField.newSlowRangeQuery(
           path, lower, upper, includeLower, includeUpper);
-    }
-    InetAddress min =
-        lower == null ? InetAddressPoint.MIN_VALUE : InetAddressPoint.decode(lower.bytes);
-    InetAddress max =
-        upper == null ? InetAddressPoint.MAX_VALUE : InetAddressPoint.decode(upper.bytes);
-    boolean excludesMin = lower != null && !includeLower;
-    boolean excludesMax = upper != null && !includeUpper;
-    if ((excludesMin && min.equals(InetAddressPoint.MAX_VALUE))
-        || (excludesMax && max.equals(InetAddressPoint.MIN_VALUE))) {
-      return Compilation.MATCH_NONE;
-    }
-    return InetAddressPoint.newRangeQuery(
-        path,
-        excludesMin ? InetAddressPoint.nextUp(min) : min,
-        excludesMax ? InetAddressPoint.nextDown(max) : max);
   }
 
   /** Matches one address, or a block in CIDR notation. */

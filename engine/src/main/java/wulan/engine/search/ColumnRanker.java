@@ -1,37 +1,51 @@
 package wulan.engine.search;
 
 import java.io.IOException;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.LongHeap;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
+import wulan.api.search.SearchAfter;
 import wulan.api.search.SortKey;
 import wulan.engine.column.DistanceBounds;
-import wulan.engine.column.DocBits;
-import wulan.engine.column.DocCursor;
-import wulan.engine.column.NumericColumn;
-import wulan.engine.column.SearchSegment;
-import wulan.engine.column.SortedColumn;
-import wulan.engine.plan.UnsupportedPlanException;
-import wulan.engine.plan.Workspace;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocCursor;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.Workspace;
+import wulan.engine.plan.QueryPlan;
 
 /**
- * Offers a segment's matches to {@link TopHits} by a numeric first sort key. Used by one thread.
+ * Ranks by a numeric first sort key. Where the column has bounds, a segment's blocks are visited
+ * from the most promising one on, until none can hold a competitive hit.
  */
-final class ColumnRanker {
+final class ColumnRanker extends TopHits {
+  /** Up to this many matches are all read, which costs less than ordering their blocks. */
+  private static final int MAX_UNPRUNED_COUNT = 16;
+
   private final NumericSortColumn sortColumn;
-  private final TopHits topHits;
-  private final NumericColumn.Key columnKey;
-  private final SortedColumn.Key sortedKey;
+  private final NumericSortColumn.@Nullable Reducer reducer;
 
   /** Set if the nearest hits come first. */
   private @Nullable DistanceBounds distanceBounds;
 
   private double metersPerUnit;
 
-  ColumnRanker(NumericSortColumn sortColumn, TopHits topHits) {
+  /** The lower bound on the haversine above which a point is not competitive. */
+  private double haversineLimit = Double.POSITIVE_INFINITY;
+
+  private final LongHeap blockQueue = new LongHeap(16);
+  private int[] queuedBlocks = {};
+  private long[] queuedBounds = {};
+
+  ColumnRanker(
+      HitRanker ranker, NumericSortColumn sortColumn, int limit, @Nullable SearchAfter after) {
+    super(ranker, limit, after);
     this.sortColumn = sortColumn;
-    this.topHits = topHits;
-    this.columnKey = new NumericColumn.Key(sortColumn.path());
-    this.sortedKey = new SortedColumn.Key(sortColumn.path(), columnKey);
-    if (sortColumn.reducer() instanceof NumericSortColumn.DistanceReducer(SortKey.GeoDistance key)
+    reducer = sortColumn.reducer();
+    if (reducer instanceof NumericSortColumn.DistanceReducer(SortKey.GeoDistance key)
         && !key.descending()
         && !key.planar()) {
       distanceBounds =
@@ -41,128 +55,166 @@ final class ColumnRanker {
     }
   }
 
-  /** Ranks {@code docs}, which are {@code count} documents and are overwritten. */
-  void rankMatches(SearchSegment segment, long[] docs, int count) throws IOException {
-    NumericColumn column = columnKey.findColumn(segment);
+  @Override
+  public boolean needsScores() {
+    return false;
+  }
+
+  /** The newest segments hold the latest times. */
+  @Override
+  public boolean prefersNewest() {
+    return sortColumn.descending();
+  }
+
+  @Override
+  public void rankMatches(QueryPlan plan, DocSet docs, int count) throws IOException {
+    SegmentIndex index = getSegment().getIndex();
+    Column column = index.findColumn(sortColumn.path());
+    long missingKey = sortColumn.toRankKey(sortColumn.missingKey());
     if (column == null) {
-      throw new UnsupportedPlanException();
-    }
-    int wordCount = segment.getWordCount();
-    long[] missingDocs = null;
-    if (column.presentDocs() != null) {
-      missingDocs = Workspace.getCurrent().acquireCopy(docs, wordCount);
-      DocBits.subtractSet(missingDocs, column.presentDocs(), wordCount);
-      column.retainPresent(docs, wordCount);
-    }
-    if (sortColumn.reducer() != null) {
-      scanComputedKeys(sortColumn.reducer(), column.values(), docs, wordCount);
+      offerAll(docs, missingKey);
+    } else if (column.getDocCount() == index.getMaxDoc()) {
+      rankPresent(column, docs, count);
     } else {
-      SortedColumn sorted =
-          SortedColumn.isFasterThanScan(count, wordCount) ? sortedKey.findColumn(segment) : null;
-      if (sorted == null) {
-        scanValues(column.values(), docs, wordCount);
-      } else if (!walkSortedColumn(sorted, column.values(), docs, count, wordCount)) {
-        scanBestBuckets(sorted, column.values(), docs, wordCount);
-      }
-    }
-    if (missingDocs != null) {
-      topHits.offerAll(missingDocs, wordCount, sortColumn.toRankKey(sortColumn.missingKey()));
-      Workspace.getCurrent().returnDocSet(missingDocs);
+      DocSet missingDocs = Workspace.getCurrent().acquireCopy(docs);
+      column.retainPresent(docs);
+      missingDocs.subtractSet(docs);
+      rankPresent(column, docs, count);
+      offerAll(missingDocs, missingKey);
+      Workspace.getCurrent().returnSet(missingDocs);
     }
   }
 
-  /**
-   * Visits the segment in sort order until no document is competitive, and returns true. Gives up
-   * if the matches are too rare in that order; the offered ones have left {@code docs}.
-   */
-  private boolean walkSortedColumn(
-      SortedColumn sorted, long[] values, long[] docs, int count, int wordCount)
-      throws IOException {
-    int[] order = sorted.getDocs();
-    long stepLimit = 2L * wordCount + 4L * topHits.getLimit();
-    if ((topHits.getMissingCount() + 1L) * order.length / count > stepLimit) {
-      return false;
+  private void rankPresent(Column column, DocSet docs, int count) throws IOException {
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    DocCursor cursor = batch.cursor;
+    boolean hasBounds =
+        reducer == null
+            ? column.getBounds() == Column.Bounds.RANGE
+            : distanceBounds != null
+                && column.getBounds() == Column.Bounds.BOX
+                && column.isSingleValued();
+    if (hasBounds && count > MAX_UNPRUNED_COUNT) {
+      rankBestBlocks(column, docs, cursor);
+    } else {
+      cursor.resetCursor(docs);
+      for (int size = cursor.readBatch(); size > 0; size = cursor.readBatch()) {
+        rankBatch(column, cursor, size);
+      }
     }
-    boolean descending = sortColumn.descending();
-    long firstValue = sortColumn.toRankKey(topHits.getFirstKey());
-    int start = descending ? sorted.countAtMost(firstValue) - 1 : sorted.countLess(firstValue);
-    int direction = descending ? -1 : 1;
-    for (int step = 0, rank = start; rank >= 0 && rank < order.length; step++, rank += direction) {
-      int doc = order[rank];
-      boolean matches = DocBits.containsDoc(docs, doc);
-      if (matches || step % Long.SIZE == 0) {
-        long rankKey = sortColumn.toRankKey(values[doc]);
-        if (rankKey > topHits.getLastKey()) {
-          return true;
-        } else if (step > stepLimit) {
-          return false;
-        } else if (matches) {
-          DocBits.removeDoc(docs, doc);
-          topHits.offerHit(doc, rankKey);
+    Workspace.getCurrent().returnBatch(batch);
+  }
+
+  private void rankBestBlocks(Column column, DocSet docs, DocCursor cursor) throws IOException {
+    int blockCount = listCompetitiveBlocks(column, docs);
+    long minBound = Long.MAX_VALUE;
+    long maxBound = Long.MIN_VALUE;
+    for (int i = 0; i < blockCount; i++) {
+      minBound = Math.min(minBound, queuedBounds[i]);
+      maxBound = Math.max(maxBound, queuedBounds[i]);
+    }
+    // An entry of the queue is the highest 31 bits of its bound's distance from the best, and an
+    // index. Truncating a bound only lowers it.
+    int shift = Math.max(0, Integer.SIZE + 1 - Long.numberOfLeadingZeros(maxBound - minBound));
+    blockQueue.clear();
+    for (int i = 0; i < blockCount; i++) {
+      blockQueue.push((queuedBounds[i] - minBound) >>> shift << Integer.SIZE | i);
+    }
+    while (blockQueue.size() > 0
+        && minBound + (blockQueue.top() >>> Integer.SIZE << shift) <= getBoundLimit()) {
+      int block = queuedBlocks[(int) blockQueue.pop()];
+      rankBatch(column, cursor, cursor.appendDocs(block, docs.getWords()[block], 0));
+    }
+  }
+
+  /** Fills {@link #queuedBlocks} and {@link #queuedBounds}, and returns their length. */
+  private int listCompetitiveBlocks(Column column, DocSet docs) {
+    long[] words = docs.getWords();
+    long limit = getBoundLimit();
+    int count = 0;
+    for (int block = docs.getStart(); block < docs.getEnd(); block++) {
+      if (words[block] != 0) {
+        long bound = computeBound(column, block);
+        if (bound <= limit && !isBeforePage(column, block)) {
+          queuedBlocks = ArrayUtil.grow(queuedBlocks, count + 1);
+          queuedBounds = ArrayUtil.grow(queuedBounds, count + 1);
+          queuedBlocks[count] = block;
+          queuedBounds[count++] = bound;
         }
       }
     }
-    return true;
+    return count;
   }
 
-  /** Scans the buckets with the best values first, which leaves few of the others competitive. */
-  private void scanBestBuckets(SortedColumn sorted, long[] values, long[] docs, int wordCount)
-      throws IOException {
-    retainCompetitiveBuckets(sorted, docs, wordCount);
-    if (DocBits.countDocs(docs, wordCount) > 4L * topHits.getLimit() + wordCount / 4) {
-      long[] bestDocs = Workspace.getCurrent().acquireCopy(docs, wordCount);
-      sorted.retainExtremeBuckets(bestDocs, wordCount, topHits.getLimit(), sortColumn.descending());
-      scanValues(values, bestDocs, wordCount);
-      DocBits.subtractSet(docs, bestDocs, wordCount);
-      Workspace.getCurrent().returnDocSet(bestDocs);
-      retainCompetitiveBuckets(sorted, docs, wordCount);
+  /** Returns a long that is above {@link #getBoundLimit} if no hit of the block is competitive. */
+  private long computeBound(Column column, int block) {
+    if (distanceBounds != null) {
+      return NumericUtils.doubleToSortableLong(
+          distanceBounds.computeLowerBound(column.getBlockMin(block), column.getBlockMax(block)));
     }
-    scanValues(values, docs, wordCount);
+    return sortColumn.descending() ? ~column.getBlockMax(block) : column.getBlockMin(block);
   }
 
-  private void retainCompetitiveBuckets(SortedColumn sorted, long[] docs, int wordCount) {
-    long firstValue = sortColumn.toRankKey(topHits.getFirstKey());
-    long lastValue = sortColumn.toRankKey(topHits.getLastKey());
-    sorted.retainBuckets(
-        docs, wordCount, Math.min(firstValue, lastValue), Math.max(firstValue, lastValue));
+  private long getBoundLimit() {
+    return distanceBounds != null
+        ? NumericUtils.doubleToSortableLong(haversineLimit)
+        : getLastKey();
   }
 
-  /** Values often ascend with the doc ID, as times do, so a descending sort scans backwards. */
-  private void scanValues(long[] values, long[] docs, int wordCount) throws IOException {
-    long lastKey = topHits.getLastKey();
-    boolean descending = sortColumn.descending();
-    long inversion = descending ? -1 : 0;
-    DocCursor cursor = Workspace.getCurrent().openCursor(docs, wordCount, descending);
-    for (int count = cursor.gatherValues(values); count > 0; count = cursor.gatherValues(values)) {
+  /** Returns whether all hits of the block precede the {@code search_after} position. */
+  private boolean isBeforePage(Column column, int block) {
+    return distanceBounds == null
+        && getFirstKey() != Long.MIN_VALUE
+        && (sortColumn.descending() ? ~column.getBlockMin(block) : column.getBlockMax(block))
+            < getFirstKey();
+  }
+
+  /** Offers the first {@code count} documents of {@code cursor}, which have values. */
+  private void rankBatch(Column column, DocCursor cursor, int count) throws IOException {
+    getCancellation().countSteps(count);
+    if (!column.isSingleValued()) {
       for (int i = 0; i < count; i++) {
-        long rankKey = cursor.values[i] ^ inversion;
-        if (rankKey <= lastKey && topHits.offerHit(cursor.docs[i], rankKey)) {
-          lastKey = topHits.getLastKey();
-        }
+        offerHit(cursor.docs[i], sortColumn.toRankKey(readKeyOfSeveral(column, cursor.docs[i])));
+      }
+      return;
+    }
+    column.readValues(cursor.docs, count, cursor.values);
+    if (reducer != null) {
+      rankComputedKeys(reducer, cursor, count);
+      return;
+    }
+    long lastKey = getLastKey();
+    long inversion = sortColumn.descending() ? -1 : 0;
+    for (int i = 0; i < count; i++) {
+      long rankKey = cursor.values[i] ^ inversion;
+      if (rankKey <= lastKey && offerHit(cursor.docs[i], rankKey)) {
+        lastKey = getLastKey();
       }
     }
   }
 
-  private void scanComputedKeys(
-      NumericSortColumn.Reducer reducer, long[] values, long[] docs, int wordCount)
+  private long readKeyOfSeveral(Column column, int doc) throws IOException {
+    if (reducer == null) {
+      return selectValue(sortColumn, column, doc);
+    }
+    SortedNumericDocValues values =
+        DocValues.getSortedNumeric(getSegment().getLeaf().reader(), sortColumn.path());
+    values.advanceExact(doc);
+    return sortColumn.computeKey(values);
+  }
+
+  private void rankComputedKeys(NumericSortColumn.Reducer keys, DocCursor cursor, int count)
       throws IOException {
-    double haversineLimit = computeHaversineLimit();
-    DocCursor cursor = Workspace.getCurrent().openCursor(docs, wordCount, false);
-    for (int count = cursor.gatherValues(values); count > 0; count = cursor.gatherValues(values)) {
-      for (int i = 0; i < count; i++) {
-        long value = cursor.values[i];
-        if ((distanceBounds == null || distanceBounds.computeLowerBound(value) <= haversineLimit)
-            && topHits.offerHit(cursor.docs[i], sortColumn.toRankKey(reducer.toKey(value, 0)))) {
-          haversineLimit = computeHaversineLimit();
-        }
+    for (int i = 0; i < count; i++) {
+      long value = cursor.values[i];
+      if ((distanceBounds == null || distanceBounds.computeLowerBound(value) <= haversineLimit)
+          && offerHit(cursor.docs[i], sortColumn.toRankKey(keys.toKey(value, 0)))
+          && distanceBounds != null
+          && isFull()) {
+        haversineLimit =
+            DistanceBounds.computeOuterLimit(
+                sortColumn.encoding().toDouble(getLastKey()) * metersPerUnit);
       }
     }
-  }
-
-  private double computeHaversineLimit() {
-    return distanceBounds == null || topHits.getMissingCount() > 0
-        ? Double.POSITIVE_INFINITY
-        : DistanceBounds.computeOuterLimit(
-            sortColumn.encoding().toDouble(topHits.getLastKey()) * metersPerUnit);
   }
 }

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
-import wulan.api.search.SearchBody;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 
@@ -50,6 +49,6 @@ public final class HitRanker {
   /** Returns a collector of all matches of one shard, for {@code top_hits}. */
   public ShardHitsCollector createCollector(ShardSnapshot snapshot, int shardOrdinal) {
     return new ShardHitsCollector(
-        this, snapshot, shardOrdinal, request.getLimit(), null, SearchBody.COUNT_ALL);
+        this, snapshot, shardOrdinal, request.getLimit(), null);
   }
 }

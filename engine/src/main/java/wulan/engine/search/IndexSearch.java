@@ -2,12 +2,11 @@ package wulan.engine.search;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.Collector;
-import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexSearcher;
@@ -20,19 +19,14 @@ import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.coordinator.search.PartialResult;
 import wulan.coordinator.search.SearchJob;
 import wulan.engine.aggregation.Aggregator;
-import wulan.engine.column.SegmentCaches;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
-import wulan.engine.plan.UnsupportedPlanException;
+import wulan.engine.document.SchemaField;
+import wulan.engine.plan.FilterFields;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
-import wulan.engine.store.ShardSnapshot;
-import wulan.runtime.Unit;
 
-/**
- * One search, compiled once for all of a node's shards of one index. It runs on arrays where it
- * can, and otherwise on Lucene's collectors, with the same result. Not thread-safe.
- */
+/** One search, compiled once for all of a node's shards of one index. Not thread-safe. */
 final class IndexSearch {
   private final SearchJob job;
   private final SearchBody body;
@@ -47,7 +41,7 @@ final class IndexSearch {
   private final @Nullable Query postFilter;
   private final @Nullable Query aliasFilter;
   private final @Nullable HitRescorer rescorer;
-  private boolean terminatedEarly;
+  
 
   /** {@code shard} is any of the index's shards. An invalid query or sort is a 400. */
   IndexSearch(SearchJob job, Shard shard, IndexSchemas schemas) {
@@ -82,61 +76,70 @@ final class IndexSearch {
     return rescorer == null ? query : rescorer.addScoringClauses(query);
   }
 
-  /** Returns null if the search needs {@link #searchWithLucene}. */
-  @Nullable PartialResult searchArrays(
-      SegmentCaches caches, List<Shard> shards, Runnable checkDeadline) throws IOException {
+  /** Returns the fields by which sorting a segment would make this search faster. */
+  Set<String> findSortableFields() {
+    Set<String> fields = FilterFields.findFields(query);
+    if (ranker.getColumns().getFirst() instanceof NumericSortColumn column
+        && column.reducer() instanceof NumericSortColumn.DistanceReducer) {
+      fields.add(column.path());
+    }
+    fields.removeIf(
+        path -> !(schema.findField(path) instanceof SchemaField field && field.hasDocValues()));
+    return fields;
+  }
+
+  PartialResult searchShards(
+      List<Shard> shards, Function<CompiledSearch, SearchExecutor> executorFactory)
+      throws IOException {
+    SearchExecutor executor =
+        executorFactory.apply(new CompiledSearch(job, ranker, query, postFilter));
     try (Aggregator aggregator = createAggregator(shards)) {
-      if (rescorer != null || !ArraySearch.supportsRequest(body, ranker, aggregator)) {
-        return null;
-      }
       Collapser collapser = createCollapser();
+      int limit = body.hits().getLimit();
+      Hits hits;
       if (collapser == null) {
-        return toResult(
-            new ArraySearch(
-                    job, caches, query, postFilter, ranker, body.hits().getLimit(), aggregator)
-                .searchShards(shards, checkDeadline),
-            aggregator);
-      } else if (aggregator != null) {
-        new ArraySearch(job, caches, query, null, ranker, 0, aggregator)
-            .searchShards(shards, checkDeadline);
+        hits = findHits(executor, shards, query, limit, aggregator);
+      } else {
+        if (aggregator != null) {
+          executor.findHits(shards, query, 0, aggregator);
+        }
+        hits =
+            collapser.findGroups(
+                shards,
+                query,
+                limit,
+                (passQuery, passLimit) -> findHits(executor, shards, passQuery, passLimit, null));
       }
-      return toResult(
-          collapser.findGroups(
-              shards,
-              query,
-              body.hits().getLimit(),
-              (passQuery, limit) ->
-                  new ArraySearch(job, caches, passQuery, postFilter, ranker, limit, null)
-                      .searchShards(shards, checkDeadline)),
-          aggregator);
-    } catch (UnsupportedPlanException _) {
-      return null;
+      return new PartialResult(
+          hits,
+          aggregator == null ? List.of() : aggregator.buildResults(),
+          executor.isTerminatedEarly());
     }
   }
 
-  PartialResult searchWithLucene(List<Shard> shards, Runnable checkDeadline) throws IOException {
-    try (Aggregator aggregator = createAggregator(shards)) {
-      for (int i = 0; aggregator != null && i < shards.size(); i++) {
-        checkDeadline.run();
-        ShardSnapshot snapshot = LuceneNodeSearcher.getSnapshot(shards.get(i));
-        IndexSearcher searcher = createSearcher(shards.get(i));
-        collectMatches(
-            searcher,
-            query,
-            aggregator.createCollector(shards.get(i).ordinal(), snapshot, searcher));
-      }
-      Collapser.HitSource hitSource =
-          (passQuery, limit) ->
-              findHits(shards, addFilter(passQuery, postFilter), limit, checkDeadline);
-      Collapser collapser = createCollapser();
-      int limit = body.hits().getLimit();
-      return toResult(
-          collapser == null
-              ? hitSource.findHits(query, limit)
-              : collapser.findGroups(shards, query, limit, hitSource),
-          aggregator);
+  /** As {@link SearchExecutor#findHits}, and rescores the candidates of each shard. */
+  private Hits findHits(
+      SearchExecutor executor,
+      List<Shard> shards,
+      Query matchQuery,
+      int limit,
+      @Nullable Aggregator aggregator)
+      throws IOException {
+    if (rescorer == null || limit == 0) {
+      return executor.findHits(shards, matchQuery, limit, aggregator);
     }
+    List<Hits> shardHits = new ArrayList<>(shards.size());
+    for (Shard shard : shards) {
+      shardHits.add(
+          rescorer.rescoreHits(
+              createSearcher(shard),
+              executor.findHits(
+                  List.of(shard), matchQuery, rescorer.getCandidateCount(), aggregator)));
+    }
+    return Hits.mergeHits(shardHits, body.hits().sort(), limit);
   }
+
+
 
   StatisticsSearcher createSearcher(Shard shard) {
     return new StatisticsSearcher(
@@ -178,53 +181,9 @@ final class IndexSearch {
         : new Collapser(body.collapse(), schema);
   }
 
-  private PartialResult toResult(Hits hits, @Nullable Aggregator aggregator) throws IOException {
-    return new PartialResult(
-        hits, aggregator == null ? List.of() : aggregator.buildResults(), terminatedEarly);
-  }
 
-  private Hits findHits(List<Shard> shards, Query matchQuery, int limit, Runnable checkDeadline)
-      throws IOException {
-    if (limit == 0 && body.totalHitsLimit() == SearchBody.COUNT_NONE) {
-      return Hits.EMPTY;
-    }
-    List<Hits> shardHits = new ArrayList<>(shards.size());
-    for (Shard shard : shards) {
-      checkDeadline.run();
-      ShardHitsCollector collector =
-          new ShardHitsCollector(
-              ranker,
-              LuceneNodeSearcher.getSnapshot(shard),
-              shard.ordinal(),
-              rescorer == null || limit == 0 ? limit : rescorer.getCandidateCount(),
-              body.searchAfter(),
-              body.totalHitsLimit());
-      IndexSearcher searcher = createSearcher(shard);
-      collectMatches(searcher, matchQuery, collector);
-      shardHits.add(
-          rescorer == null
-              ? collector.toHits()
-              : rescorer.rescoreHits(searcher, collector.toHits()));
-    }
-    return Hits.mergeHits(shardHits, body.hits().sort(), limit);
-  }
 
-  private void collectMatches(IndexSearcher searcher, Query matchQuery, Collector collector)
-      throws IOException {
-    MatchLimiter limiter = MatchLimiter.isNeeded(body) ? new MatchLimiter(collector, body) : null;
-    searcher.search(
-        matchQuery,
-        new CollectorManager<Collector, Unit>() {
-          @Override
-          public Collector newCollector() {
-            return limiter != null ? limiter : collector;
-          }
 
-          @Override
-          public Unit reduce(Collection<Collector> collectors) {
-            return Unit.INSTANCE;
-          }
-        });
-    terminatedEarly |= limiter != null && limiter.isTerminatedEarly();
-  }
+
+
 }

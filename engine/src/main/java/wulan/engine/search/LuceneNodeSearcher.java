@@ -5,15 +5,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.coordinator.search.NodeSearcher;
 import wulan.coordinator.search.PartialResult;
 import wulan.coordinator.search.ScoreStatistics;
 import wulan.coordinator.search.SearchJob;
-import wulan.engine.column.SegmentCaches;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.index.Cancellation;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.ShardSnapshots;
@@ -25,7 +25,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
 
-/** Searches a node's shard copies on Lucene. Thread-safe. */
+/** Searches a node's shard copies. Thread-safe. */
 public final class LuceneNodeSearcher implements NodeSearcher {
   private record SnapshotReader(ShardSnapshot snapshot) implements ShardReader {
     @Override
@@ -47,27 +47,24 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   private final ShardSnapshots snapshots;
   private final IndexSchemas schemas;
 
-  private final @Nullable SegmentCaches caches;
-  private final LongAdder arraySearchCount = new LongAdder();
+  private final Function<CompiledSearch, SearchExecutor> executorFactory;
   private final SearchWarmer warmer = new SearchWarmer();
 
-  /** Gives the segment caches a quarter of the heap. */
+  
   public LuceneNodeSearcher(ShardSnapshots snapshots, IndexSchemas schemas) {
-    this(snapshots, schemas, new SegmentCaches(Runtime.getRuntime().maxMemory() / 4));
+    this(snapshots, schemas, GroupExecutor::new);
   }
 
-  /** Without {@code caches}, every search runs on Lucene's collectors, which tests compare with. */
-  public LuceneNodeSearcher(
-      ShardSnapshots snapshots, IndexSchemas schemas, @Nullable SegmentCaches caches) {
-    this.caches = caches;
+  LuceneNodeSearcher(
+      ShardSnapshots snapshots,
+      IndexSchemas schemas,
+      Function<CompiledSearch, SearchExecutor> executorFactory) {
     this.snapshots = snapshots;
     this.schemas = schemas;
+    this.executorFactory = executorFactory;
   }
 
-  /** Returns how many searches of an index have run on arrays. */
-  public long getArraySearchCount() {
-    return arraySearchCount.sum();
-  }
+
 
   /** Repeats recent searches of {@code index} on a copy that has just been opened. Blocks. */
   public void warmCopy(ShardId shardId, IndexMetadata index) {
@@ -122,13 +119,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           for (List<Shard> indexShards : groupByIndex(shards)) {
             IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
             warmer.recordSearch(indexShards.getFirst().id().index(), job);
-            PartialResult result =
-                caches == null ? null : search.searchArrays(caches, indexShards, checkDeadline);
-            if (result != null) {
-              arraySearchCount.increment();
-            }
-            results.add(
-                result != null ? result : search.searchWithLucene(indexShards, checkDeadline));
+            results.add(Cancellation.runCancellable(checkDeadline, () -> search.searchShards(indexShards, executorFactory)));
           }
           return PartialResult.mergeResults(job.body(), results);
         });

@@ -19,9 +19,7 @@ import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopDocsCollector;
 import org.apache.lucene.search.TopFieldCollectorManager;
-import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.apache.lucene.search.TotalHitCountCollector;
-import org.apache.lucene.search.TotalHits;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
@@ -31,7 +29,7 @@ import wulan.api.search.SearchAfter;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
 
-/** Collects the best hits of one shard with Lucene's collectors, and counts the matches. */
+/** Collects the best hits of one shard with Lucene's comparators, and counts the matches. */
 public final class ShardHitsCollector implements Collector {
   /** No document has a field with an empty name. */
   private static final String ABSENT_FIELD = "";
@@ -49,35 +47,27 @@ public final class ShardHitsCollector implements Collector {
   /** The index of a sort field that was inserted among the request's keys, or -1. */
   private int constantKeyIndex = -1;
 
-  /** Counts matches exactly up to {@code totalHitsLimit}, and skips only beyond it. */
+  
   ShardHitsCollector(
       HitRanker ranker,
       ShardSnapshot snapshot,
       int shardOrdinal,
       int limit,
-      @Nullable SearchAfter after,
-      int totalHitsLimit) {
+      @Nullable SearchAfter after) {
     this.ranker = ranker;
     this.snapshot = snapshot;
     this.shardOrdinal = shardOrdinal;
     HitsRequest request = ranker.getRequest();
     this.tracksMaxScore = limit > 0 && request.trackScores() && !request.isRankedByScore();
     int hitCount = Math.min(limit, Math.max(1, snapshot.getReader().maxDoc()));
-    int threshold = tracksMaxScore ? Integer.MAX_VALUE : Math.max(0, totalHitsLimit);
-    if (limit == 0) {
-      delegate = new TotalHitCountCollector();
-    } else if (request.sort().isEmpty() && after == null && snapshot.isInSeqNoOrder()) {
-      delegate = new TopScoreDocCollectorManager(hitCount, threshold).newCollector();
-    } else {
-      delegate = createSortingCollector(hitCount, after, threshold);
-    }
+    delegate = limit == 0 ? new TotalHitCountCollector() : createSortingCollector(hitCount, after);
   }
 
   /**
    * Sorts by the request's keys, then by sequence number, then by a score that is only reported.
    */
   private Collector createSortingCollector(
-      int hitCount, @Nullable SearchAfter requestedPosition, int threshold) {
+      int hitCount, @Nullable SearchAfter requestedPosition) {
     SearchAfter after = ranker.resolvePosition(requestedPosition);
     List<SortField> sortFields = new ArrayList<>();
     List<@Nullable Object> afterValues = new ArrayList<>();
@@ -105,7 +95,7 @@ public final class ShardHitsCollector implements Collector {
     FieldDoc afterDoc =
         after == null ? null : new FieldDoc(Integer.MAX_VALUE, Float.NaN, afterValues.toArray());
     return new TopFieldCollectorManager(
-            new Sort(sortFields.toArray(SortField[]::new)), hitCount, afterDoc, threshold)
+            new Sort(sortFields.toArray(SortField[]::new)), hitCount, afterDoc, Integer.MAX_VALUE)
         .newCollector();
   }
 
@@ -151,29 +141,18 @@ public final class ShardHitsCollector implements Collector {
     TopDocs topDocs = ((TopDocsCollector<?>) delegate).topDocs();
     List<Hit> hits = new ArrayList<>(topDocs.scoreDocs.length);
     for (ScoreDoc scoreDoc : topDocs.scoreDocs) {
-      hits.add(scoreDoc instanceof FieldDoc fieldDoc ? toHit(fieldDoc) : toHit(scoreDoc));
+      hits.add(toHit((FieldDoc) scoreDoc));
     }
-    boolean skipped = topDocs.totalHits.relation() != TotalHits.Relation.EQUAL_TO;
+    
     return new Hits(
-        skipped ? Integer.MAX_VALUE : topDocs.totalHits.value(),
+         topDocs.totalHits.value(),
         ranker.getRequest().isRankedByScore() && !hits.isEmpty()
             ? hits.getFirst().score()
             : maxScore,
         hits);
   }
 
-  private Hit toHit(ScoreDoc scoreDoc) throws IOException {
-    LeafReaderContext leaf = HitFetcher.findLeaf(snapshot, scoreDoc.doc);
-    return new Hit(
-        shardOrdinal,
-        snapshot.getSeqNo(
-            leaf, HitFetcher.findRootDoc(snapshot, leaf, scoreDoc.doc - leaf.docBase)),
-        scoreDoc.doc,
-        scoreDoc.score,
-        List.of(),
-        null,
-        null);
-  }
+
 
   private Hit toHit(FieldDoc fieldDoc) {
     List<Object> keys = new ArrayList<>(Arrays.asList(fieldDoc.fields));

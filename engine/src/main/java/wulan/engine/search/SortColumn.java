@@ -3,6 +3,7 @@ package wulan.engine.search;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hit;
 import wulan.api.search.SortKey;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -16,29 +15,27 @@ import wulan.api.search.HitComparator;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
-import wulan.engine.column.DocBits;
-import wulan.engine.plan.ScoreCollector;
-import wulan.engine.plan.UnsupportedPlanException;
+import wulan.api.search.SortKey;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
 import wulan.engine.store.ShardSnapshot;
 
 /**
  * The best hits of all of a node's shards of one index, so that each shard starts with the bound
- * that the previous ones reached. A <em>rank key</em> is the first sort value as a long, of which
- * lower is better. Used by one thread.
+ * that the previous ones reached. A <em>rank key</em> is a sort value as a long, of which lower is
+ * better. A subclass offers documents with the rank keys of their first sort values.
  */
-final class TopHits implements ScoreCollector {
-  /** How many more reads of further sort keys than hits are allowed before Lucene is faster. */
-  private static final int EXTRA_SORT_VALUE_READS = 2_000;
-
-  /**
-   * A hit whose further sort values and sequence number are read only to break a tie or to return
-   * it.
-   */
+abstract class TopHits implements MatchRanker {
+  /** A hit whose further sort values are read only to break a tie or to return it. */
   private final class Candidate {
     final long rankKey;
     final int shardOrdinal = currentOrdinal;
     final ShardSnapshot snapshot = requireNonNull(currentSnapshot);
-    final LeafReaderContext leaf = requireNonNull(currentLeaf);
+    final LeafReaderContext leaf = getSegment().getLeaf();
+    final Column seqNos = requireNonNull(currentSeqNos);
+    final @Nullable Column secondValues = currentSecondValues;
     final int doc;
     private @Nullable List<@Nullable Object> furtherValues;
     private long seqNo = -1;
@@ -48,16 +45,11 @@ final class TopHits implements ScoreCollector {
       this.doc = doc;
     }
 
-    long getSeqNo() throws IOException {
+    long getSeqNo() {
       if (seqNo < 0) {
-        seqNo = snapshot.getSeqNo(leaf, doc);
+        seqNo = seqNos.readValue(doc);
       }
       return seqNo;
-    }
-
-    /** Returns a number that ascends with the sequence number within the shard. */
-    long getTieBreaker() throws IOException {
-      return snapshot.isInSeqNoOrder() ? leaf.docBase + doc : getSeqNo();
     }
 
     List<@Nullable Object> getFurtherValues() throws IOException {
@@ -68,18 +60,15 @@ final class TopHits implements ScoreCollector {
     }
 
     private List<@Nullable Object> readFurtherValues() throws IOException {
-      if (--remainingReadCount < 0) {
-        throw new UnsupportedPlanException();
-      }
       List<@Nullable Object> values = new ArrayList<>(columns.size() - 1);
       for (SortColumn column : columns.subList(1, columns.size())) {
         values.add(
             switch (column) {
               case NumericSortColumn numeric -> numeric.readValue(leaf.reader(), doc);
-
               case KeywordSortColumn keyword -> keyword.readValue(leaf.reader(), doc);
               case SortColumn.Id _ -> snapshot.getId(leaf, doc);
-              case SortColumn.Score _, NestedSortColumn _ -> throw new UnsupportedPlanException();
+              case SortColumn.Score _, NestedSortColumn _ ->
+                  throw new IllegalStateException("cannot read the further sort key " + column);
             });
       }
       return values;
@@ -91,6 +80,10 @@ final class TopHits implements ScoreCollector {
   private final int limit;
   private final @Nullable SearchAfter after;
   private final List<@Nullable Object> furtherAfterValues = new ArrayList<>();
+  private final Cancellation cancellation = Cancellation.getCurrent();
+
+  /** The second sort key if it is a value of a column, which decides most ties cheaply. */
+  private final @Nullable NumericSortColumn secondColumn;
 
   /** The lowest rank key that can be on the page. */
   private final long firstKey;
@@ -100,14 +93,14 @@ final class TopHits implements ScoreCollector {
 
   private int size;
 
-  /** The highest rank key that can be on the page. */
+  /** The highest rank key with which a document of the current shard can be on the page. */
   private long lastKey = Long.MAX_VALUE;
 
-  private long remainingReadCount;
   private int currentOrdinal;
   private @Nullable ShardSnapshot currentSnapshot;
-  private @Nullable LeafReaderContext currentLeaf;
-  private boolean inSeqNoOrder;
+  private @Nullable SearchSegment currentSegment;
+  private @Nullable Column currentSeqNos;
+  private @Nullable Column currentSecondValues;
 
   TopHits(HitRanker ranker, int limit, @Nullable SearchAfter requestedPosition) {
     this.request = ranker.getRequest();
@@ -115,7 +108,12 @@ final class TopHits implements ScoreCollector {
     this.limit = limit;
     this.after = ranker.resolvePosition(requestedPosition);
     this.heap = new Candidate[Math.min(limit, 128)];
-    this.remainingReadCount = 10L * limit + EXTRA_SORT_VALUE_READS;
+    secondColumn =
+        columns.size() > 1
+                && columns.get(1) instanceof NumericSortColumn column
+                && column.reducer() == null
+            ? column
+            : null;
     if (after == null) {
       firstKey = Long.MIN_VALUE;
       return;
@@ -157,62 +155,88 @@ final class TopHits implements ScoreCollector {
     return ~(long) NumericUtils.floatToSortableInt(score);
   }
 
-  /** Selects the segment of the following offers. Shards come in ascending ordinal order. */
-  void bindSegment(int ordinal, ShardSnapshot newSnapshot, LeafReaderContext newLeaf) {
-    currentOrdinal = ordinal;
-    currentSnapshot = newSnapshot;
-    currentLeaf = newLeaf;
-    inSeqNoOrder = newSnapshot.isInSeqNoOrder();
+  static float toScore(long rankKey) {
+    return NumericUtils.sortableIntToFloat((int) ~rankKey);
   }
 
-  int getLimit() {
-    return limit;
+  /** Returns the key of {@code doc} for a {@code sortColumn} without a reducer. */
+  static long selectValue(NumericSortColumn sortColumn, @Nullable Column values, int doc) {
+    int index = values == null ? Column.NO_VALUE : values.findValueIndex(doc);
+    if (values == null || index == Column.NO_VALUE) {
+      return sortColumn.missingKey();
+    }
+    boolean selectsLast = !values.isSingleValued() && sortColumn.mode() == SortKey.Mode.MAX;
+    return values.getValue(selectsLast ? index + values.getValueCount(doc) - 1 : index);
   }
 
-  long getFirstKey() {
+  @Override
+  public final void bindSegment(int shardOrdinal, ShardSnapshot snapshot, SearchSegment segment)
+      throws IOException {
+    currentOrdinal = shardOrdinal;
+    currentSnapshot = snapshot;
+    currentSegment = segment;
+    currentSeqNos = segment.getSeqNos();
+    currentSecondValues =
+        secondColumn == null ? null : segment.getIndex().findColumn(secondColumn.path());
+    updateLastKey();
+  }
+
+  final SearchSegment getSegment() {
+    return requireNonNull(currentSegment);
+  }
+
+  final Cancellation getCancellation() {
+    return cancellation;
+  }
+
+  final long getFirstKey() {
     return firstKey;
   }
 
-  long getLastKey() {
+  final long getLastKey() {
     return lastKey;
   }
 
-  /** Returns about how many more hits are needed to fill the page. */
-  int getMissingCount() {
-    return limit - size;
+  /** Returns whether a further hit displaces one. */
+  final boolean isFull() {
+    return size == limit;
   }
 
-  @Override
-  public float getMinCompetitiveScore() {
-    return size < limit ? 0 : toScore(lastKey);
-  }
-
-  @Override
-  public void collectScores(int[] docs, float[] scores, int count) throws IOException {
-    float minScore = getMinCompetitiveScore();
-    for (int i = 0; i < count; i++) {
-      if (scores[i] >= minScore && offerHit(docs[i], toRankKey(scores[i]))) {
-        minScore = getMinCompetitiveScore();
-      }
+  private void updateLastKey() {
+    if (isFull()) {
+      // Without further keys, a tie goes to the earlier shard.
+      boolean losesTies = columns.size() == 1 && heap[0].shardOrdinal < currentOrdinal;
+      lastKey = heap[0].rankKey - (losesTies && heap[0].rankKey != Long.MIN_VALUE ? 1 : 0);
     }
   }
 
   /** Offers {@code docs}, which all have {@code rankKey}. */
-  void offerAll(long[] docs, int wordCount, long rankKey) throws IOException {
-    // Without further keys, each document of an unsorted index ranks after the previous one.
-    boolean ordered = inSeqNoOrder && columns.size() == 1 && rankKey != firstKey;
-    for (int doc = DocBits.findNext(docs, wordCount, 0);
-        doc != DocIdSetIterator.NO_MORE_DOCS && rankKey >= firstKey && rankKey <= lastKey;
-        doc = DocBits.findNext(docs, wordCount, doc + 1)) {
-      if (!offerHit(doc, rankKey) && ordered) {
-        return;
+  final void offerAll(DocSet docs, long rankKey) throws IOException {
+    long[] words = docs.getWords();
+    Column seqNos = requireNonNull(currentSeqNos);
+    for (int block = docs.getStart();
+        block < docs.getEnd() && rankKey >= firstKey && rankKey <= lastKey;
+        block++) {
+      long word = words[block];
+      if (word != 0
+          && !(columns.size() == 1
+              && isTieWithWorst(rankKey)
+              && seqNos.getBlockMin(block) > heap[0].getSeqNo())) {
+        cancellation.countSteps(Long.bitCount(word));
+        for (; word != 0; word &= word - 1) {
+          offerHit((block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(word), rankKey);
+        }
       }
     }
   }
 
+  private boolean isTieWithWorst(long rankKey) {
+    return isFull() && rankKey == heap[0].rankKey;
+  }
+
   /** Returns whether {@code doc} is among the best hits so far. */
-  boolean offerHit(int doc, long rankKey) throws IOException {
-    if (rankKey < firstKey || rankKey > lastKey) {
+  final boolean offerHit(int doc, long rankKey) throws IOException {
+    if (rankKey < firstKey || rankKey > lastKey || (isTieWithWorst(rankKey) && losesTie(doc))) {
       return false;
     }
     Candidate candidate = new Candidate(rankKey, doc);
@@ -230,12 +254,22 @@ final class TopHits implements ScoreCollector {
     } else {
       return false;
     }
-    lastKey = size < limit ? Long.MAX_VALUE : heap[0].rankKey;
+    updateLastKey();
     return true;
   }
 
-  /** Returns the hits in rank order. Call it once. */
-  Hits toHits(long totalCount) throws IOException {
+  /** Returns true if one column shows that {@code doc} ranks after the worst hit, which it ties. */
+  private boolean losesTie(int doc) {
+    Candidate worst = heap[0];
+    if (secondColumn != null) {
+      return secondColumn.toRankKey(selectValue(secondColumn, currentSecondValues, doc))
+          > secondColumn.toRankKey(selectValue(secondColumn, worst.secondValues, worst.doc));
+    }
+    return columns.size() == 1 && requireNonNull(currentSeqNos).readValue(doc) > worst.getSeqNo();
+  }
+
+  @Override
+  public final Hits toHits(long totalCount) throws IOException {
     Hit[] hits = new Hit[size];
     while (size > 0) {
       Candidate worst = heap[0];
@@ -269,10 +303,6 @@ final class TopHits implements ScoreCollector {
         null);
   }
 
-  private static float toScore(long rankKey) {
-    return NumericUtils.sortableIntToFloat((int) ~rankKey);
-  }
-
   private int compareCandidates(Candidate left, Candidate right) throws IOException {
     if (left.rankKey != right.rankKey) {
       return left.rankKey < right.rankKey ? -1 : 1;
@@ -284,7 +314,7 @@ final class TopHits implements ScoreCollector {
     if (order == 0) {
       order = Integer.compare(left.shardOrdinal, right.shardOrdinal);
     }
-    return order != 0 ? order : Long.compare(left.getTieBreaker(), right.getTieBreaker());
+    return order != 0 ? order : Long.compare(left.getSeqNo(), right.getSeqNo());
   }
 
   private int compareFurtherValues(List<@Nullable Object> left, List<@Nullable Object> right) {

@@ -6,17 +6,17 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.codecs.CodecUtil;
-import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.FilterCodecReader;
 import org.apache.lucene.store.DataAccessHint;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.SegmentReader;
+import wulan.engine.store.tail.DecodedLuceneIndex;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.runtime.CorruptDataException;
@@ -227,17 +227,15 @@ final class DiskSegment extends Segment {
 
   @Override
   SegmentView.Content createContent() {
-    return new SegmentView.Content(
+    SegmentIndex index = reader == null ? null : new DecodedLuceneIndex(reader.leaves().getFirst().reader());
+ return new SegmentView.Content(
         layout.recordCount(),
         layout.tombstoneCount(),
         layout.docCount(),
         rootDocs,
         input.length(),
         (liveDocs, liveCount) ->
-            new LiveReader(
-                (CodecReader) requireNonNull(reader).leaves().getFirst().reader(),
-                liveDocs,
-                liveCount));
+            new SegmentReader(requireNonNull(index), liveDocs, liveCount));
   }
 
   @Override
@@ -262,38 +260,5 @@ final class DiskSegment extends Segment {
     }
   }
 
-  /** Adds deletions to a Lucene segment, which has none of its own, and keeps its core key. */
-  private static final class LiveReader extends FilterCodecReader {
-    private final @Nullable FixedBitSet liveDocs;
-    private final int liveCount;
 
-    LiveReader(CodecReader segment, @Nullable FixedBitSet liveDocs, int liveCount) {
-      super(segment);
-      this.liveDocs = liveDocs;
-      this.liveCount = liveCount;
-    }
-
-    @Override
-    public @Nullable Bits getLiveDocs() {
-      return liveDocs;
-    }
-
-    @Override
-    public int numDocs() {
-      return liveCount;
-    }
-
-    @Override
-    public CacheHelper getCoreCacheHelper() {
-      return in.getCoreCacheHelper();
-    }
-
-    @Override
-    public @Nullable CacheHelper getReaderCacheHelper() {
-      return null;
-    }
-
-    @Override
-    protected void doClose() {}
-  }
 }

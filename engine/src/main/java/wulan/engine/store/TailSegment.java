@@ -15,6 +15,8 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.SegmentReader;
 import wulan.engine.store.tail.TailIndex;
 import wulan.replication.Operation;
 
@@ -119,13 +121,14 @@ final class TailSegment extends Segment {
             ? null
             : new FixedBitSet(
                 Arrays.copyOf(rootDocs.getBits(), FixedBitSet.bits2words(docCount)), docCount);
-    return new SegmentView.Content(
+    SegmentIndex view = index.createView();
+ return new SegmentView.Content(
         recordCount,
         tombstoneCount,
         docCount,
         visibleRoots,
         recordBytes,
-        index.createView()::openReader);
+        (liveDocs, liveCount) -> new SegmentReader(view, liveDocs, liveCount));
   }
 
   @Override

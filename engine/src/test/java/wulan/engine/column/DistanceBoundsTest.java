@@ -36,7 +36,23 @@ class DistanceBoundsTest {
           .isLessThanOrEqualTo(DistanceBounds.computeOuterLimit(meters));
       assertThat(bounds.computeUpperBound(point))
           .isGreaterThanOrEqualTo(DistanceBounds.computeInnerLimit(meters));
-      assertThat(point).isBetween(bounds.computeMinPoint(meters), bounds.computeMaxPoint(meters));
+      long min = moveCorner(point, -1, random);
+      long max = moveCorner(point, 1, random);
+      assertThat(bounds.computeLowerBound(min, max))
+          .isLessThanOrEqualTo(DistanceBounds.computeOuterLimit(meters));
+      assertThat(bounds.computeUpperBound(min, max))
+          .isGreaterThanOrEqualTo(DistanceBounds.computeInnerLimit(meters));
     }
+  }
+
+  /** Returns a corner of a box around {@code point} whose sides are up to the whole globe long. */
+  private static long moveCorner(long point, int direction, SplittableRandom random) {
+    int latitude = moveCoordinate((int) (point >> 32), direction, random);
+    return (long) latitude << 32 | Integer.toUnsignedLong(moveCoordinate((int) point, direction, random));
+  }
+
+  private static int moveCoordinate(int encoded, int direction, SplittableRandom random) {
+      long distance = random.nextLong(1L << random.nextInt(33));
+      return Math.clamp(encoded + direction * distance, Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 }

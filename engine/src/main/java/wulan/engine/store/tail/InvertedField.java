@@ -22,7 +22,7 @@ final class InvertedField {
   private final TermDictionary dictionary = new TermDictionary();
   private final PostingLists lists;
   private final @Nullable ValueColumn norms;
-  private byte[] normByDoc = new byte[0];
+  
   private int docCount;
   private int docLimit;
   private long postingCount;
@@ -53,10 +53,7 @@ final class InvertedField {
     return norms;
   }
 
-  /** Returns the norms again as bytes, or null if the field has none. */
-  byte @Nullable [] getNormByDoc() {
-    return norms == null ? null : normByDoc;
-  }
+
 
   void addValue(int doc, IndexableField field, Analyzer analyzer, TokenBatch batch)
       throws IOException {
@@ -116,9 +113,7 @@ final class InvertedField {
 
   void finishDocument(int doc) {
     if (norms != null) {
-      normByDoc = TailArrays.growArray(normByDoc, doc + 1);
-      normByDoc[doc] = length == 0 ? 0 : (byte) computeNorm();
-      norms.addValue(normByDoc[doc]);
+      norms.addValue(length == 0 ? 0 : Byte.toUnsignedLong((byte) computeNorm()));
       norms.finishDocument(doc);
     }
     docLimit = doc + 1;
@@ -161,6 +156,6 @@ final class InvertedField {
   long getMemoryBytes() {
     return dictionary.getMemoryBytes()
         + lists.getMemoryBytes()
-        + (norms == null ? 0 : norms.getMemoryBytes() + normByDoc.length);
+        + (norms == null ? 0 : norms.getMemoryBytes() );
   }
 }

@@ -51,7 +51,7 @@ final class PostingLists {
     return (long) LIST.getAcquire(lists, termId);
   }
 
-  /** Returns null for a short list or one with frequencies. Can include unpublished documents. */
+  /** Returns null for a sparse list or one with frequencies. Can include unpublished documents. */
   long @Nullable [] findDocSet(int termId) {
     long[][] sets = docSets;
     return termId < sets.length ? (long[]) DOC_SET.getAcquire(sets, termId) : null;
@@ -136,6 +136,13 @@ final class PostingLists {
     long[] words = findDocSet(termId);
     if (words != null && doc >> 6 < words.length) {
       words[doc >> 6] |= 1L << doc;
+      return;
+    }
+    if (previousCount < doc >> 6) {
+      // The bits of a rare term would outgrow its list.
+      if (words != null) {
+        DOC_SET.setRelease(docSets, termId, null);
+      }
       return;
     }
     long[] grown = new long[(doc >> 6) * 2 + 2];

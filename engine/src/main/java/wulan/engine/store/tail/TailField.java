@@ -1,30 +1,20 @@
 package wulan.engine.store.tail;
 
 import java.io.IOException;
-import java.util.HashMap;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.index.DocValuesSkipIndexType;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.IndexableFieldType;
-import org.apache.lucene.index.PointValues;
-import org.apache.lucene.index.VectorEncoding;
-import org.apache.lucene.index.VectorSimilarityFunction;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Column;
+import wulan.engine.index.FieldInfoFactory;
 
-/** The postings, norms, doc values and points of one field. One thread writes. */
+/** The postings, norms and doc values of one field. One thread writes. */
 final class TailField {
   /** The field as of one document count; a component is null if the field lacks it. Immutable. */
-  record View(
-      @Nullable TailTerms terms,
-      ValueColumn.@Nullable View norms,
-      byte @Nullable [] normByDoc,
-      DocValuesType valuesType,
-      ValueColumn.@Nullable View values,
-      TermDictionary.@Nullable View valueTerms,
-      @Nullable PointValues points) {}
+  record View(@Nullable TailTerms terms, @Nullable Column norms, @Nullable Column values) {}
 
   private static final int OVERHEAD_BYTES = 600;
 
@@ -34,7 +24,7 @@ final class TailField {
   private DocValuesType valuesType = DocValuesType.NONE;
   private @Nullable ValueColumn values;
   private @Nullable TermDictionary valueTerms;
-  private @Nullable PointColumn points;
+  
   private int lastDoc = -1;
   private @Nullable View view;
 
@@ -71,10 +61,7 @@ final class TailField {
           };
       changed = true;
     }
-    if (points == null && type.pointDimensionCount() > 0) {
-      points = new PointColumn(field);
-      changed = true;
-    }
+
     return changed;
   }
 
@@ -90,9 +77,7 @@ final class TailField {
               : valueTerms.addTerm(
                   field.binaryValue(), TermDictionary.computeHash(field.binaryValue())));
     }
-    if (points != null && type.pointDimensionCount() > 0) {
-      points.addPoint(lastDoc, field.binaryValue());
-    }
+
   }
 
   void finishDocument() {
@@ -116,37 +101,19 @@ final class TailField {
       view =
           new View(
               inverted == null ? null : inverted.createView(),
-              norms == null ? null : norms.createView(),
-              inverted == null ? null : inverted.getNormByDoc(),
-              valuesType,
-              values == null ? null : values.createView(),
-              valueTerms == null ? null : valueTerms.createView(),
-              points == null ? null : points.createView());
+              norms == null ? null : norms.createView(null),
+              values == null ? null : values.createView(valueTerms == null ? null : valueTerms.createView()));
     }
     return view;
   }
 
   FieldInfo createFieldInfo() {
-    int dimensionCount = points == null ? 0 : points.getDimensionCount();
-    return new FieldInfo(
+    return FieldInfoFactory.createFieldInfo(
         name,
         number,
-        /* storeTermVector= */ false,
-        /* omitNorms= */ inverted != null && inverted.getNorms() == null,
-        /* storePayloads= */ false,
         inverted == null ? IndexOptions.NONE : inverted.getOptions(),
-        valuesType,
-        DocValuesSkipIndexType.NONE,
-        /* dvGen= */ -1,
-        new HashMap<>(),
-        dimensionCount,
-        dimensionCount,
-        points == null ? 0 : points.getDimensionLength(),
-        /* vectorDimension= */ 0,
-        VectorEncoding.FLOAT32,
-        VectorSimilarityFunction.EUCLIDEAN,
-        /* softDeletesField= */ false,
-        /* isParentField= */ false);
+        inverted != null && inverted.getNorms() != null,
+        valuesType);
   }
 
   long getMemoryBytes() {
@@ -154,6 +121,6 @@ final class TailField {
         + (inverted == null ? 0 : inverted.getMemoryBytes())
         + (values == null ? 0 : values.getMemoryBytes())
         + (valueTerms == null ? 0 : valueTerms.getMemoryBytes())
-        + (points == null ? 0 : points.getMemoryBytes());
+        ;
   }
 }

@@ -10,24 +10,29 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Column;
+import wulan.engine.index.Postings;
+import wulan.engine.index.SegmentIndex;
 
 /**
- * An append-only Lucene segment on the heap that can be searched while it is written. One thread at
- * a time calls its methods. A {@link View} that is safely published is read without locks.
+ * An append-only index on the heap that can be searched while it is written. One thread at
+ * a time calls its methods. A view that is safely published is read without locks.
  *
- * <p>It supports postings with positions, norms, points, and numeric, sorted numeric and sorted set
+ * <p>It supports postings with positions, norms, and numeric, sorted numeric and sorted set
  * doc values. It is unusable after {@link #addDocument} throws.
  */
 public final class TailIndex {
   /** The documents that were added before {@link #createView}. Immutable. */
-  public static final class View {
-    final FieldInfos fieldInfos;
-    final Map<String, Integer> numbersByName;
-    final TailField.View[] fields;
-    final int docCount;
+  private static final class View implements SegmentIndex {
+    private static final TailField.View MISSING_FIELD = new TailField.View(null, null, null);
+
+    private final FieldInfos fieldInfos;
+    private final Map<String, Integer> numbersByName;
+    private final TailField.View[] fields;
+    private final int docCount;
 
     private View(
         FieldInfos fieldInfos,
@@ -40,10 +45,43 @@ public final class TailIndex {
       this.docCount = docCount;
     }
 
-    /** Returns a reader that holds no resources. {@code liveDocs} is null if all are live. */
-    public LeafReader openReader(@Nullable FixedBitSet liveDocs, int liveCount) {
-      return new TailReader(this, liveDocs, liveCount);
+    private TailField.View getField(String name) {
+      Integer number = numbersByName.get(name);
+      return number == null ? MISSING_FIELD : fields[number];
     }
+
+    @Override
+    public int getMaxDoc() {
+      return docCount;
+    }
+
+    @Override
+    public FieldInfos getFieldInfos() {
+      return fieldInfos;
+    }
+
+    @Override
+    public @Nullable Column findColumn(String field) {
+      return getField(field).values();
+    }
+
+    @Override
+    public @Nullable Column findNorms(String field) {
+      return getField(field).norms();
+    }
+
+    @Override
+    public @Nullable Postings findPostings(String field, BytesRef term) {
+      TailTerms terms = getField(field).terms();
+      return terms == null ? null : terms.findPostings(term);
+    }
+
+    @Override
+    public @Nullable Terms findTerms(String field) {
+      return getField(field).terms();
+    }
+
+
   }
 
   /** Tails with the same fields share one map, which therefore stays in the processor's cache. */
@@ -85,7 +123,7 @@ public final class TailIndex {
     return docCount;
   }
 
-  public View createView() {
+  public SegmentIndex createView() {
     if (fieldInfos == null) {
       fieldInfos =
           new FieldInfos(fields.stream().map(TailField::createFieldInfo).toArray(FieldInfo[]::new));

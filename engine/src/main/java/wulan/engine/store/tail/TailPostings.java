@@ -4,6 +4,8 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.SortedDocs;
 
 /** Iterates over the entries {@code [start, end)} of a pool of {@link PostingLists}. */
 final class TailPostings extends PostingsEnum {
@@ -12,15 +14,16 @@ final class TailPostings extends PostingsEnum {
   private final int end;
   private final int entryLength;
   private final boolean hasPositions;
+  private final Cancellation cancellation = Cancellation.getCurrent();
   private int address;
   private int doc = -1;
   private int positionIndex;
 
-  TailPostings(ArrayLeaf.Postings postings, boolean hasPositions) {
-    pool = postings.entries();
-    start = postings.start();
-    end = postings.end();
-    entryLength = postings.stride();
+  TailPostings(int[] pool, int start, int end, int entryLength, boolean hasPositions) {
+    this.pool = pool;
+    this.start = start;
+    this.end = end;
+    this.entryLength = entryLength;
     this.hasPositions = hasPositions;
     address = start - entryLength;
   }
@@ -50,6 +53,7 @@ final class TailPostings extends PostingsEnum {
   }
 
   private int moveTo(int newAddress) {
+    cancellation.countSteps(1);
     address = newAddress;
     positionIndex = 0;
     doc = newAddress < end ? pool[newAddress] : NO_MORE_DOCS;

@@ -12,14 +12,17 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOBooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.ArrayPostings;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.Postings;
+import wulan.engine.index.SortedDocs;
 
 /** The terms, postings and exact statistics of one field, for doc IDs below a limit. Immutable. */
 final class TailTerms extends Terms {
   /** The sums over the field's visible documents. */
   record Statistics(int docCount, long postingCount, long occurrenceCount) {}
 
-  private static final ArrayLeaf.Postings NO_POSTINGS =
-      new ArrayLeaf.Postings(new int[0], 0, 0, 1, null);
+  
 
   private final TermDictionary.View dictionary;
   private final PostingLists lists;
@@ -40,22 +43,35 @@ final class TailTerms extends Terms {
     this.statistics = statistics;
   }
 
-  ArrayLeaf.@Nullable Postings findPostings(BytesRef term) {
+  @Nullable Postings findPostings(BytesRef term) {
     int termId = dictionary.findTerm(term);
-    return termId < 0 ? null : readPostings(termId);
-  }
-
-  private ArrayLeaf.Postings readPostings(int termId) {
+    if (termId < 0) {
+      return null;
+    }
     long list = lists.getList(termId);
     int[] pool = lists.getPool();
     int entryLength = lists.getEntryLength();
+    return new ArrayPostings(
+        pool,
+        PostingLists.getAddress(list),
+        findVisibleEnd(list, pool),
+        entryLength,
+        lists.findDocSet(termId)) {
+      @Override
+      protected int getFrequency(int index) {
+        return PostingLists.getFrequency(pool, index, entryLength);
+      }
+    };
+  }
+
+  /** Returns the address after the last entry of {@code list} that is below the doc ID limit. */
+  private int findVisibleEnd(long list, int[] pool) {
+    int entryLength = lists.getEntryLength();
     int start = PostingLists.getAddress(list);
     int end = start + PostingLists.getEntryCount(list) * entryLength;
-    if (pool[end - entryLength] >= docLimit) {
-      end = SortedDocs.findIndex(pool, start, end, entryLength, docLimit);
-    }
-    return new ArrayLeaf.Postings(
-        pool, start, end, entryLength, entryLength == 1 ? lists.findDocSet(termId) : null);
+    return pool[end - entryLength] < docLimit
+        ? end
+        : SortedDocs.findIndex(pool, start, end, entryLength, docLimit);
   }
 
   @Override
@@ -65,7 +81,7 @@ final class TailTerms extends Terms {
 
   @Override
   public long size() {
-    return dictionary.getCount();
+    return dictionary.getTermCount();
   }
 
   @Override
@@ -106,8 +122,11 @@ final class TailTerms extends Terms {
   /** An exact seek is a hash lookup; only ordered access sorts the terms. */
   private final class TermCursor extends BaseTermsEnum {
     private final BytesRef term = new BytesRef();
+    private final Cancellation cancellation = Cancellation.getCurrent();
     private int termId = -1;
-    private ArrayLeaf.Postings postings = NO_POSTINGS;
+    private int[] pool = {};
+    private int start;
+    private int end;
 
     @Override
     public boolean seekExact(BytesRef target) {
@@ -144,7 +163,7 @@ final class TailTerms extends Terms {
         return SeekStatus.FOUND;
       }
       int rank = -1 - dictionary.searchTerm(target);
-      if (rank == dictionary.getCount()) {
+      if (rank == dictionary.getTermCount()) {
         return SeekStatus.END;
       }
       seekExact(rank);
@@ -154,7 +173,7 @@ final class TailTerms extends Terms {
     @Override
     public @Nullable BytesRef next() {
       long rank = termId < 0 ? 0 : ord() + 1;
-      if (rank == dictionary.getCount()) {
+      if (rank == dictionary.getTermCount()) {
         return null;
       }
       seekExact(rank);
@@ -162,8 +181,12 @@ final class TailTerms extends Terms {
     }
 
     private void moveTo(int id) {
+      cancellation.countSteps(1);
       termId = id;
-      postings = readPostings(id);
+      long list = lists.getList(id);
+      pool = lists.getPool();
+      start = PostingLists.getAddress(list);
+      end = findVisibleEnd(list, pool);
     }
 
     @Override
@@ -185,20 +208,20 @@ final class TailTerms extends Terms {
 
     @Override
     public int docFreq() {
-      return postings.getCount();
+      return (end - start) / lists.getEntryLength();
     }
 
     @Override
     public long totalTermFreq() {
       return (long) docFreq()
           + (hasFreqs()
-              ? PostingLists.countRepeats(postings.entries(), postings.start(), postings.end())
+              ? PostingLists.countRepeats(pool, start, end)
               : 0);
     }
 
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-      return new TailPostings(postings, hasPositions());
+      return new TailPostings(pool, start, end, lists.getEntryLength(), hasPositions());
     }
 
     @Override

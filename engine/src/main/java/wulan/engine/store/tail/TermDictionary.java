@@ -2,8 +2,10 @@ package wulan.engine.store.tail;
 
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.TermTable;
 
 /** Assigns consecutive IDs to distinct terms. One thread writes; any thread reads a view. */
 final class TermDictionary {
@@ -11,7 +13,7 @@ final class TermDictionary {
    * The first {@code count} terms. The writer still appends to the arrays and fills empty slots,
    * neither of which changes what a view returns.
    */
-  static final class View {
+  static final class View implements TermTable {
     private final byte[] bytes;
     private final int[] offsets;
     private final int[] slots;
@@ -27,7 +29,8 @@ final class TermDictionary {
       order = dictionary.order;
     }
 
-    int getCount() {
+    @Override
+    public int getTermCount() {
       return count;
     }
 
@@ -63,31 +66,9 @@ final class TermDictionary {
       return result;
     }
 
-    /** Returns the rank of {@code term}, or {@code -1 - insertionPoint}. */
-    int searchTerm(BytesRef term) {
-      int[] ids = getPermutation().getItems();
-      int low = 0;
-      int high = count - 1;
-      while (low <= high) {
-        int middle = (low + high) >>> 1;
-        int id = ids[middle];
-        int comparison =
-            Arrays.compareUnsigned(
-                bytes,
-                offsets[id],
-                offsets[id + 1],
-                term.bytes,
-                term.offset,
-                term.offset + term.length);
-        if (comparison == 0) {
-          return middle;
-        } else if (comparison < 0) {
-          low = middle + 1;
-        } else {
-          high = middle - 1;
-        }
-      }
-      return -1 - low;
+    @Override
+    public BytesRef readTerm(int ordinal, BytesRefBuilder buffer) {
+      return getTerm(getPermutation().getItems()[ordinal], new BytesRef());
     }
   }
 

@@ -3,55 +3,26 @@ package wulan.engine.store.tail;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.ArrayPostings;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.TermTable;
 
-/** Any number of long values for each document, in append-only arrays. One thread writes. */
+/**
+ * Any number of long values for each document, in append-only arrays whose size depends only on the
+ * number of values. One thread writes.
+ */
 final class ValueColumn {
-  /**
-   * An immutable prefix of a column. The values of a document below {@code docLimit} are at the
-   * indexes {@code [starts[doc], starts[doc + 1])}.
-   */
-  record View(long[] values, int[] starts, int docLimit, int docCount) {
-    boolean isSingleValued() {
-      return starts[docLimit] == docCount;
-    }
-
-    /**
-     * Copies the values only if a document below {@code maxDoc} has none. Requires single values.
-     */
-    ArrayLeaf.Numbers toNumbers(int maxDoc) {
-      if (docCount == maxDoc) {
-        return new ArrayLeaf.Numbers(values, null);
-      }
-      long[] valueByDoc = new long[maxDoc];
-      FixedBitSet present = new FixedBitSet(maxDoc);
-      for (int doc = 0; doc < docLimit; doc++) {
-        if (hasValue(doc)) {
-          valueByDoc[doc] = values[starts[doc]];
-          present.set(doc);
-        }
-      }
-      return new ArrayLeaf.Numbers(valueByDoc, present.getBits());
-    }
-
-    boolean hasValue(int doc) {
-      return doc < docLimit && starts[doc] < starts[doc + 1];
-    }
-
-    int findNextDoc(int target) {
-      for (int doc = target; doc < docLimit; doc++) {
-        if (starts[doc] < starts[doc + 1]) {
-          return doc;
-        }
-      }
-      return DocIdSetIterator.NO_MORE_DOCS;
-    }
-  }
-
   private long[] values = new long[4];
+
+  /** The documents with a value. A document's index in this array is its <em>rank</em>. */
+  private int[] docs = new int[4];
+
+  /** The values of the document of rank {@code r} are at {@code [starts[r], starts[r + 1])}. */
   private int[] starts = new int[4];
+
   private int valueCount;
-  private int docLimit;
   private int docCount;
 
   /** Adds a value to the current document. */
@@ -62,7 +33,7 @@ final class ValueColumn {
 
   /** Treats the current document's values as term IDs; sorts them by term and drops duplicates. */
   void sortTerms(TermDictionary dictionary) {
-    int start = starts[docLimit];
+    int start = starts[docCount];
     if (valueCount - start > 1) {
       List<Integer> ids =
           Arrays.stream(values, start, valueCount)
@@ -76,28 +47,114 @@ final class ValueColumn {
   }
 
   void sortNumbers() {
-    if (valueCount - starts[docLimit] > 1) {
-      Arrays.sort(values, starts[docLimit], valueCount);
+    if (valueCount - starts[docCount] > 1) {
+      Arrays.sort(values, starts[docCount], valueCount);
     }
   }
 
   /** Assigns the values added since the last call, if there are any, to {@code doc}. */
   void finishDocument(int doc) {
-    int start = starts[docLimit];
-    if (valueCount > start) {
-      starts = TailArrays.growArray(starts, doc + 2);
-      Arrays.fill(starts, docLimit + 1, doc + 1, start);
-      starts[doc + 1] = valueCount;
-      docLimit = doc + 1;
-      docCount++;
+    if (valueCount > starts[docCount]) {
+      docs = TailArrays.growArray(docs, docCount + 1);
+      starts = TailArrays.growArray(starts, docCount + 2);
+      docs[docCount++] = doc;
+      starts[docCount] = valueCount;
     }
   }
 
-  View createView() {
-    return new View(values, starts, docLimit, docCount);
+  /**
+   * Returns the finished documents, or null if none has a value. With {@code terms}, the added
+   * values are its term IDs.
+   */
+  @Nullable Column createView(TermDictionary.@Nullable View terms) {
+    return docCount == 0 ? null : new View(this, terms);
   }
 
   long getMemoryBytes() {
-    return (long) Long.BYTES * values.length + (long) Integer.BYTES * starts.length;
+    return (long) Long.BYTES * values.length + (long) Integer.BYTES * (docs.length + starts.length);
+  }
+
+  /** An immutable prefix of a column. */
+  private static final class View extends Column {
+    private final long[] values;
+    private final int[] docs;
+    private final int[] starts;
+    private final int docCount;
+    private final int lastDoc;
+    private final boolean singleValued;
+    private final TermDictionary.@Nullable View terms;
+
+    View(ValueColumn column, TermDictionary.@Nullable View terms) {
+      values = column.values;
+      docs = column.docs;
+      starts = column.starts;
+      docCount = column.docCount;
+      lastDoc = docs[docCount - 1];
+      singleValued = starts[docCount] == docCount;
+      this.terms = terms;
+    }
+
+    /** Returns the rank of {@code doc}, or {@code -1 - insertionPoint}. */
+    private int searchRank(int doc) {
+      int gapCount = lastDoc + 1 - docCount;
+      if (doc > lastDoc) {
+        return -1 - docCount;
+      }
+      return gapCount == 0
+          ? doc
+          : Arrays.binarySearch(
+              docs, Math.max(0, doc - gapCount), Math.min(docCount, doc + 1), doc);
+    }
+
+    @Override
+    public int getDocCount() {
+      return docCount;
+    }
+
+    @Override
+    public boolean isSingleValued() {
+      return singleValued;
+    }
+
+    @Override
+    public int findValueIndex(int doc) {
+      int rank = searchRank(doc);
+      return rank < 0 ? NO_VALUE : singleValued ? rank : starts[rank];
+    }
+
+    @Override
+    public int getValueCount(int doc) {
+      int rank = searchRank(doc);
+      return starts[rank + 1] - starts[rank];
+    }
+
+    @Override
+    public long getValue(int valueIndex) {
+      long value = values[valueIndex];
+      return terms == null ? value : terms.getPermutation().getRanks()[(int) value];
+    }
+
+    @Override
+    public int findNextDoc(int doc) {
+      if (doc > lastDoc) {
+        return DocIdSetIterator.NO_MORE_DOCS;
+      }
+      int rank = searchRank(doc);
+      return rank >= 0 ? doc : docs[-1 - rank];
+    }
+
+    @Override
+    public void retainPresent(DocSet candidates) {
+      if (lastDoc + 1 == docCount) {
+        candidates.retainRange(0, lastDoc);
+      } else {
+        new ArrayPostings(docs, 0, docCount, 1, null).retainIn(candidates);
+      }
+    }
+
+    @Override
+    public @Nullable TermTable getTerms() {
+      return terms;
+    }
   }
 }

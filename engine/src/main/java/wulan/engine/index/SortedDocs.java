@@ -1,4 +1,4 @@
-package wulan.engine.store.tail;
+package wulan.engine.index;
 
 /** Searches arrays of ascending doc IDs. */
 public final class SortedDocs {

@@ -1,4 +1,4 @@
-package wulan.server;
+package wulan.engine.search;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -59,10 +59,12 @@ final class RandomSearches {
     addField(fields, 15, "post_filter", generateQuery(1));
     addField(fields, 70, "size", pickChoice(0, 1, 3, 20, 20, 150));
     addField(fields, 20, "from", random.nextInt(40));
-    addField(
-        fields,
-        50,
-        "sort",
+    boolean rescores = random.nextInt(20) == 0;
+ addField(fields, rescores ? 100 : 0, "rescore", "{\"window_size\":30,\"query\":{\"rescore_query\":" + generateQuery(0) + "}}");
+ addField(fields, 6, "min_score", pickChoice(0.5, 1, 2.5));
+ addField(fields, 8, "terminate_after", pickChoice(1, 40, 700));
+ addField(fields, 5, "track_scores", true);
+ addField( fields, rescores ? 0 : 50, "sort",
         "["
             + generateSortKey()
             + (random.nextInt(3) == 0
@@ -77,7 +79,7 @@ final class RandomSearches {
             + "]");
     addField(fields, 50, "track_total_hits", pickChoice("true", "false", "50"));
     addField(
-        fields, 8, "collapse", "{\"field\":\"" + pickChoice("seller", "kind", "stock") + "\"}");
+        fields, rescores ? 0 : 8, "collapse", "{\"field\":\"" + pickChoice("seller", "kind", "stock") + "\"}");
     addField(
         fields,
         20,
@@ -86,7 +88,8 @@ final class RandomSearches {
         {"kinds": {"terms": {"field": "kind"}, "aggs": {"highest": {"max": {"field": "price"}}}},
          "tags": {"terms": {"field": "tags", "size": 50}}, "sellers": {"terms": {"field": "seller", "size": 400}},
          "prices": {"range": {"field": "price", "ranges": [{"to": 10}, {"from": 5, "to": 900}, {"from": 900}]}},
-         "stock": {"stats": {"field": "stock"}}, "sizes": {"terms": {"field": "sizes"}}}""");
+         "stock": {"stats": {"field": "stock"}}, "sizes": {"terms": {"field": "sizes"}}%s}"""
+            .formatted(pickChoice("", "", ",\"best\": {\"top_hits\": {\"size\": 2}}")));
     return "{" + String.join(",", fields) + "}";
   }
 
@@ -148,6 +151,8 @@ final class RandomSearches {
               "{\"exists\":{\"field\":\"stock\"}}",
               "{\"prefix\":{\"seller\":\"k1\"}}",
               "{\"term\":{\"stock\":1}}",
+              "{\"terms\":{\"sizes\":[7,1,3]}}",
+              "{\"distance_feature\":{\"field\":\"place\",\"origin\":\"-6.2,106.8\",\"pivot\":\"9km\"}}",
               "{\"range\":{\"time\":{\"gte\":300000}}}",
               "{\"nested\":{\"path\":\"parts\",\"query\":{\"term\":{\"parts.name\":\"k1\"}}}}",
               "{\"function_score\":{\"query\":{\"match\":{\"title\":\"w1 w2\"}},\"field_value_factor\":{\"field\":\"time\",\"modifier\":\"log1p\"}}}");
@@ -183,7 +188,8 @@ final class RandomSearches {
 
   private String generateSortKey() {
     String order = "\"order\":\"" + pickChoice("asc", "desc") + "\"";
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(11)) {
+ case 6 -> "{\"%s\":{%s}}".formatted(pickChoice("seller", "tags"), order);
       case 0 -> "{\"_score\":{" + order + "}}";
       case 1 -> "{\"_doc\":{" + order + "}}";
       case 2, 3 ->

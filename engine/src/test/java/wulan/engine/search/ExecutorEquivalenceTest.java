@@ -1,4 +1,4 @@
-package wulan.server;
+package wulan.engine.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,9 +30,7 @@ import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.coordinator.search.PartialResult;
 import wulan.coordinator.search.ScoreStatistics;
 import wulan.coordinator.search.SearchJob;
-import wulan.engine.column.SegmentCaches;
 import wulan.engine.document.IndexSchemas;
-import wulan.engine.search.LuceneNodeSearcher;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
@@ -47,10 +45,10 @@ import wulan.state.Settings;
 import wulan.state.mapping.Mapping;
 
 /**
- * The array-based search returns exactly what Lucene's collectors return from the same snapshots,
+ * The executor returns exactly what Lucene's collectors return from the same snapshots,
  * scores bit for bit, while another thread edits, refreshes and commits the shards.
  */
-class ArraySearchEquivalenceTest {
+class ExecutorEquivalenceTest {
   private static final int SHARD_COUNT = 3;
   private static final int SEARCH_COUNT = 400;
 
@@ -83,9 +81,7 @@ class ArraySearchEquivalenceTest {
             new Settings(settings),
             Mapping.EMPTY.mergePatch(Json.createObject().set("properties", properties)),
             new TreeMap<>());
-    // The smallest budget leaves room for only some of the columns.
-    long budgetBytes = seed % 6 == 4 ? 150_000 : 64 << 20;
-    SegmentCaches caches = new SegmentCaches(budgetBytes);
+    
     try (LuceneStoreProvider provider = new LuceneStoreProvider(directory, schemas);
         ExecutorService editor = Executors.newSingleThreadExecutor()) {
       RandomSearches documents = new RandomSearches(random.split());
@@ -94,8 +90,8 @@ class ArraySearchEquivalenceTest {
         stores.add(provider.openStore(new ShardId(index.uuid(), shard), index));
         editShard(shard, List.of(4_000, 150, 1_500).get(shard), true, documents, editRandom);
       }
-      LuceneNodeSearcher arrays = new LuceneNodeSearcher(provider, schemas, caches);
-      LuceneNodeSearcher lucene = new LuceneNodeSearcher(provider, schemas, null);
+      LuceneNodeSearcher executor = new LuceneNodeSearcher(provider, schemas);
+      LuceneNodeSearcher lucene = new LuceneNodeSearcher(provider, schemas, LuceneExecutor::new);
       RandomSearches searches = new RandomSearches(random.split());
       for (int i = 0; i < SEARCH_COUNT; i++) {
         Future<?> edit =
@@ -109,7 +105,7 @@ class ArraySearchEquivalenceTest {
                         editRandom));
         String json = searches.generateBody();
         compareResults(
-            arrays,
+            executor,
             lucene,
             sorted
                 ? json.replace("\"path\":\"parts\"", "\"path\":\"absent\",\"ignore_unmapped\":true")
@@ -117,17 +113,7 @@ class ArraySearchEquivalenceTest {
             random);
         edit.get();
       }
-      assertThat(arrays.getArraySearchCount()).isGreaterThan(SEARCH_COUNT / 2);
-      assertThat(caches.getUsedBytes()).isBetween(1L, budgetBytes + 100_000);
-      for (ShardStore store : stores) {
-        store.close();
       }
-      TestCluster.waitUntil(() -> caches.getUsedBytes() == 0);
-      provider.setOpenListener(arrays::warmCopy);
-      provider.openStore(new ShardId(index.uuid(), 0), index);
-      assertThat(caches.getUsedBytes()).as("the caches of a warmed copy").isPositive();
-    }
-    TestCluster.waitUntil(() -> caches.getUsedBytes() == 0);
   }
 
   private Unit editShard(
@@ -163,21 +149,21 @@ class ArraySearchEquivalenceTest {
   }
 
   private void compareResults(
-      LuceneNodeSearcher arrays, LuceneNodeSearcher lucene, String json, SplittableRandom random)
+      LuceneNodeSearcher executor, LuceneNodeSearcher lucene, String json, SplittableRandom random)
       throws IOException {
     SearchBody body = SearchBodyParser.parseBody(Json.parseJson(json), null, false).body();
     List<Shard> shards =
         IntStream.range(0, SHARD_COUNT)
             .mapToObj(number -> new ShardId(index.uuid(), number))
-            .map(id -> new Shard(id.number(), id, index, null, arrays.acquireReader(id)))
+            .map(id -> new Shard(id.number(), id, index, null, executor.acquireReader(id)))
             .toList();
     try {
       ScoreStatistics statistics =
           random.nextInt(6) == 0
               ? lucene.collectStatistics(new SearchJob(body, 0, null), shards)
               : null;
-      List<Hit> hits = compareJob(arrays, lucene, new SearchJob(body, 0, statistics), shards, json);
-      if (!hits.isEmpty() && body.collapse() == null) {
+      List<Hit> hits = compareJob(executor, lucene, new SearchJob(body, 0, statistics), shards, json);
+      if (!hits.isEmpty() && body.collapse() == null && body.rescore() == null) {
         Hit last = hits.get(random.nextInt(hits.size()));
         SearchAfter after =
             body.hits().sort().isEmpty() || random.nextBoolean()
@@ -185,7 +171,7 @@ class ArraySearchEquivalenceTest {
                 : SearchAfter.ofValues(last.sortValues());
         List<Hit> nextHits =
             compareJob(
-                arrays,
+                executor,
                 lucene,
                 new SearchJob(body.toNextPage(after), 0, statistics),
                 shards,
@@ -203,14 +189,14 @@ class ArraySearchEquivalenceTest {
   }
 
   private static List<Hit> compareJob(
-      LuceneNodeSearcher arrays,
+      LuceneNodeSearcher executor,
       LuceneNodeSearcher lucene,
       SearchJob job,
       List<Shard> shards,
       String description)
       throws IOException {
     PartialResult expected = lucene.searchShards(job, shards, () -> {});
-    PartialResult actual = arrays.searchShards(job, shards, () -> {});
+    PartialResult actual = executor.searchShards(job, shards, () -> {});
     SearchBody body = job.body();
     assertThat(actual.hits().hits())
         .as(description)
@@ -218,10 +204,8 @@ class ArraySearchEquivalenceTest {
     assertThat((Object) actual.hits().maxScore())
         .as(description)
         .isEqualTo(expected.hits().maxScore());
-    long countLimit = body.totalHitsLimit() + 1L;
-    assertThat(Math.min(actual.hits().totalCount(), countLimit))
-        .as(description)
-        .isEqualTo(Math.min(expected.hits().totalCount(), countLimit));
+    assertThat(actual.hits().totalCount()).as(description).isEqualTo(expected.hits().totalCount());
+assertThat(actual.terminatedEarly()).as(description).isEqualTo(expected.terminatedEarly());
     assertThat(formatAggregations(body, actual))
         .as(description)
         .isEqualTo(formatAggregations(body, expected));

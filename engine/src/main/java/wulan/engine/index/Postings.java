@@ -1,0 +1,31 @@
+package wulan.engine.index;
+
+/**
+ * The documents of one segment that have one term, deleted ones included. There is at least one.
+ * Immutable and thread-safe.
+ */
+public interface Postings {
+  int getDocFreq();
+
+  int getFirstDoc();
+
+  int getLastDoc();
+
+  /** Removes from {@code docs} the documents without the term. */
+  void retainIn(DocSet docs);
+
+  /** Adds the documents in the span of {@code docs} that have the term. */
+  void addTo(DocSet docs);
+
+  /**
+   * Sets {@code frequencies[i]} to the term's frequency in the ascending {@code docs[i]}, or to 0.
+   * Without frequencies in the field, a document with the term has the frequency 1.
+   */
+  void readFrequencies(int[] docs, int count, int[] frequencies);
+
+  /**
+   * Returns {@link Impacts} of which one scores at least as high as any posting, whatever the
+   * shard's statistics are. The caller does not modify them.
+   */
+  int[] getBestImpacts();
+}

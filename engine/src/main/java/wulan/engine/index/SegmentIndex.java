@@ -1,0 +1,41 @@
+package wulan.engine.index;
+
+import java.io.IOException;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns and postings of one segment, deleted documents included. Immutable and thread-safe.
+ *
+ * <p>Doc IDs are in no particular order, except that a document's nested documents directly precede
+ * it, in the order of its source. An answer must therefore never depend on them; ties compare the
+ * column {@code _seq_no}. Numbers, dates, addresses and points have a column and no postings.
+ *
+ * <p>Any method of the index or of its parts can throw an {@link java.io.UncheckedIOException} if
+ * the segment's file is corrupt or unreadable.
+ */
+public interface SegmentIndex {
+  int getMaxDoc();
+
+  FieldInfos getFieldInfos();
+
+  /** Returns the field's doc values, or null if no document has one. */
+  @Nullable Column findColumn(String field) throws IOException;
+
+  /**
+   * Returns the field's norms as unsigned bytes, or null if no document has one. Otherwise, every
+   * document with a term of the field has one.
+   */
+  @Nullable Column findNorms(String field) throws IOException;
+
+  /** Returns null if no document has {@code term}. */
+  @Nullable Postings findPostings(String field, BytesRef term) throws IOException;
+
+  /**
+   * Returns the field's terms in order, with their statistics and positions, or null if it has
+   * none. Their iterators report to {@link Cancellation}.
+   */
+  @Nullable Terms findTerms(String field) throws IOException;
+}

@@ -1,0 +1,178 @@
+package wulan.engine.index;
+
+import java.io.IOException;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.ByteVectorValues;
+import org.apache.lucene.index.DocValuesSkipper;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.FloatVectorValues;
+import org.apache.lucene.index.LeafMetaData;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PointValues;
+import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.StoredFieldVisitor;
+import org.apache.lucene.index.StoredFields;
+import org.apache.lucene.index.TermVectors;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.search.AcceptDocs;
+import org.apache.lucene.search.KnnCollector;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link SegmentIndex} and its live documents as a Lucene leaf, so that Lucene's queries see the
+ * same data as the executor. It has no points and no cache keys, and holds no resources. Thread-safe.
+ */
+public final class SegmentReader extends LeafReader {
+  private static final LeafMetaData METADATA =
+      new LeafMetaData(Version.LATEST.major, Version.LATEST, null, false);
+
+  private final SegmentIndex index;
+  private final @Nullable FixedBitSet liveDocs;
+  private final int liveCount;
+
+  /** {@code liveDocs} is null if all documents are live. */
+  public SegmentReader(SegmentIndex index, @Nullable FixedBitSet liveDocs, int liveCount) {
+    this.index = index;
+    this.liveDocs = liveDocs;
+    this.liveCount = liveCount;
+  }
+
+  /** Returns the index of a leaf of a shard's reader. */
+  public static SegmentIndex getIndex(LeafReaderContext leaf) {
+    return ((SegmentReader) leaf.reader()).index;
+  }
+
+  @Override
+  public @Nullable Terms terms(String field) throws IOException {
+    return index.findTerms(field);
+  }
+
+  @Override
+  public @Nullable NumericDocValues getNormValues(String field) throws IOException {
+    Column norms = index.findNorms(field);
+    return norms == null ? null : ColumnDocValues.openNorms(norms);
+  }
+
+  @Override
+  public @Nullable NumericDocValues getNumericDocValues(String field) throws IOException {
+    return hasValuesType(field, DocValuesType.NUMERIC)
+        ? ColumnDocValues.openNumeric(index.findColumn(field))
+        : null;
+  }
+
+  @Override
+  public @Nullable SortedNumericDocValues getSortedNumericDocValues(String field)
+      throws IOException {
+    return hasValuesType(field, DocValuesType.SORTED_NUMERIC) ? ColumnDocValues.openSortedNumeric(index.findColumn(field)) : null;
+  }
+
+  @Override
+  public @Nullable SortedSetDocValues getSortedSetDocValues(String field) throws IOException {
+    return hasValuesType(field, DocValuesType.SORTED_SET) ? ColumnDocValues.openSortedSet(index.findColumn(field)) : null;
+  }
+
+  private boolean hasValuesType(String field, DocValuesType type) {
+    FieldInfo info = index.getFieldInfos().fieldInfo(field);
+    return info != null && info.getDocValuesType() == type;
+  }
+
+  @Override
+  public FieldInfos getFieldInfos() {
+    return index.getFieldInfos();
+  }
+
+  @Override
+  public @Nullable FixedBitSet getLiveDocs() {
+    return liveDocs;
+  }
+
+  @Override
+  public int numDocs() {
+    return liveCount;
+  }
+
+  @Override
+  public int maxDoc() {
+    return index.getMaxDoc();
+  }
+
+  @Override
+  public LeafMetaData getMetaData() {
+    return METADATA;
+  }
+
+  @Override
+  public @Nullable CacheHelper getCoreCacheHelper() {
+    return null;
+  }
+
+  @Override
+  public @Nullable CacheHelper getReaderCacheHelper() {
+    return null;
+  }
+
+  @Override
+  public @Nullable PointValues getPointValues(String field) {
+    return null;
+  }
+
+  @Override
+  public @Nullable BinaryDocValues getBinaryDocValues(String field) {
+    return null;
+  }
+
+  @Override
+  public @Nullable SortedDocValues getSortedDocValues(String field) {
+    return null;
+  }
+
+  @Override
+  public @Nullable DocValuesSkipper getDocValuesSkipper(String field) {
+    return null;
+  }
+
+  @Override
+  public @Nullable FloatVectorValues getFloatVectorValues(String field) {
+    return null;
+  }
+
+  @Override
+  public @Nullable ByteVectorValues getByteVectorValues(String field) {
+    return null;
+  }
+
+  @Override
+  public void searchNearestVectors(
+      String field, float[] target, KnnCollector collector, AcceptDocs docs) {}
+
+  @Override
+  public void searchNearestVectors(
+      String field, byte[] target, KnnCollector collector, AcceptDocs docs) {}
+
+  @Override
+  public TermVectors termVectors() {
+    return TermVectors.EMPTY;
+  }
+
+  @Override
+  public StoredFields storedFields() {
+    return new StoredFields() {
+      @Override
+      public void document(int doc, StoredFieldVisitor visitor) {}
+    };
+  }
+
+  @Override
+  public void checkIntegrity() {}
+
+  @Override
+  protected void doClose() {}
+}

@@ -1,0 +1,62 @@
+package wulan.engine.index;
+
+import java.util.ArrayDeque;
+
+/**
+ * The reusable sets and arrays of one search thread, borrowed and returned like a stack. Returning
+ * them is optional, so an exception leaves the workspace usable.
+ */
+public final class Workspace {
+  /** Bounds the heap that one query with many clauses leaves with its thread. */
+  private static final int MAX_FREE_SET_COUNT = 32;
+
+  private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
+
+  /** Arrays with one element for each document of a {@link DocCursor}'s batch. */
+  public static final class Batch {
+    public final DocCursor cursor = new DocCursor();
+    public final int[] integers = new int[DocCursor.BATCH_SIZE];
+    public final int[] indexes = new int[DocCursor.BATCH_SIZE];
+    public final float[] scores = new float[DocCursor.BATCH_SIZE];
+    public final double[] sums = new double[DocCursor.BATCH_SIZE];
+  }
+
+  private final ArrayDeque<DocSet> freeSets = new ArrayDeque<>();
+  private final ArrayDeque<Batch> freeBatches = new ArrayDeque<>();
+
+  private Workspace() {}
+
+  public static Workspace getCurrent() {
+    return CURRENT.get();
+  }
+
+  /** Returns a set with an arbitrary span and content. */
+  public DocSet acquireSet() {
+    DocSet set = freeSets.poll();
+    return set != null ? set : new DocSet();
+  }
+
+  public DocSet acquireCopy(DocSet docs) {
+    return acquireSet().copyFrom(docs);
+  }
+
+  /** Returns an empty set with the span of {@code docs}. */
+  public DocSet acquireEmptySet(DocSet docs) {
+    return acquireSet().clearWithSpan(docs);
+  }
+
+  public void returnSet(DocSet set) {
+    if (freeSets.size() < MAX_FREE_SET_COUNT) {
+      freeSets.push(set);
+    }
+  }
+
+  public Batch acquireBatch() {
+    Batch batch = freeBatches.poll();
+    return batch != null ? batch : new Batch();
+  }
+
+  public void returnBatch(Batch batch) {
+    freeBatches.push(batch);
+  }
+}

@@ -1,0 +1,87 @@
+package wulan.engine.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Scorable;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hits;
+import wulan.api.search.SearchAfter;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
+import wulan.engine.plan.QueryPlan;
+import wulan.engine.store.ShardSnapshot;
+
+/** Ranks by any sort keys: Lucene's comparators see every match, shard by shard. */
+final class ComparatorRanker implements MatchRanker {
+  private static final class CurrentScore extends Scorable {
+    float value;
+
+    @Override
+    public float score() {
+      return value;
+    }
+  }
+
+  private final HitRanker ranker;
+  private final int limit;
+  private final @Nullable SearchAfter after;
+  private final CurrentScore score = new CurrentScore();
+  private final List<Hits> shardHits = new ArrayList<>();
+  private int currentOrdinal;
+  private @Nullable ShardHitsCollector shardCollector;
+  private @Nullable LeafCollector leafCollector;
+
+  ComparatorRanker(HitRanker ranker, int limit, @Nullable SearchAfter after) {
+    this.ranker = ranker;
+    this.limit = limit;
+    this.after = after;
+  }
+
+  @Override
+  public boolean needsScores() {
+    return ranker.getRequest().needsScores();
+  }
+
+  @Override
+  public void bindSegment(int shardOrdinal, ShardSnapshot snapshot, SearchSegment segment)
+      throws IOException {
+    if (shardCollector == null || shardOrdinal != currentOrdinal) {
+      finishShard();
+      currentOrdinal = shardOrdinal;
+      shardCollector = new ShardHitsCollector(ranker, snapshot, shardOrdinal, limit, after);
+    }
+    leafCollector = shardCollector.getLeafCollector(segment.getLeaf());
+  }
+
+  @Override
+  public void rankMatches(QueryPlan plan, DocSet docs, int count) throws IOException {
+    LeafCollector collector = requireNonNull(leafCollector);
+    collector.setScorer(score);
+    plan.scoreInOrder(
+        docs,
+        (batch, scores, batchSize) -> {
+          for (int i = 0; i < batchSize; i++) {
+            score.value = scores[i];
+            collector.collect(batch[i]);
+          }
+        });
+    collector.finish();
+  }
+
+  @Override
+  public Hits toHits(long totalCount) throws IOException {
+    finishShard();
+    Hits merged = Hits.mergeHits(shardHits, ranker.getRequest().sort(), limit);
+    return new Hits(totalCount, merged.maxScore(), merged.hits());
+  }
+
+  private void finishShard() throws IOException {
+    if (shardCollector != null) {
+      shardHits.add(shardCollector.toHits());
+    }
+  }
+}

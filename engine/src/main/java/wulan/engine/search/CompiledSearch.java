@@ -1,0 +1,29 @@
+package wulan.engine.search;
+
+import java.io.IOException;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.search.SearchJob;
+import wulan.engine.plan.QueryPlan;
+import wulan.engine.store.ShardSnapshot;
+
+/**
+ * A search, compiled for one index.
+ *
+ * @param query the matches that aggregations see
+ * @param postFilter what hits must match as well, or null
+ */
+record CompiledSearch(SearchJob job, HitRanker ranker, Query query, @Nullable Query postFilter) {
+  QueryPlan createPlan(Query plannedQuery, boolean scored) throws IOException {
+    return new QueryPlan(plannedQuery, scored, job.statistics(), this::createSearcher);
+  }
+
+  @Nullable QueryPlan createPostFilterPlan() throws IOException {
+    return postFilter == null ? null : createPlan(postFilter, false);
+  }
+
+  IndexSearcher createSearcher(ShardSnapshot snapshot) {
+    return new StatisticsSearcher(snapshot.getReader(), job.statistics());
+  }
+}

@@ -1,0 +1,29 @@
+package wulan.engine.search;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hits;
+import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.engine.aggregation.Aggregator;
+
+/**
+ * Matches, counts, aggregates and ranks the documents of one {@link CompiledSearch}. {@link
+ * GroupExecutor} is the implementation; tests compare it with one on Lucene's collectors. Used by
+ * one thread.
+ */
+interface SearchExecutor {
+  /**
+   * Returns the best {@code limit} hits of {@code shards} and their count, and passes the matches
+   * to {@code aggregator}. It applies the post filter, {@code min_score}, {@code terminate_after}
+   * and {@code search_after}.
+   *
+   * @param query the search's query, or a part of its matches with the same scores
+   */
+  Hits findHits(List<Shard> shards, Query query, int limit, @Nullable Aggregator aggregator)
+      throws IOException;
+
+  /** Returns whether {@code terminate_after} has excluded a match of a searched shard. */
+  boolean isTerminatedEarly();
+}

@@ -1,0 +1,77 @@
+package wulan.engine.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GroupExecutorTest {
+  private SearchedShard shard;
+
+  @BeforeEach
+  void createShard(@TempDir Path directory) throws IOException {
+    shard =
+        new SearchedShard(
+            directory,
+            """
+            {"kind": {"type": "keyword"}, "title": {"type": "text"}, "price": {"type": "long"},
+             "weight": {"type": "float", "doc_values": false}, "host": {"type": "ip", "doc_values": false},
+             "place": {"type": "geo_point", "doc_values": false}}""");
+  }
+
+  @AfterEach
+  void closeShard() throws IOException {
+    shard.close();
+  }
+
+  @Test
+  void searchesFieldsWithoutDocValues() throws IOException {
+    shard.addDocuments(
+        10,
+        n -> "{\"weight\":%d.5,\"host\":\"10.0.0.%d\",\"place\":\"%d,0\"}".formatted(n, n, n));
+    for (int round = 0; round < 2; round++) {
+      assertThat(findMatches("{'range':{'weight':{'gt':2.5,'lt':5}}}")).containsExactly(3L, 4L);
+      assertThat(findMatches("{'terms':{'weight':[1.5,7.5,8]}}")).containsExactly(1L, 7L);
+      assertThat(findMatches("{'term':{'host':'10.0.0.8/30'}}")).containsExactly(8L, 9L);
+      assertThat(findMatches("{'geo_distance':{'distance':'120km','place':'0,0'}}"))
+          .containsExactly(0L, 1L);
+      shard.getStore().forceMerge(1);
+    }
+  }
+
+  @Test
+  void failsOnAFunctionOnlyForAMatchOfTheWholeQuery() throws IOException {
+    shard.addDocuments(
+        4, n -> n < 2 ? "{\"title\":\"a b\",\"price\":%d}".formatted(n + 1) : "{\"title\":\"b a\"}");
+    String function = "{'function_score':{'field_value_factor':{'field':'price'}}}";
+    assertThat(findMatches("{'bool':{'must':[%s,{'match_phrase':{'title':'a b'}}]}}".formatted(function)))
+        .containsExactly(1L, 0L);
+    assertThatThrownBy(() -> findMatches(function)).hasMessageContaining("Missing value");
+  }
+
+  @Test
+  void leavesVeryManyClausesToLucene() throws IOException {
+    shard.addDocuments(50, n -> "{\"title\":\"%s\"}".formatted(listWords(n)));
+    assertThat(
+            findMatches(
+                "{'match':{'title':{'query':'%s','minimum_should_match':48}}}"
+                    .formatted(listWords(700))))
+        .containsExactly(49L, 48L);
+  }
+
+  private static String listWords(int count) {
+    return IntStream.range(0, count).mapToObj(n -> "w" + n).collect(Collectors.joining(" "));
+  }
+
+  private List<Long> findMatches(String quotedQuery) throws IOException {
+    return shard.findSeqNos("{\"query\":" + quotedQuery.replace('\'', '"') + "}");
+  }
+}

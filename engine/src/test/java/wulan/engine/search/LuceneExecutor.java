@@ -1,0 +1,132 @@
+package wulan.engine.search;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.util.Bits;
+import wulan.api.search.Hits;
+import wulan.api.search.SearchBody;
+import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.engine.aggregation.Aggregator;
+import wulan.engine.aggregation.Segment;
+import wulan.engine.store.ShardSnapshot;
+
+/**
+ * The reference for {@link GroupExecutor}: Lucene evaluates the whole query one document at a time,
+ * and its comparators rank every match.
+ */
+final class LuceneExecutor implements SearchExecutor {
+  private record Match(int doc, float score, long seqNo) {}
+
+  private final CompiledSearch search;
+  private final SearchBody body;
+  private boolean terminatedEarly;
+
+  LuceneExecutor(CompiledSearch search) {
+    this.search = search;
+    body = search.job().body();
+  }
+
+  @Override
+  public Hits findHits(List<Shard> shards, Query query, int limit, Aggregator aggregator)
+      throws IOException {
+    List<Hits> shardHits = new ArrayList<>();
+    for (Shard shard : shards) {
+      ShardSnapshot snapshot = LuceneNodeSearcher.getSnapshot(shard);
+      long endSeqNo = findEndSeqNo(snapshot);
+      ShardHitsCollector collector =
+          new ShardHitsCollector(
+              search.ranker(), snapshot, shard.ordinal(), limit, body.searchAfter());
+      for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
+        if (aggregator != null) {
+          aggregator.beginSegment(
+              new Segment(
+                  shard.ordinal(), snapshot, () -> search.createSearcher(snapshot), leaf, null));
+          for (Match match : listMatches(snapshot, leaf, query, endSeqNo)) {
+            aggregator.collectScores(new int[] {match.doc()}, new float[] {match.score()}, 1);
+          }
+        }
+        collectMatches(
+            listMatches(snapshot, leaf, addPostFilter(query), endSeqNo),
+            collector.getLeafCollector(leaf));
+      }
+      shardHits.add(collector.toHits());
+    }
+    return Hits.mergeHits(shardHits, body.hits().sort(), limit);
+  }
+
+  @Override
+  public boolean isTerminatedEarly() {
+    return terminatedEarly;
+  }
+
+  /** Returns the sequence number of the first hit that {@code terminate_after} excludes. */
+  private long findEndSeqNo(ShardSnapshot snapshot) throws IOException {
+    List<Match> hits = new ArrayList<>();
+    for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
+      if (body.terminateAfter() > 0) {
+        hits.addAll(listMatches(snapshot, leaf, addPostFilter(search.query()), Long.MAX_VALUE));
+      }
+    }
+    OptionalLong end = hits.stream().mapToLong(Match::seqNo).sorted().skip(body.terminateAfter()).findFirst();
+    terminatedEarly |= end.isPresent();
+    return end.orElse(Long.MAX_VALUE);
+  }
+
+  private Query addPostFilter(Query query) {
+    return search.postFilter() == null
+        ? query
+        : new BooleanQuery.Builder()
+            .add(query, BooleanClause.Occur.MUST)
+            .add(search.postFilter(), BooleanClause.Occur.FILTER)
+            .build();
+  }
+
+  private List<Match> listMatches(
+      ShardSnapshot snapshot, LeafReaderContext leaf, Query query, long endSeqNo)
+      throws IOException {
+    IndexSearcher searcher = search.createSearcher(snapshot);
+    Scorer scorer = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE, 1).scorer(leaf);
+    DocIdSetIterator docs = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
+    Bits liveDocs = leaf.reader().getLiveDocs();
+    List<Match> matches = new ArrayList<>();
+    for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+      if (liveDocs == null || liveDocs.get(doc)) {
+        Match match = new Match(doc, scorer.score(), snapshot.getSeqNo(leaf, doc));
+        if (match.seqNo() < endSeqNo
+            && (body.minScore() == null || match.score() >= body.minScore())) {
+          matches.add(match);
+        }
+      }
+    }
+    return matches;
+  }
+
+  private static void collectMatches(List<Match> matches, LeafCollector collector)
+      throws IOException {
+    float[] currentScore = new float[1];
+    collector.setScorer(
+        new Scorable() {
+          @Override
+          public float score() {
+            return currentScore[0];
+          }
+        });
+    for (Match match : matches) {
+      currentScore[0] = match.score();
+      collector.collect(match.doc());
+    }
+    collector.finish();
+  }
+}

@@ -1,0 +1,69 @@
+package wulan.engine.store.tail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.document.DoublePoint;
+import org.apache.lucene.document.InetAddressPoint;
+import org.apache.lucene.document.IntPoint;
+import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.NumericUtils;
+import org.junit.jupiter.api.Test;
+import wulan.engine.column.EncodedPoints;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.SegmentReader;
+import wulan.state.mapping.GeoPoint;
+
+class DecodedLuceneIndexTest {
+  /** Release 0.1.0 stored a field with {@code doc_values: false} as points only. */
+  @Test
+  void decodesPointsIntoColumns() throws IOException {
+    Document document = new Document();
+    document.add(new IntPoint("count", 9));
+    document.add(new IntPoint("count", -3));
+    document.add(new DoublePoint("area", -2.5));
+    document.add(new LatLonPoint("place", -6.2, -106.8));
+    for (String address : List.of("10.0.0.2", "10.0.0.1", "10.0.0.2")) {
+      document.add(new InetAddressPoint("host", InetAddress.ofLiteral(address)));
+    }
+    ByteBuffersDirectory directory = new ByteBuffersDirectory();
+    try (IndexWriter writer = new IndexWriter(directory, new IndexWriterConfig())) {
+      writer.addDocuments(List.of(new Document(), document));
+    }
+    try (DirectoryReader reader = DirectoryReader.open(directory)) {
+      SegmentIndex index = new DecodedLuceneIndex(reader.leaves().getFirst().reader());
+      assertThat(readValues(index.findColumn("count"))).containsExactly(-3L, 9L);
+      assertThat(readValues(index.findColumn("area")))
+          .containsExactly(NumericUtils.doubleToSortableLong(-2.5));
+      assertThat(readValues(index.findColumn("place")))
+          .containsExactly(EncodedPoints.encodePoint(new GeoPoint(-6.2, -106.8)));
+      Column hosts = index.findColumn("host");
+      assertThat(readValues(hosts))
+          .map(ordinal -> hosts.getTerms().readTerm(ordinal.intValue(), new BytesRefBuilder()))
+          .containsExactly(
+              SchemaField.encodeAddress("10.0.0.1"), SchemaField.encodeAddress("10.0.0.2"));
+      assertThat(DocValues.getSortedSet(new SegmentReader(index, null, 2), "host").nextDoc())
+          .isEqualTo(1);
+    }
+  }
+
+  private static List<Long> readValues(Column column) {
+    assertThat(column.findValueIndex(0)).isEqualTo(Column.NO_VALUE);
+    int start = column.findValueIndex(1);
+    return IntStream.range(start, start + column.getValueCount(1))
+        .mapToObj(column::getValue)
+        .toList();
+  }
+}
