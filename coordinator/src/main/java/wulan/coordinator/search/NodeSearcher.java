@@ -49,7 +49,9 @@ public interface NodeSearcher {
 
   /**
    * Returns the best hits, without content, and the aggregations of {@code shards}. Calls {@code
-   * checkDeadline}, which throws once the result is no longer needed, at least once for each shard, and after every few thousand documents or terms, so that its exception ends the search within milliseconds.
+   * checkDeadline}, which throws once the result is no longer needed, at least once for each shard,
+   * and after every few thousand documents or terms, so that its exception ends the search within
+   * milliseconds.
    */
   PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
       throws IOException;

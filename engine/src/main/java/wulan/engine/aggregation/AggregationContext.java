@@ -23,7 +23,7 @@ final class AggregationContext {
   final HitLoader.Factory hitLoaders;
   final Supplier<Query> globalQuery;
   final Cancellation cancellation = Cancellation.getCurrent();
- boolean needsScores;
+  boolean needsScores;
   private long usedBytes;
   private final MemoryPool.Reservation reservation = MemoryPool.AGGREGATIONS.createReservation();
 

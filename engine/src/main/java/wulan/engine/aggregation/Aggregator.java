@@ -56,7 +56,9 @@ public final class Aggregator implements AutoCloseable {
   }
 
   /** Adds all matches of the current segment as a set without scores. */
-  public void collectSegment(SearchSegment segment, DocSet docs) throws IOException { collectors.collectSet(segment, docs, docs.countDocs()); }
+  public void collectSegment(SearchSegment segment, DocSet docs) throws IOException {
+    collectors.collectSet(segment, docs, docs.countDocs());
+  }
 
   /** Adds the next {@code count} matches of the current segment, with their scores. */
   public void collectScores(int[] docs, float[] scores, int count) throws IOException {
@@ -67,8 +69,6 @@ public final class Aggregator implements AutoCloseable {
       }
     }
   }
-
-
 
   /** Returns one partial result for each aggregation, for {@link AggregationReducer#mergeParts}. */
   public List<AggregationResult> buildResults() throws IOException {
@@ -85,6 +85,4 @@ public final class Aggregator implements AutoCloseable {
     collectors.collectBatch(batch);
     batch.size = 0;
   }
-
-
 }

@@ -57,7 +57,9 @@ final class CollectorGroup {
   }
 
   void collectBatch(DocumentBatch batch) throws IOException {
-    if (batch.size > 0) { for (BucketCollector collector : collectors) { context.cancellation.countSteps(batch.size);
+    if (batch.size > 0) {
+      for (BucketCollector collector : collectors) {
+        context.cancellation.countSteps(batch.size);
         collector.collectBatch(batch);
       }
     }
@@ -68,7 +70,7 @@ final class CollectorGroup {
     List<BucketCollector> remaining = new ArrayList<>(0);
     for (BucketCollector collector : collectors) {
       context.cancellation.countSteps(matchCount);
- if (matchCount > 0 && !collector.collectSet(segment, docs, matchCount)) {
+      if (matchCount > 0 && !collector.collectSet(segment, docs, matchCount)) {
         remaining.add(collector);
       }
     }
@@ -76,7 +78,8 @@ final class CollectorGroup {
       return;
     }
     pending.ensureCapacity(DocumentBatch.TARGET_SIZE);
-    long[] words = docs.getWords(); for (int i = docs.getStart(); i < docs.getEnd(); i++) {
+    long[] words = docs.getWords();
+    for (int i = docs.getStart(); i < docs.getEnd(); i++) {
       int size = pending.size;
       for (long word = words[i]; word != 0; word &= word - 1) {
         pending.docs[size++] = i * Long.SIZE + Long.numberOfTrailingZeros(word);
@@ -85,7 +88,7 @@ final class CollectorGroup {
       if (size > DocumentBatch.TARGET_SIZE - Long.SIZE || (size > 0 && i == docs.getEnd() - 1)) {
         for (BucketCollector collector : remaining) {
           context.cancellation.countSteps(size);
- collector.collectBatch(pending);
+          collector.collectBatch(pending);
         }
         pending.size = 0;
       }
@@ -99,7 +102,7 @@ final class CollectorGroup {
     List<AggregationResult> results = new ArrayList<>(collectors.size());
     for (BucketCollector collector : collectors) {
       context.cancellation.countSteps(1);
- results.add(collector.buildResult(bucket));
+      results.add(collector.buildResult(bucket));
     }
     return results;
   }

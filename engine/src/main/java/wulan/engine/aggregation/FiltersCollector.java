@@ -29,7 +29,6 @@ final class FiltersCollector extends FixedBucketsCollector {
   // For whole sets of matches, which the search's own planner filters.
   private final List<QueryPlan> plans = new ArrayList<>();
   private @Nullable SearchShard planShard;
-  
 
   FiltersCollector(
       AggregationContext context,
@@ -60,10 +59,12 @@ final class FiltersCollector extends FixedBucketsCollector {
     DocSet filteredDocs = Workspace.getCurrent().acquireSet();
     counts = context.growArray(counts, bucketsPerParent);
     for (int i = 0; i < plans.size(); i++) {
-      plans.get(i).retainMatches(segment.getLeaf().ord, filteredDocs.copyFrom(docs)); int count = filteredDocs.countDocs();
+      plans.get(i).retainMatches(segment.getLeaf().ord, filteredDocs.copyFrom(docs));
+      int count = filteredDocs.countDocs();
       counts[i] += count;
-      children.collectSet(segment, filteredDocs, count); }
- Workspace.getCurrent().returnSet(filteredDocs);
+      children.collectSet(segment, filteredDocs, count);
+    }
+    Workspace.getCurrent().returnSet(filteredDocs);
     return true;
   }
 

@@ -15,7 +15,7 @@ import wulan.engine.index.Workspace;
 /** Counts the terms of whole document sets: the fast path of a terms facet on a keyword field. */
 final class KeywordCounter {
   private final String field;
-  
+
   private final ObjLongConsumer<String> consumer;
   private @Nullable Vocabulary vocabulary;
 
@@ -23,16 +23,18 @@ final class KeywordCounter {
   private long[] counts = {};
 
   /** By the current segment's ordinal; all zero between calls. */
- private int[] ordinalCounts = {};
+  private int[] ordinalCounts = {};
 
   /** {@code consumer} receives terms with positive counts, and can receive a term several times. */
   KeywordCounter(String field, ObjLongConsumer<String> consumer) {
     this.field = field;
-    
+
     this.consumer = consumer;
   }
 
-  /** Counts {@code docs}, or returns false without counting if the segment has no {@link TermIds}. */
+  /**
+   * Counts {@code docs}, or returns false without counting if the segment has no {@link TermIds}.
+   */
   boolean countTerms(SearchSegment segment, DocSet docs) throws IOException {
     Column column = segment.getIndex().findColumn(field);
     TermIds termIds = column == null ? null : TermIds.findIds(field, column);
@@ -72,6 +74,4 @@ final class KeywordCounter {
       counts = Arrays.copyOf(counts, size);
     }
   }
-
-
 }

@@ -21,5 +21,7 @@ public record Segment(
     Supplier<IndexSearcher> searcherFactory,
     LeafReaderContext leaf,
     @Nullable SearchShard shard) {
-  @Nullable Column findColumn(String field) throws IOException { return shard == null ? null : shard.getSegments()[leaf.ord].getIndex().findColumn(field); }
+  @Nullable Column findColumn(String field) throws IOException {
+    return shard == null ? null : shard.getSegments()[leaf.ord].getIndex().findColumn(field);
+  }
 }

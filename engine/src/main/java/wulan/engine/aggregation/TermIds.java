@@ -15,7 +15,8 @@ record TermIds(Vocabulary vocabulary, int[] idsByOrdinal) {
   private static final TermIds UNSUITABLE = new TermIds(new Vocabulary(), new int[0]);
 
   /** An entry lives as long as its segment's table of terms. */
-  private static final Cache<TermTable, TermIds> BY_TABLE = Caffeine.newBuilder().weakKeys().build();
+  private static final Cache<TermTable, TermIds> BY_TABLE =
+      Caffeine.newBuilder().weakKeys().build();
 
   /** Returns null if the column has numbers, or too many or too long terms. */
   static @Nullable TermIds findIds(String field, Column column) {

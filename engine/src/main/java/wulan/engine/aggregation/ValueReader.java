@@ -104,7 +104,7 @@ final class ValueReader {
     field =
         ValueSources.findField(
             context, source.field(), aggregationType, readsPoints ? Usage.POINTS : usage);
-    
+
     // Every document has one string in _index and in _id, as it has in an unmapped field with
     // [missing]. The IDs replace that string unless only its presence matters.
     boolean isId = source.field().equals(MetaFields.ID);
@@ -212,7 +212,12 @@ final class ValueReader {
       unopenedSegment = null;
     }
     ensureCapacity(batch.size);
-    if (column == null) { return readDocValues(batch); } return termIds == null ? readNumericColumn(column, batch) : readKeywordColumn(column, termIds, batch);
+    if (column == null) {
+      return readDocValues(batch);
+    }
+    return termIds == null
+        ? readNumericColumn(column, batch)
+        : readKeywordColumn(column, termIds, batch);
   }
 
   private void ensureCapacity(long minLength) {

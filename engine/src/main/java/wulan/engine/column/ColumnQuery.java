@@ -10,8 +10,8 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 
 /**
- * A constant-score query on the doc values of one field. The executor reads its
- * parameters; Lucene evaluates an equivalent query, which is built only then. Thread-safe.
+ * A constant-score query on the doc values of one field. The executor reads its parameters; Lucene
+ * evaluates an equivalent query, which is built only then. Thread-safe.
  */
 public final class ColumnQuery extends Query {
   /** What a document's value must satisfy. */

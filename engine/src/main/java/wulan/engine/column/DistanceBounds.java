@@ -36,16 +36,14 @@ public final class DistanceBounds {
     return computeHaversine(meters) * (1 - RELATIVE_MARGIN) - ABSOLUTE_MARGIN;
   }
 
-
-
-
-
   public double computeLowerBound(long point) {
     double a = computeLatitudeHalfDifference(point);
     return computeLowerBound(a, a, computeLongitudeHalfDifference(point));
   }
 
-  /** Returns a bound for all points in the box with the encoded corners {@code min}, {@code max}. */
+  /**
+   * Returns a bound for all points in the box with the encoded corners {@code min}, {@code max}.
+   */
   public double computeLowerBound(long min, long max) {
     double southOffset = computeLatitudeOffset(min);
     double northOffset = computeLatitudeOffset(max);
@@ -71,7 +69,9 @@ public final class DistanceBounds {
         computeLatitudeHalfDifference(point), computeLongitudeHalfDifference(point));
   }
 
-  /** Returns a bound for all points in the box with the encoded corners {@code min}, {@code max}. */
+  /**
+   * Returns a bound for all points in the box with the encoded corners {@code min}, {@code max}.
+   */
   public double computeUpperBound(long min, long max) {
     return computeHaversineBound(
         Math.max(-computeLatitudeOffset(min), computeLatitudeOffset(max)),
@@ -103,8 +103,4 @@ public final class DistanceBounds {
     double sine = Math.sin(Math.min(Math.PI, meters / EARTH_RADIUS_METERS) / 2);
     return sine * sine;
   }
-
-
-
-
 }

@@ -16,7 +16,8 @@ import wulan.state.mapping.GeoPoint;
 
 /**
  * Adds converted values to a Lucene document, in the structures that the field's mapping enables.
- * Numbers, addresses and points are searched in their doc values, so an indexed one always has them.
+ * Numbers, addresses and points are searched in their doc values, so an indexed one always has
+ * them.
  */
 final class LuceneFields {
   private static final BytesRef TRUE_TERM = new BytesRef("T");
@@ -40,7 +41,7 @@ final class LuceneFields {
     String name = field.getPath();
     if (field.isIndexed() && field.getType() == FieldType.IP) {
       document.add(new SortedSetDocValuesField(name, term));
- return;
+      return;
     } else if (field.isIndexed()
         && field.hasDocValues()
         && field.postingsType.omitNorms()

@@ -34,7 +34,8 @@ import wulan.state.mapping.MappingErrors;
  * indexed forms. Immutable once the schema is built.
  *
  * <p>Numbers, dates and booleans have sorted numeric doc values that hold a <em>sortable long</em>:
- * the value itself, or Lucene's sortable bits of a float or double. A boolean also has the term T or F.
+ * the value itself, or Lucene's sortable bits of a float or double. A boolean also has the term T
+ * or F.
  */
 public final class SchemaField {
   private final FieldMapping mapping;

@@ -12,11 +12,15 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
-/** Lucene's doc values iterators over a {@link Column}, or over none if it is null. They report to {@link Cancellation}. */
+/**
+ * Lucene's doc values iterators over a {@link Column}, or over none if it is null. They report to
+ * {@link Cancellation}.
+ */
 final class ColumnDocValues {
   private ColumnDocValues() {}
 
-  static NumericDocValues openNumeric(@Nullable Column column) { return column == null ? DocValues.emptyNumeric() : new FirstValues(column);
+  static NumericDocValues openNumeric(@Nullable Column column) {
+    return column == null ? DocValues.emptyNumeric() : new FirstValues(column);
   }
 
   /** Lucene's norms are signed bytes. */
@@ -30,12 +34,16 @@ final class ColumnDocValues {
     };
   }
 
-  static SortedNumericDocValues openSortedNumeric(@Nullable Column column) { return column == null || column.isSingleValued()
+  static SortedNumericDocValues openSortedNumeric(@Nullable Column column) {
+    return column == null || column.isSingleValued()
         ? DocValues.singleton(openNumeric(column))
         : new MultipleNumbers(column);
   }
 
-  static SortedSetDocValues openSortedSet(@Nullable Column column) { if (column == null) { return DocValues.emptySortedSet(); }
+  static SortedSetDocValues openSortedSet(@Nullable Column column) {
+    if (column == null) {
+      return DocValues.emptySortedSet();
+    }
     SingleTerms firstTerms = new SingleTerms(column);
     return column.isSingleValued()
         ? DocValues.singleton(firstTerms)

@@ -34,8 +34,6 @@ public final class Impacts {
     return impact & 0xFF;
   }
 
-
-
   public void addPosting(int frequency, int norm) {
     maxFrequencyByNorm[norm] = Math.max(maxFrequencyByNorm[norm], frequency);
     minNorm = Math.min(minNorm, norm);

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link SegmentIndex} and its live documents as a Lucene leaf, so that Lucene's queries see the
- * same data as the executor. It has no points and no cache keys, and holds no resources. Thread-safe.
+ * same data as the executor. It has no points and no cache keys, and holds no resources.
+ * Thread-safe.
  */
 public final class SegmentReader extends LeafReader {
   private static final LeafMetaData METADATA =
@@ -71,12 +72,16 @@ public final class SegmentReader extends LeafReader {
   @Override
   public @Nullable SortedNumericDocValues getSortedNumericDocValues(String field)
       throws IOException {
-    return hasValuesType(field, DocValuesType.SORTED_NUMERIC) ? ColumnDocValues.openSortedNumeric(index.findColumn(field)) : null;
+    return hasValuesType(field, DocValuesType.SORTED_NUMERIC)
+        ? ColumnDocValues.openSortedNumeric(index.findColumn(field))
+        : null;
   }
 
   @Override
   public @Nullable SortedSetDocValues getSortedSetDocValues(String field) throws IOException {
-    return hasValuesType(field, DocValuesType.SORTED_SET) ? ColumnDocValues.openSortedSet(index.findColumn(field)) : null;
+    return hasValuesType(field, DocValuesType.SORTED_SET)
+        ? ColumnDocValues.openSortedSet(index.findColumn(field))
+        : null;
   }
 
   private boolean hasValuesType(String field, DocValuesType type) {

@@ -68,7 +68,8 @@ final class BooleanFilter extends Matcher {
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
     for (Matcher matcher : required) {
       context.countPass(docs);
- matcher.retainMatches(context, docs); if (!docs.trimSpan() && !evaluatesAllClauses) {
+      matcher.retainMatches(context, docs);
+      if (!docs.trimSpan() && !evaluatesAllClauses) {
         return;
       }
     }
@@ -96,7 +97,7 @@ final class BooleanFilter extends Matcher {
     }
     for (Matcher matcher : optional) {
       context.countPass(candidates);
- matcher.addMatches(context, candidates, result);
+      matcher.addMatches(context, candidates, result);
     }
   }
 
@@ -108,10 +109,14 @@ final class BooleanFilter extends Matcher {
     Arrays.setAll(levels, _ -> workspace.acquireEmptySet(docs));
     for (Matcher matcher : optional) {
       context.countPass(docs);
- DocSet matches = workspace.acquireCopy(docs);
+      DocSet matches = workspace.acquireCopy(docs);
       matcher.retainMatches(context, matches);
       long[] matchWords = matches.getWords();
-      for (int k = minimumMatchCount - 1; k > 0; k--) { long[] level = levels[k].getWords(); long[] previousLevel = levels[k - 1].getWords(); for (int i = matches.getStart(); i < matches.getEnd(); i++) { level[i] |= previousLevel[i] & matchWords[i];
+      for (int k = minimumMatchCount - 1; k > 0; k--) {
+        long[] level = levels[k].getWords();
+        long[] previousLevel = levels[k - 1].getWords();
+        for (int i = matches.getStart(); i < matches.getEnd(); i++) {
+          level[i] |= previousLevel[i] & matchWords[i];
         }
       }
       levels[0].unionSet(matches);
@@ -126,7 +131,7 @@ final class BooleanFilter extends Matcher {
     DocSet union = context.workspace.acquireEmptySet(candidates);
     for (Matcher matcher : matchers) {
       context.countPass(candidates);
- matcher.addMatches(context, candidates, union);
+      matcher.addMatches(context, candidates, union);
     }
     return union;
   }

@@ -73,7 +73,8 @@ final class BooleanScorer extends CompositeScorer {
   }
 
   @Override
-  void computeScores(PlanContext context, int[] docs, int count, float[] scores) throws IOException {
+  void computeScores(PlanContext context, int[] docs, int count, float[] scores)
+      throws IOException {
     Workspace.Batch buffers = context.workspace.acquireBatch();
     double[] sums = buffers.sums;
     if (pureDisjunction) {
@@ -101,7 +102,8 @@ final class BooleanScorer extends CompositeScorer {
       PlanContext context,
       int[] docs,
       int count,
-      Workspace.Batch buffers) throws IOException {
+      Workspace.Batch buffers)
+      throws IOException {
     float[] clauseScores = buffers.scores;
     double[] sums = buffers.sums;
     Arrays.fill(sums, 0, count, -0.0);

@@ -37,7 +37,8 @@ final class DisjunctionMaxScorer extends CompositeScorer {
   }
 
   @Override
-  void computeScores(PlanContext context, int[] docs, int count, float[] scores) throws IOException {
+  void computeScores(PlanContext context, int[] docs, int count, float[] scores)
+      throws IOException {
     Workspace.Batch buffers = context.workspace.acquireBatch();
     float[] clauseScores = buffers.scores;
     double[] otherSums = buffers.sums;

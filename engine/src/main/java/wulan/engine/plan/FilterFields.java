@@ -47,12 +47,12 @@ public final class FilterFields {
     for (BooleanClause clause : bool.clauses()) {
       if (clause.isRequired()) {
         fields.addAll(findFields(clause.query()));
-      } else if (clause.isProhibited()) {
-        continue;
-      } else if (commonFields == null) {
-        commonFields = findFields(clause.query());
-      } else {
-        commonFields.retainAll(findFields(clause.query()));
+      } else if (!clause.isProhibited()) {
+        Set<String> clauseFields = findFields(clause.query());
+        if (commonFields != null) {
+          clauseFields.retainAll(commonFields);
+        }
+        commonFields = clauseFields;
       }
     }
     if (commonFields != null && MatcherFactory.getMinimumMatchCount(bool) > 0) {

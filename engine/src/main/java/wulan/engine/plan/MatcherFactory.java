@@ -51,7 +51,10 @@ final class MatcherFactory {
   }
 
   /** Returns the matcher of {@code query}, which need not be rewritten. */
-  Matcher createFilter(Query query) throws IOException { if (!admitClauses(query)) { return new LuceneMatcher(query, false, 1); }
+  Matcher createFilter(Query query) throws IOException {
+    if (!admitClauses(query)) {
+      return new LuceneMatcher(query, false, 1);
+    }
     return switch (query) {
       case TermQuery term -> new TermFilter(term.getTerm());
       case ConstantScoreQuery constant -> createFilter(constant.getQuery());
@@ -59,7 +62,7 @@ final class MatcherFactory {
       case ColumnQuery column ->
           switch (column.getCondition()) {
             case ColumnQuery.Range range -> new RangeFilter(column.getField(), range);
- case ColumnQuery.ValueSet set -> new ValueSetFilter(column.getField(), set);
+            case ColumnQuery.ValueSet set -> new ValueSetFilter(column.getField(), set);
             case ColumnQuery.Box box -> new BoxFilter(column.getField(), box);
             case ColumnQuery.Circle circle -> new DistanceFilter(column.getField(), circle);
           };
@@ -80,7 +83,10 @@ final class MatcherFactory {
   }
 
   /** Returns the scorer of {@code query}, which has been rewritten. */
-  ScoringMatcher createScorer(Query query, float boost) throws IOException { if (!admitClauses(query)) { return new LuceneMatcher(query, true, boost); }
+  ScoringMatcher createScorer(Query query, float boost) throws IOException {
+    if (!admitClauses(query)) {
+      return new LuceneMatcher(query, true, boost);
+    }
     return switch (query) {
       case TermQuery term -> new TermScorer(term, boost);
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);

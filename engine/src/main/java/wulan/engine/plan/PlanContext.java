@@ -23,7 +23,7 @@ final class PlanContext {
   SearchShard shard;
   SearchSegment segment;
   int segmentIndex;
-  
+
   private final Function<ShardSnapshot, IndexSearcher> searcherFactory;
   private @Nullable IndexSearcher searcher;
 
@@ -42,7 +42,6 @@ final class PlanContext {
   void bindSegment(int index) {
     segmentIndex = index;
     segment = shard.getSegments()[index];
-    
   }
 
   /** Reports one clause's pass over {@code docs} to the cancellation. */

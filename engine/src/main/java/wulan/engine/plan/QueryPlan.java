@@ -22,9 +22,9 @@ import wulan.engine.index.Workspace;
 import wulan.engine.store.ShardSnapshot;
 
 /**
- * A query, evaluated on sets of documents with exactly the matches and scores of Lucene. Used by one
- * thread: {@link #bindShard}, then for each segment {@link #findMatches} or {@link #retainMatches},
- * and optionally {@link #scoreMatches}.
+ * A query, evaluated on sets of documents with exactly the matches and scores of Lucene. Used by
+ * one thread: {@link #bindShard}, then for each segment {@link #findMatches} or {@link
+ * #retainMatches}, and optionally {@link #scoreMatches}.
  */
 public final class QueryPlan {
   /** Up to this many matches are all scored, which costs less than pruning. */
@@ -116,12 +116,14 @@ public final class QueryPlan {
    * that leaf, which lowers the query's bound, until it is no longer competitive.
    */
   public void scoreMatches(DocSet docs, int count, ScoreCollector collector) throws IOException {
-    ScoringMatcher rootScorer = requireNonNull(scorer); resetMaxScores(docs);
+    ScoringMatcher rootScorer = requireNonNull(scorer);
+    resetMaxScores(docs);
     int remainingCount = count;
     while (remainingCount > 0 && rootScorer.getMaxScore() >= collector.getMinCompetitiveScore()) {
       ScoringMatcher.Leaf leaf = remainingCount <= MAX_UNPRUNED_COUNT ? null : findBestLeaf();
       if (leaf == null) {
-        scoreAll(docs, collector); return;
+        scoreAll(docs, collector);
+        return;
       }
       DocSet leafDocs = context.workspace.acquireCopy(docs);
       leaf.retainKnownMatches(context, leafDocs);

@@ -7,8 +7,8 @@ import java.io.IOException;
 public interface ScoreCollector {
   /** Returns the score below which a match is of no interest. It only rises. */
   default float getMinCompetitiveScore() {
- return 0;
- }
+    return 0;
+  }
 
   /** Receives ascending {@code docs} with their {@code scores}; batches come in no order. */
   void collectScores(int[] docs, float[] scores, int count) throws IOException;

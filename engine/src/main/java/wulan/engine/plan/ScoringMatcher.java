@@ -14,7 +14,8 @@ abstract class ScoringMatcher extends Matcher {
   static final float NO_MATCH = -1;
 
   /** Sets {@code scores[i]} to the score of the ascending {@code docs[i]}, or {@link #NO_MATCH}. */
-  abstract void computeScores(PlanContext context, int[] docs, int count, float[] scores) throws IOException;
+  abstract void computeScores(PlanContext context, int[] docs, int count, float[] scores)
+      throws IOException;
 
   /**
    * Returns a bound on the score of the segment's documents that match no exhausted leaf, or {@link

@@ -21,16 +21,15 @@ import wulan.engine.index.Workspace;
 final class TermScorer extends ScoringMatcher.Leaf {
   private final TermQuery query;
   private final float boost;
-  
+
   private @Nullable Postings[] postingsBySegment = {};
   private @Nullable FieldStatistics statistics;
   private float weight;
- private @Nullable Column norms;
+  private @Nullable Column norms;
 
   TermScorer(TermQuery query, float boost) {
     this.query = query;
     this.boost = boost;
-    
   }
 
   @Override
@@ -41,7 +40,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
   @Override
   void bindShard(PlanContext context) throws IOException {
     Term term = query.getTerm();
- SearchSegment[] segments = context.shard.getSegments();
+    SearchSegment[] segments = context.shard.getSegments();
     postingsBySegment = ArrayUtil.grow(postingsBySegment, segments.length);
     long docFreq = 0;
     for (int i = 0; i < segments.length; i++) {
@@ -52,7 +51,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
     if (docFreq == 0) {
       return;
     }
-    
+
     // A rewritten fuzzy query carries the blended document frequency of its terms.
     docFreq = query.getTermStates() == null ? docFreq : query.getTermStates().docFreq();
     ScoreStatistics global = context.globalStatistics;
@@ -90,7 +89,9 @@ final class TermScorer extends ScoringMatcher.Leaf {
   @Override
   void addMatches(PlanContext context, DocSet candidates, DocSet result) {
     Postings postings = postingsBySegment[context.segmentIndex];
- if (postings != null) { postings.addTo(result); }
+    if (postings != null) {
+      postings.addTo(result);
+    }
   }
 
   @Override

@@ -49,7 +49,8 @@ final class DistanceFeatureQuery extends Query {
       public Explanation explain(LeafReaderContext leaf, int doc) throws IOException {
         Scorer scorer = scorer(leaf);
         return scorer.iterator().advance(doc) == doc
-            ? Explanation.match(scorer.score(), "boost * pivot / (pivot + distance), for " + getQuery())
+            ? Explanation.match(
+                scorer.score(), "boost * pivot / (pivot + distance), for " + getQuery())
             : Explanation.noMatch("no value in the field [" + field + "]");
       }
 

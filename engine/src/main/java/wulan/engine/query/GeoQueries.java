@@ -35,7 +35,7 @@ record GeoQueries(Compilation compilation) {
                 LatLonDocValuesField.newSlowDistanceQuery(
                     name, geo.latitude(), geo.longitude(), geo.meters()));
     SchemaField field = compilation.findLeafField(geo.field());
-    return field == null 
+    return field == null
         ? query
         : new ColumnQuery(
             field.getPath(),
@@ -53,7 +53,7 @@ record GeoQueries(Compilation compilation) {
                     name, box.bottom(), box.top(), box.left(), box.right()));
     SchemaField field = compilation.findLeafField(box.field());
     boolean isOrdinary = box.left() <= box.right() && box.left() < 180 && box.bottom() < 90;
-    return field == null  || !isOrdinary
+    return field == null || !isOrdinary
         ? query
         : new ColumnQuery(
             field.getPath(),
@@ -62,10 +62,8 @@ record GeoQueries(Compilation compilation) {
   }
 
   private Query compileGeo(
-      String path,
-      boolean ignoreUnmapped,
-      
-      Function<String, Query> docValuesFactory) {
+      String path, boolean ignoreUnmapped, Function<String, Query> docValuesFactory) {
+
     compilation.countLeaf();
     SchemaField field = compilation.findLeafField(path);
     if (field == null && ignoreUnmapped) {
@@ -75,5 +73,5 @@ record GeoQueries(Compilation compilation) {
     }
     ValueQueries.checkSearchable(field);
     return docValuesFactory.apply(field.getPath());
- }
+  }
 }

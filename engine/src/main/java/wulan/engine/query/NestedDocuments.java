@@ -23,7 +23,9 @@ import wulan.engine.store.MetaFields;
 
 /** Finds the documents of one nesting level. A null path is the top level. Thread-safe. */
 public final class NestedDocuments {
-  /** By segment and path, for as long as the segment is reachable. The top level has the path "". */
+  /**
+   * By segment and path, for as long as the segment is reachable. The top level has the path "".
+   */
   private static final LoadingCache<SegmentIndex, Map<String, BitSet>> LEVELS =
       Caffeine.newBuilder().weakKeys().build(_ -> new ConcurrentHashMap<>());
 

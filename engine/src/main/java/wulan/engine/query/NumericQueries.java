@@ -164,6 +164,4 @@ public final class NumericQueries {
     }
     throw WulanException.createIllegalArgument("For input string: \"" + text + "\"");
   }
-
-
 }

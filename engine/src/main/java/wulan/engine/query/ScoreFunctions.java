@@ -77,7 +77,8 @@ final class ScoreFunctions {
     double pivot = parseLength(field, "pivot", feature.pivot());
     if (isDate) {
       long origin =
-          compilation.compiler.parseDate(feature.origin().asText(), field.getDateFormat(), null, true);
+          compilation.compiler.parseDate(
+              feature.origin().asText(), field.getDateFormat(), null, true);
       return new DistanceFeatureQuery(
           field.getPath(), Math.floor(pivot), value -> Math.abs((double) value - (double) origin));
     }
@@ -176,15 +177,15 @@ final class ScoreFunctions {
   }
 
   private static LongToDoubleFunction createPointDistance(GeoPoint origin) {
-return value ->
-          SloppyMath.haversinMeters(
-              origin.lat(),
-              origin.lon(),
-              EncodedPoints.decodeLatitude(value),
-              EncodedPoints.decodeLongitude(value));
-}
+    return value ->
+        SloppyMath.haversinMeters(
+            origin.lat(),
+            origin.lon(),
+            EncodedPoints.decodeLatitude(value),
+            EncodedPoints.decodeLongitude(value));
+  }
 
- private static LongToDoubleFunction createDistanceFunction(
+  private static LongToDoubleFunction createDistanceFunction(
       Compilation compilation, SchemaField field, Decay decay) {
     JsonNode json = decay.origin();
     if (field.getType() == FieldType.DATE) {

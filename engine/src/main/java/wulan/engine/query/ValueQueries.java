@@ -133,8 +133,8 @@ final class ValueQueries {
           Math.max(lower == null ? 0 : lower.length, upper == null ? 0 : upper.length));
       return new TermRangeQuery(path, lower, upper, includeLower, includeUpper);
     }
- return SortedSetDocValuesField.newSlowRangeQuery(
-          path, lower, upper, includeLower, includeUpper);
+    return SortedSetDocValuesField.newSlowRangeQuery(
+        path, lower, upper, includeLower, includeUpper);
   }
 
   /** Matches one address, or a block in CIDR notation. */

@@ -87,7 +87,11 @@ final class GroupExecutor implements SearchExecutor {
     ShardSnapshot snapshot = shard.getSnapshot();
     aggregator.beginSegment(
         new Segment(
-            shardOrdinal, snapshot, () -> search.createSearcher(snapshot), segment.getLeaf(), shard));
+            shardOrdinal,
+            snapshot,
+            () -> search.createSearcher(snapshot),
+            segment.getLeaf(),
+            shard));
     if (aggregator.needsScores()) {
       plan.scoreInOrder(docs, aggregator::collectScores);
     } else {

@@ -41,7 +41,6 @@ final class IndexSearch {
   private final @Nullable Query postFilter;
   private final @Nullable Query aliasFilter;
   private final @Nullable HitRescorer rescorer;
-  
 
   /** {@code shard} is any of the index's shards. An invalid query or sort is a 400. */
   IndexSearch(SearchJob job, Shard shard, IndexSchemas schemas) {
@@ -84,7 +83,10 @@ final class IndexSearch {
       fields.add(column.path());
     }
     fields.removeIf(
-        path -> !(schema.findField(path) instanceof SchemaField field && field.hasDocValues()));
+        path -> {
+          SchemaField field = schema.findField(path);
+          return field == null || !field.hasDocValues();
+        });
     return fields;
   }
 
@@ -139,8 +141,6 @@ final class IndexSearch {
     return Hits.mergeHits(shardHits, body.hits().sort(), limit);
   }
 
-
-
   StatisticsSearcher createSearcher(Shard shard) {
     return new StatisticsSearcher(
         LuceneNodeSearcher.getSnapshot(shard).getReader(), job.statistics());
@@ -180,10 +180,4 @@ final class IndexSearch {
         ? null
         : new Collapser(body.collapse(), schema);
   }
-
-
-
-
-
-
 }

@@ -50,7 +50,6 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   private final Function<CompiledSearch, SearchExecutor> executorFactory;
   private final SearchWarmer warmer = new SearchWarmer();
 
-  
   public LuceneNodeSearcher(ShardSnapshots snapshots, IndexSchemas schemas) {
     this(snapshots, schemas, GroupExecutor::new);
   }
@@ -63,8 +62,6 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     this.schemas = schemas;
     this.executorFactory = executorFactory;
   }
-
-
 
   /** Repeats recent searches of {@code index} on a copy that has just been opened. Blocks. */
   public void warmCopy(ShardId shardId, IndexMetadata index) {
@@ -119,7 +116,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           for (List<Shard> indexShards : groupByIndex(shards)) {
             IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
             warmer.recordSearch(indexShards.getFirst().id().index(), job);
-            results.add(Cancellation.runCancellable(checkDeadline, () -> search.searchShards(indexShards, executorFactory)));
+            results.add(
+                Cancellation.runCancellable(
+                    checkDeadline, () -> search.searchShards(indexShards, executorFactory)));
           }
           return PartialResult.mergeResults(job.body(), results);
         });

@@ -1,7 +1,7 @@
 package wulan.engine.search;
 
 import java.io.IOException;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ final class MatchLimits {
   private final CompiledSearch search;
   private final @Nullable Float minScore;
   private final int maxHitCount;
-  private final Map<SearchShard, Long> lastSeqNos = new IdentityHashMap<>(0);
+  private final Map<SearchShard, Long> lastSeqNos = new HashMap<>();
   private boolean terminatedEarly;
 
   MatchLimits(CompiledSearch search) {

@@ -47,7 +47,6 @@ public final class ShardHitsCollector implements Collector {
   /** The index of a sort field that was inserted among the request's keys, or -1. */
   private int constantKeyIndex = -1;
 
-  
   ShardHitsCollector(
       HitRanker ranker,
       ShardSnapshot snapshot,
@@ -66,8 +65,7 @@ public final class ShardHitsCollector implements Collector {
   /**
    * Sorts by the request's keys, then by sequence number, then by a score that is only reported.
    */
-  private Collector createSortingCollector(
-      int hitCount, @Nullable SearchAfter requestedPosition) {
+  private Collector createSortingCollector(int hitCount, @Nullable SearchAfter requestedPosition) {
     SearchAfter after = ranker.resolvePosition(requestedPosition);
     List<SortField> sortFields = new ArrayList<>();
     List<@Nullable Object> afterValues = new ArrayList<>();
@@ -143,16 +141,14 @@ public final class ShardHitsCollector implements Collector {
     for (ScoreDoc scoreDoc : topDocs.scoreDocs) {
       hits.add(toHit((FieldDoc) scoreDoc));
     }
-    
+
     return new Hits(
-         topDocs.totalHits.value(),
+        topDocs.totalHits.value(),
         ranker.getRequest().isRankedByScore() && !hits.isEmpty()
             ? hits.getFirst().score()
             : maxScore,
         hits);
   }
-
-
 
   private Hit toHit(FieldDoc fieldDoc) {
     List<Object> keys = new ArrayList<>(Arrays.asList(fieldDoc.fields));

@@ -227,15 +227,15 @@ final class DiskSegment extends Segment {
 
   @Override
   SegmentView.Content createContent() {
-    SegmentIndex index = reader == null ? null : new DecodedLuceneIndex(reader.leaves().getFirst().reader());
- return new SegmentView.Content(
+    SegmentIndex index =
+        reader == null ? null : new DecodedLuceneIndex(reader.leaves().getFirst().reader());
+    return new SegmentView.Content(
         layout.recordCount(),
         layout.tombstoneCount(),
         layout.docCount(),
         rootDocs,
         input.length(),
-        (liveDocs, liveCount) ->
-            new SegmentReader(requireNonNull(index), liveDocs, liveCount));
+        (liveDocs, liveCount) -> new SegmentReader(requireNonNull(index), liveDocs, liveCount));
   }
 
   @Override
@@ -259,6 +259,4 @@ final class DiskSegment extends Segment {
       files.closeLater(() -> IOUtils.close(reader, input, () -> files.releaseFile(name)));
     }
   }
-
-
 }

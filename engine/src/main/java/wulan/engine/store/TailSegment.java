@@ -122,7 +122,7 @@ final class TailSegment extends Segment {
             : new FixedBitSet(
                 Arrays.copyOf(rootDocs.getBits(), FixedBitSet.bits2words(docCount)), docCount);
     SegmentIndex view = index.createView();
- return new SegmentView.Content(
+    return new SegmentView.Content(
         recordCount,
         tombstoneCount,
         docCount,

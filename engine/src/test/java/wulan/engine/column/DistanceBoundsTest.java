@@ -48,11 +48,12 @@ class DistanceBoundsTest {
   /** Returns a corner of a box around {@code point} whose sides are up to the whole globe long. */
   private static long moveCorner(long point, int direction, SplittableRandom random) {
     int latitude = moveCoordinate((int) (point >> 32), direction, random);
-    return (long) latitude << 32 | Integer.toUnsignedLong(moveCoordinate((int) point, direction, random));
+    return (long) latitude << 32
+        | Integer.toUnsignedLong(moveCoordinate((int) point, direction, random));
   }
 
   private static int moveCoordinate(int encoded, int direction, SplittableRandom random) {
-      long distance = random.nextLong(1L << random.nextInt(33));
-      return Math.clamp(encoded + direction * distance, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    long distance = random.nextLong(1L << random.nextInt(33));
+    return Math.clamp(encoded + direction * distance, Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 }

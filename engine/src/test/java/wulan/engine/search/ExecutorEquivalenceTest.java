@@ -45,8 +45,8 @@ import wulan.state.Settings;
 import wulan.state.mapping.Mapping;
 
 /**
- * The executor returns exactly what Lucene's collectors return from the same snapshots,
- * scores bit for bit, while another thread edits, refreshes and commits the shards.
+ * The executor returns exactly what Lucene's collectors return from the same snapshots, scores bit
+ * for bit, while another thread edits, refreshes and commits the shards.
  */
 class ExecutorEquivalenceTest {
   private static final int SHARD_COUNT = 3;
@@ -81,7 +81,7 @@ class ExecutorEquivalenceTest {
             new Settings(settings),
             Mapping.EMPTY.mergePatch(Json.createObject().set("properties", properties)),
             new TreeMap<>());
-    
+
     try (LuceneStoreProvider provider = new LuceneStoreProvider(directory, schemas);
         ExecutorService editor = Executors.newSingleThreadExecutor()) {
       RandomSearches documents = new RandomSearches(random.split());
@@ -113,7 +113,7 @@ class ExecutorEquivalenceTest {
             random);
         edit.get();
       }
-      }
+    }
   }
 
   private Unit editShard(
@@ -162,7 +162,8 @@ class ExecutorEquivalenceTest {
           random.nextInt(6) == 0
               ? lucene.collectStatistics(new SearchJob(body, 0, null), shards)
               : null;
-      List<Hit> hits = compareJob(executor, lucene, new SearchJob(body, 0, statistics), shards, json);
+      List<Hit> hits =
+          compareJob(executor, lucene, new SearchJob(body, 0, statistics), shards, json);
       if (!hits.isEmpty() && body.collapse() == null && body.rescore() == null) {
         Hit last = hits.get(random.nextInt(hits.size()));
         SearchAfter after =
@@ -205,7 +206,7 @@ class ExecutorEquivalenceTest {
         .as(description)
         .isEqualTo(expected.hits().maxScore());
     assertThat(actual.hits().totalCount()).as(description).isEqualTo(expected.hits().totalCount());
-assertThat(actual.terminatedEarly()).as(description).isEqualTo(expected.terminatedEarly());
+    assertThat(actual.terminatedEarly()).as(description).isEqualTo(expected.terminatedEarly());
     assertThat(formatAggregations(body, actual))
         .as(description)
         .isEqualTo(formatAggregations(body, expected));

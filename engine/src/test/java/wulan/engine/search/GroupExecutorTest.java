@@ -35,8 +35,7 @@ class GroupExecutorTest {
   @Test
   void searchesFieldsWithoutDocValues() throws IOException {
     shard.addDocuments(
-        10,
-        n -> "{\"weight\":%d.5,\"host\":\"10.0.0.%d\",\"place\":\"%d,0\"}".formatted(n, n, n));
+        10, n -> "{\"weight\":%d.5,\"host\":\"10.0.0.%d\",\"place\":\"%d,0\"}".formatted(n, n, n));
     for (int round = 0; round < 2; round++) {
       assertThat(findMatches("{'range':{'weight':{'gt':2.5,'lt':5}}}")).containsExactly(3L, 4L);
       assertThat(findMatches("{'terms':{'weight':[1.5,7.5,8]}}")).containsExactly(1L, 7L);
@@ -50,9 +49,12 @@ class GroupExecutorTest {
   @Test
   void failsOnAFunctionOnlyForAMatchOfTheWholeQuery() throws IOException {
     shard.addDocuments(
-        4, n -> n < 2 ? "{\"title\":\"a b\",\"price\":%d}".formatted(n + 1) : "{\"title\":\"b a\"}");
+        4,
+        n -> n < 2 ? "{\"title\":\"a b\",\"price\":%d}".formatted(n + 1) : "{\"title\":\"b a\"}");
     String function = "{'function_score':{'field_value_factor':{'field':'price'}}}";
-    assertThat(findMatches("{'bool':{'must':[%s,{'match_phrase':{'title':'a b'}}]}}".formatted(function)))
+    assertThat(
+            findMatches(
+                "{'bool':{'must':[%s,{'match_phrase':{'title':'a b'}}]}}".formatted(function)))
         .containsExactly(1L, 0L);
     assertThatThrownBy(() -> findMatches(function)).hasMessageContaining("Missing value");
   }

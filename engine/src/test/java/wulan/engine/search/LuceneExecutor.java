@@ -79,7 +79,8 @@ final class LuceneExecutor implements SearchExecutor {
         hits.addAll(listMatches(snapshot, leaf, addPostFilter(search.query()), Long.MAX_VALUE));
       }
     }
-    OptionalLong end = hits.stream().mapToLong(Match::seqNo).sorted().skip(body.terminateAfter()).findFirst();
+    OptionalLong end =
+        hits.stream().mapToLong(Match::seqNo).sorted().skip(body.terminateAfter()).findFirst();
     terminatedEarly |= end.isPresent();
     return end.orElse(Long.MAX_VALUE);
   }
@@ -97,7 +98,8 @@ final class LuceneExecutor implements SearchExecutor {
       ShardSnapshot snapshot, LeafReaderContext leaf, Query query, long endSeqNo)
       throws IOException {
     IndexSearcher searcher = search.createSearcher(snapshot);
-    Scorer scorer = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE, 1).scorer(leaf);
+    Scorer scorer =
+        searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE, 1).scorer(leaf);
     DocIdSetIterator docs = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
     Bits liveDocs = leaf.reader().getLiveDocs();
     List<Match> matches = new ArrayList<>();

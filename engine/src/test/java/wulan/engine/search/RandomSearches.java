@@ -60,11 +60,18 @@ final class RandomSearches {
     addField(fields, 70, "size", pickChoice(0, 1, 3, 20, 20, 150));
     addField(fields, 20, "from", random.nextInt(40));
     boolean rescores = random.nextInt(20) == 0;
- addField(fields, rescores ? 100 : 0, "rescore", "{\"window_size\":30,\"query\":{\"rescore_query\":" + generateQuery(0) + "}}");
- addField(fields, 6, "min_score", pickChoice(0.5, 1, 2.5));
- addField(fields, 8, "terminate_after", pickChoice(1, 40, 700));
- addField(fields, 5, "track_scores", true);
- addField( fields, rescores ? 0 : 50, "sort",
+    addField(
+        fields,
+        rescores ? 100 : 0,
+        "rescore",
+        "{\"window_size\":30,\"query\":{\"rescore_query\":" + generateQuery(0) + "}}");
+    addField(fields, 6, "min_score", pickChoice(0.5, 1, 2.5));
+    addField(fields, 8, "terminate_after", pickChoice(1, 40, 700));
+    addField(fields, 5, "track_scores", true);
+    addField(
+        fields,
+        rescores ? 0 : 50,
+        "sort",
         "["
             + generateSortKey()
             + (random.nextInt(3) == 0
@@ -79,7 +86,10 @@ final class RandomSearches {
             + "]");
     addField(fields, 50, "track_total_hits", pickChoice("true", "false", "50"));
     addField(
-        fields, rescores ? 0 : 8, "collapse", "{\"field\":\"" + pickChoice("seller", "kind", "stock") + "\"}");
+        fields,
+        rescores ? 0 : 8,
+        "collapse",
+        "{\"field\":\"" + pickChoice("seller", "kind", "stock") + "\"}");
     addField(
         fields,
         20,
@@ -189,7 +199,7 @@ final class RandomSearches {
   private String generateSortKey() {
     String order = "\"order\":\"" + pickChoice("asc", "desc") + "\"";
     return switch (random.nextInt(11)) {
- case 6 -> "{\"%s\":{%s}}".formatted(pickChoice("seller", "tags"), order);
+      case 6 -> "{\"%s\":{%s}}".formatted(pickChoice("seller", "tags"), order);
       case 0 -> "{\"_score\":{" + order + "}}";
       case 1 -> "{\"_doc\":{" + order + "}}";
       case 2, 3 ->

@@ -66,7 +66,16 @@ final class SearchedShard implements AutoCloseable {
     for (long end = nextSeqNo + count; nextSeqNo < end; nextSeqNo++) {
       byte[] source = sourceBySeqNo.apply((int) nextSeqNo).getBytes(UTF_8);
       operations.add(
-          new Operation(1, nextSeqNo, "" + nextSeqNo, null, 1, source, index.mapping().version(), 0));
+          new Operation(
+              1,
+              nextSeqNo,
+              "" + nextSeqNo,
+              null,
+              1,
+              source,
+              index.mapping().version(),
+              Operation.NO_EXTERNAL_VERSION,
+              0));
     }
     store.applyOperations(index, operations);
     store.refreshReader();

@@ -125,9 +125,8 @@ final class ReferenceIndex {
     CheckIndex.testFieldInfos(reader, null, true);
     CheckIndex.testFieldNorms(reader, null, true);
     CheckIndex.testPostings(reader, null, false, CheckIndex.Level.MIN_LEVEL_FOR_SLOW_CHECKS, true);
-    
+
     CheckIndex.testDocValues(reader, null, true);
-    
   }
 
   private DirectoryReader buildReference(Set<Long> seqNos, Map<String, Operation> latest)
@@ -207,10 +206,10 @@ final class ReferenceIndex {
       case 2 -> new PrefixQuery(new Term(textField, word.substring(0, 1)));
       case 3 -> new FuzzyQuery(new Term(textField, word), 1);
       case 4 -> TermRangeQuery.newStringRange(textField, "c", word, true, false);
-      case 5 ->
-          SortedNumericDocValuesField.newSlowRangeQuery("price", low, low + 30);
+      case 5 -> SortedNumericDocValuesField.newSlowRangeQuery("price", low, low + 30);
       case 6 -> SortedNumericDocValuesField.newSlowSetQuery("price", low, low + 7, low - 11);
-      case 7 -> LatLonDocValuesField.newSlowDistanceQuery("location", -7, 107, random.nextInt(150_000));
+      case 7 ->
+          LatLonDocValuesField.newSlowDistanceQuery("location", -7, 107, random.nextInt(150_000));
       case 8 -> LatLonDocValuesField.newSlowBoxQuery("location", -7, -6.5, 106.2, 107.5);
       case 9 ->
           new FieldExistsQuery(
@@ -222,7 +221,13 @@ final class ReferenceIndex {
           SortedSetDocValuesField.newSlowRangeQuery(
               "tags", new BytesRef("c"), new BytesRef(word), true, true);
       case 12 -> TestIndices.createIdsQuery(List.of("id" + random.nextInt(50), "id7"));
-      case 13 -> SortedSetDocValuesField.newSlowRangeQuery("address", SchemaField.encodeAddress("10.0.0.8"), SchemaField.encodeAddress("10.0.0.15"), true, true);
+      case 13 ->
+          SortedSetDocValuesField.newSlowRangeQuery(
+              "address",
+              SchemaField.encodeAddress("10.0.0.8"),
+              SchemaField.encodeAddress("10.0.0.15"),
+              true,
+              true);
       case 14, 15, 16, 17 -> new TermQuery(new Term(textField, word));
       default ->
           new BooleanQuery.Builder()

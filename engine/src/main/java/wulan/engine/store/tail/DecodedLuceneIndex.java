@@ -60,7 +60,11 @@ public final class DecodedLuceneIndex implements SegmentIndex {
     for (FieldInfo info : reader.getFieldInfos()) {
       infos.add(
           FieldInfoFactory.createFieldInfo(
-              info.name, info.number, info.getIndexOptions(), info.hasNorms(), getValuesType(info)));
+              info.name,
+              info.number,
+              info.getIndexOptions(),
+              info.hasNorms(),
+              getValuesType(info)));
     }
     fieldInfos = new FieldInfos(infos.toArray(FieldInfo[]::new));
   }
@@ -83,8 +87,6 @@ public final class DecodedLuceneIndex implements SegmentIndex {
   public FieldInfos getFieldInfos() {
     return fieldInfos;
   }
-
-
 
   @Override
   public @Nullable Terms findTerms(String field) throws IOException {

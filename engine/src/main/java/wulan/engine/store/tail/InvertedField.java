@@ -22,7 +22,7 @@ final class InvertedField {
   private final TermDictionary dictionary = new TermDictionary();
   private final PostingLists lists;
   private final @Nullable ValueColumn norms;
-  
+
   private int docCount;
   private int docLimit;
   private long postingCount;
@@ -52,8 +52,6 @@ final class InvertedField {
   @Nullable ValueColumn getNorms() {
     return norms;
   }
-
-
 
   void addValue(int doc, IndexableField field, Analyzer analyzer, TokenBatch batch)
       throws IOException {
@@ -156,6 +154,6 @@ final class InvertedField {
   long getMemoryBytes() {
     return dictionary.getMemoryBytes()
         + lists.getMemoryBytes()
-        + (norms == null ? 0 : norms.getMemoryBytes() );
+        + (norms == null ? 0 : norms.getMemoryBytes());
   }
 }

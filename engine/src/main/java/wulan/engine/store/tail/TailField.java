@@ -24,7 +24,7 @@ final class TailField {
   private DocValuesType valuesType = DocValuesType.NONE;
   private @Nullable ValueColumn values;
   private @Nullable TermDictionary valueTerms;
-  
+
   private int lastDoc = -1;
   private @Nullable View view;
 
@@ -77,7 +77,6 @@ final class TailField {
               : valueTerms.addTerm(
                   field.binaryValue(), TermDictionary.computeHash(field.binaryValue())));
     }
-
   }
 
   void finishDocument() {
@@ -102,7 +101,9 @@ final class TailField {
           new View(
               inverted == null ? null : inverted.createView(),
               norms == null ? null : norms.createView(null),
-              values == null ? null : values.createView(valueTerms == null ? null : valueTerms.createView()));
+              values == null
+                  ? null
+                  : values.createView(valueTerms == null ? null : valueTerms.createView()));
     }
     return view;
   }
@@ -120,7 +121,6 @@ final class TailField {
     return OVERHEAD_BYTES
         + (inverted == null ? 0 : inverted.getMemoryBytes())
         + (values == null ? 0 : values.getMemoryBytes())
-        + (valueTerms == null ? 0 : valueTerms.getMemoryBytes())
-        ;
+        + (valueTerms == null ? 0 : valueTerms.getMemoryBytes());
   }
 }

@@ -18,11 +18,11 @@ import wulan.engine.index.Postings;
 import wulan.engine.index.SegmentIndex;
 
 /**
- * An append-only index on the heap that can be searched while it is written. One thread at
- * a time calls its methods. A view that is safely published is read without locks.
+ * An append-only index on the heap that can be searched while it is written. One thread at a time
+ * calls its methods. A view that is safely published is read without locks.
  *
- * <p>It supports postings with positions, norms, and numeric, sorted numeric and sorted set
- * doc values. It is unusable after {@link #addDocument} throws.
+ * <p>It supports postings with positions, norms, and numeric, sorted numeric and sorted set doc
+ * values. It is unusable after {@link #addDocument} throws.
  */
 public final class TailIndex {
   /** The documents that were added before {@link #createView}. Immutable. */
@@ -80,8 +80,6 @@ public final class TailIndex {
     public @Nullable Terms findTerms(String field) {
       return getField(field).terms();
     }
-
-
   }
 
   /** Tails with the same fields share one map, which therefore stays in the processor's cache. */

@@ -22,8 +22,6 @@ final class TailTerms extends Terms {
   /** The sums over the field's visible documents. */
   record Statistics(int docCount, long postingCount, long occurrenceCount) {}
 
-  
-
   private final TermDictionary.View dictionary;
   private final PostingLists lists;
   private final IndexOptions options;
@@ -213,10 +211,7 @@ final class TailTerms extends Terms {
 
     @Override
     public long totalTermFreq() {
-      return (long) docFreq()
-          + (hasFreqs()
-              ? PostingLists.countRepeats(pool, start, end)
-              : 0);
+      return (long) docFreq() + (hasFreqs() ? PostingLists.countRepeats(pool, start, end) : 0);
     }
 
     @Override

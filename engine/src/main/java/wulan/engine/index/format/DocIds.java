@@ -1,0 +1,311 @@
+package wulan.engine.index.format;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import org.apache.lucene.store.DataOutput;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SortedDocs;
+import wulan.engine.index.Workspace;
+import wulan.engine.store.file.Section;
+
+/**
+ * A non-empty set of doc IDs in the section, in the encoding that suits its density. A member's
+ * <em>rank</em> is the number of lower ones. The methods take memory from {@link #loadDocs}.
+ *
+ * <ul>
+ *   <li>A <em>range</em> has every ID from the first to the last, and no data.
+ *   <li>A <em>bitmap</em> has a word for each block from the first member's to the last one's. In a
+ *       ranked one, the number of members before each word follows.
+ *   <li>A <em>list</em> splits each member's distance from the first into a bucket number and low
+ *       bits. It has the first rank of each bucket after the first, then the members' low bits.
+ * </ul>
+ *
+ * @param encoding {@link #RANGE}, {@link #BITMAP}, {@link #RANKED_BITMAP}, or {@link #LIST} plus
+ *     the number of low bits
+ */
+record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
+  static final int RANGE = 0;
+  static final int BITMAP = 1;
+  static final int RANKED_BITMAP = 2;
+  static final int LIST = 3;
+
+  /** The rank of a document that is not a member. */
+  static final int ABSENT = Column.NO_VALUE;
+
+  /** From this density on, a bitmap is under three times the size of a list, and much faster. */
+  private static final int MIN_BITMAP_DOCS_PER_BLOCK = 2;
+
+  /** The mean size of a list's buckets is at most this. */
+  private static final int MAX_DOCS_PER_BUCKET = 16;
+
+  /**
+   * Writes the ascending {@code docs[0..count)} to {@code output}, whose next byte will be at
+   * {@code offset}. Unless {@code ranked}, the result may not be asked for ranks.
+   */
+  static DocIds writeDocs(DataOutput output, long offset, int[] docs, int count, boolean ranked)
+      throws IOException {
+    int firstDoc = docs[0];
+    int lastDoc = docs[count - 1];
+    DocIds ids = new DocIds(count, firstDoc, lastDoc, RANGE, offset);
+    if (count == lastDoc - firstDoc + 1) {
+      return ids;
+    } else if (count > MAX_DOCS_PER_BUCKET
+        && count >= MIN_BITMAP_DOCS_PER_BLOCK * ids.getBlockCount()) {
+      ids = new DocIds(count, firstDoc, lastDoc, ranked ? RANKED_BITMAP : BITMAP, offset);
+      ids.writeBitmap(output, docs);
+    } else {
+      int lowWidth =
+          PackedArray.computeWidth(
+              (lastDoc - firstDoc)
+                  / Integer.highestOneBit(Math.ceilDiv(count, MAX_DOCS_PER_BUCKET)));
+      ids = new DocIds(count, firstDoc, lastDoc, LIST + lowWidth, offset);
+      ids.writeList(output, docs);
+    }
+    return ids;
+  }
+
+  private void writeBitmap(DataOutput output, int[] docs) throws IOException {
+    long[] words = new long[getBlockCount()];
+    for (int i = 0; i < count; i++) {
+      words[(docs[i] >> DocSet.BLOCK_SHIFT) - getFirstBlock()] |= 1L << docs[i];
+    }
+    int[] ranks = new int[words.length + 1];
+    for (int i = 0; i < words.length; i++) {
+      output.writeLong(words[i]);
+      ranks[i + 1] = ranks[i] + Long.bitCount(words[i]);
+    }
+    PackedArray.writeElements(output, getRanks().width(), getRanks().length(), i -> ranks[i]);
+  }
+
+  private void writeList(DataOutput output, int[] docs) throws IOException {
+    int lowWidth = encoding - LIST;
+    PackedArray.writeElements(
+        output,
+        getRanks().width(),
+        getRanks().length(),
+        i -> SortedDocs.findIndex(docs, 0, count, 1, firstDoc + ((i + 1) << lowWidth)));
+    PackedArray.writeElements(
+        output, lowWidth, count, i -> (docs[i] - firstDoc) & ((1L << lowWidth) - 1));
+  }
+
+  private int getFirstBlock() {
+    return firstDoc >> DocSet.BLOCK_SHIFT;
+  }
+
+  private int getBlockCount() {
+    return (lastDoc >> DocSet.BLOCK_SHIFT) - getFirstBlock() + 1;
+  }
+
+  /** Returns the ranks of a bitmap's words, or of a list's buckets after the first. */
+  private PackedArray getRanks() {
+    int width = PackedArray.computeWidth(count);
+    return encoding >= LIST
+        ? new PackedArray(offset, width, (lastDoc - firstDoc) >>> (encoding - LIST))
+        : new PackedArray(
+            offset + (long) Long.BYTES * getBlockCount(),
+            width,
+            encoding == RANKED_BITMAP ? getBlockCount() : 0);
+  }
+
+  private PackedArray getLowBits() {
+    return new PackedArray(getRanks().getEndOffset(), encoding - LIST, count);
+  }
+
+  long getEndOffset() {
+    return encoding == RANGE
+        ? offset
+        : encoding >= LIST ? getLowBits().getEndOffset() : getRanks().getEndOffset();
+  }
+
+  MemorySegment loadDocs(Section section) {
+    return section.loadRange(offset, getEndOffset() - offset);
+  }
+
+  private long getWord(MemorySegment memory, int block) {
+    return memory.get(PackedArray.WORD, offset + (long) Long.BYTES * (block - getFirstBlock()));
+  }
+
+  private int getBucketStart(MemorySegment memory, PackedArray ranks, int bucket) {
+    return bucket == 0
+        ? 0
+        : bucket > ranks.length() ? count : (int) ranks.getElement(memory, bucket - 1);
+  }
+
+  /** Returns the number of members below {@code doc}, which is between the first and the last. */
+  int countBefore(MemorySegment memory, int doc) {
+    if (encoding == RANGE) {
+      return doc - firstDoc;
+    }
+    PackedArray ranks = getRanks();
+    if (encoding < LIST) {
+      int block = doc >> DocSet.BLOCK_SHIFT;
+      return (int) ranks.getElement(memory, block - getFirstBlock())
+          + Long.bitCount(getWord(memory, block) & ((1L << doc) - 1));
+    }
+    PackedArray lowBits = getLowBits();
+    int bucket = (doc - firstDoc) >>> lowBits.width();
+    int target = doc - firstDoc - (bucket << lowBits.width());
+    int low = getBucketStart(memory, ranks, bucket);
+    for (int high = getBucketStart(memory, ranks, bucket + 1); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (lowBits.getElement(memory, middle) < target) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the rank of {@code doc} or {@link #ABSENT}. In a bitmap without ranks, all are 0. */
+  int findRank(MemorySegment memory, int doc) {
+    if (doc < firstDoc || doc > lastDoc) {
+      return ABSENT;
+    } else if (encoding == RANGE) {
+      return doc - firstDoc;
+    } else if (encoding < LIST) {
+      boolean isMember = (getWord(memory, doc >> DocSet.BLOCK_SHIFT) & (1L << doc)) != 0;
+      return !isMember ? ABSENT : encoding == BITMAP ? 0 : countBefore(memory, doc);
+    }
+    int rank = countBefore(memory, doc);
+    PackedArray lowBits = getLowBits();
+    int bucket = (doc - firstDoc) >>> lowBits.width();
+    return rank < getBucketStart(memory, getRanks(), bucket + 1)
+            && lowBits.getElement(memory, rank) == doc - firstDoc - (bucket << lowBits.width())
+        ? rank
+        : ABSENT;
+  }
+
+  /** Sets {@code result[i]} to what {@link #findRank} returns for the ascending {@code docs[i]}. */
+  void findRanks(MemorySegment memory, int[] docs, int docCount, int[] result) {
+    if (encoding < LIST) {
+      for (int i = 0; i < docCount; i++) {
+        result[i] = findRank(memory, docs[i]);
+      }
+      return;
+    }
+    PackedArray ranks = getRanks();
+    PackedArray lowBits = getLowBits();
+    int bucket = -1;
+    int rank = 0;
+    int endRank = 0;
+    long low = 0;
+    for (int i = 0; i < docCount; i++) {
+      result[i] = ABSENT;
+      if (docs[i] >= firstDoc && docs[i] <= lastDoc) {
+        int distance = docs[i] - firstDoc;
+        if (distance >>> lowBits.width() != bucket) {
+          bucket = distance >>> lowBits.width();
+          rank = getBucketStart(memory, ranks, bucket) - 1;
+          endRank = getBucketStart(memory, ranks, bucket + 1);
+          low = -1;
+        }
+        int target = distance - (bucket << lowBits.width());
+        while (low < target) {
+          low = ++rank < endRank ? lowBits.getElement(memory, rank) : Long.MAX_VALUE;
+        }
+        result[i] = low == target ? rank : ABSENT;
+      }
+    }
+  }
+
+  /** Copies up to {@code limit} members from {@code doc} on to {@code result}; returns how many. */
+  int readDocs(MemorySegment memory, int doc, int[] result, int limit) {
+    int start = Math.max(doc, firstDoc);
+    int resultCount = 0;
+    if (start > lastDoc) {
+      return 0;
+    } else if (encoding == RANGE) {
+      for (; resultCount < Math.min(limit, lastDoc - start + 1); resultCount++) {
+        result[resultCount] = start + resultCount;
+      }
+    } else if (encoding < LIST) {
+      int block = start >> DocSet.BLOCK_SHIFT;
+      for (long mask = -1L << start;
+          block <= lastDoc >> DocSet.BLOCK_SHIFT && resultCount < limit;
+          block++, mask = -1L) {
+        for (long word = getWord(memory, block) & mask;
+            word != 0 && resultCount < limit;
+            word &= word - 1) {
+          result[resultCount++] = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(word);
+        }
+      }
+    } else {
+      PackedArray ranks = getRanks();
+      PackedArray lowBits = getLowBits();
+      int rank = countBefore(memory, start);
+      int endRank = (int) Math.min(count, (long) rank + limit);
+      for (int bucket = (start - firstDoc) >>> lowBits.width(); rank < endRank; bucket++) {
+        int base = firstDoc + (bucket << lowBits.width());
+        for (int end = Math.min(endRank, getBucketStart(memory, ranks, bucket + 1));
+            rank < end;
+            rank++) {
+          result[resultCount++] = base + (int) lowBits.getElement(memory, rank);
+        }
+      }
+    }
+    return resultCount;
+  }
+
+  /** Removes from {@code docs} the documents that are not members. */
+  void retainIn(MemorySegment memory, DocSet docs) {
+    docs.retainRange(firstDoc, lastDoc);
+    if (encoding >= LIST) {
+      Workspace workspace = Workspace.getCurrent();
+      DocSet members = workspace.acquireEmptySet(docs);
+      addTo(memory, members);
+      docs.intersectSet(members);
+      workspace.returnSet(members);
+    } else if (encoding != RANGE) {
+      long[] words = docs.getWords();
+      long base = offset - (long) Long.BYTES * getFirstBlock();
+      for (int block = docs.getStart(), end = docs.getEnd(); block < end; block++) {
+        words[block] &= memory.get(PackedArray.WORD, base + (long) Long.BYTES * block);
+      }
+    }
+  }
+
+  /** Adds the members in the span of {@code docs} to it. */
+  void addTo(MemorySegment memory, DocSet docs) {
+    int startBlock = Math.max(docs.getStart(), getFirstBlock());
+    int endBlock = Math.min(docs.getEnd(), getFirstBlock() + getBlockCount());
+    long[] words = docs.getWords();
+    if (startBlock >= endBlock) {
+      return;
+    } else if (encoding == RANGE) {
+      for (int block = startBlock; block < endBlock; block++) {
+        words[block] |=
+            (block == getFirstBlock() ? -1L << firstDoc : -1L)
+                & (block == lastDoc >> DocSet.BLOCK_SHIFT ? -1L >>> ~lastDoc : -1L);
+      }
+    } else if (encoding < LIST) {
+      long base = offset - (long) Long.BYTES * getFirstBlock();
+      for (int block = startBlock; block < endBlock; block++) {
+        words[block] |= memory.get(PackedArray.WORD, base + (long) Long.BYTES * block);
+      }
+    } else {
+      addListed(
+          memory,
+          words,
+          Math.max(firstDoc, startBlock << DocSet.BLOCK_SHIFT),
+          Math.min(lastDoc, (endBlock << DocSet.BLOCK_SHIFT) - 1));
+    }
+  }
+
+  private void addListed(MemorySegment memory, long[] words, int minDoc, int maxDoc) {
+    PackedArray ranks = getRanks();
+    PackedArray lowBits = getLowBits();
+    int bucket = (minDoc - firstDoc) >>> lowBits.width();
+    int lastBucket = (maxDoc - firstDoc) >>> lowBits.width();
+    for (int rank = getBucketStart(memory, ranks, bucket); bucket <= lastBucket; bucket++) {
+      int base = firstDoc + (bucket << lowBits.width());
+      for (int end = getBucketStart(memory, ranks, bucket + 1); rank < end; rank++) {
+        int doc = base + (int) lowBits.getElement(memory, rank);
+        if (doc >= minDoc && doc <= maxDoc) {
+          words[doc >> DocSet.BLOCK_SHIFT] |= 1L << doc;
+        }
+      }
+    }
+  }
+}

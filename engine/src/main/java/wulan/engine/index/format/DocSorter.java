@@ -1,0 +1,242 @@
+package wulan.engine.index.format;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.IndexSorter;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.SortedNumericSortField;
+import org.apache.lucene.search.SortedSetSortField;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.SegmentReader;
+
+/**
+ * Orders the documents of a merge so that the matches of common filters lie in few blocks.
+ *
+ * <p>After the keys of an index sort come the fields that searches filter on, by the share of the
+ * searches that use a field times the share of the documents that its filter is expected to
+ * exclude. A field is left out if it would shorten the mean run of equal keys below two blocks. The
+ * last key is the Z-order of the most used point field. Ties keep the order of the inputs, and
+ * nested documents move with their top-level document.
+ */
+final class DocSorter {
+  private static final int MIN_RUN_LENGTH = 2 * DocSet.BLOCK_SIZE;
+
+  /** A field that saves less than this share of the work is not worth shortening the runs. */
+  private static final double MIN_BENEFIT = 0.02;
+
+  /** Bounds the columns that one merge reads to select its order. */
+  private static final int MAX_CANDIDATE_COUNT = 8;
+
+  /** The dense rank of each top-level document by some keys; {@code count} are distinct. */
+  private record Ranks(int[] values, int count) {}
+
+  private record Candidate(String field, Ranks ranks, double benefit) {}
+
+  private final List<IndexMerger.Input> inputs;
+  private final List<SegmentReader> readers = new ArrayList<>();
+
+  /** For each input, its live top-level documents. Their concatenation is what is sorted. */
+  private final int[][] rootDocs;
+
+  private final int rootCount;
+  private final List<String> sortFields = new ArrayList<>();
+  private Ranks ranks;
+
+  private DocSorter(List<IndexMerger.Input> inputs) {
+    this.inputs = inputs;
+    rootDocs = new int[inputs.size()][];
+    for (int i = 0; i < rootDocs.length; i++) {
+      IndexMerger.Input input = inputs.get(i);
+      int maxDoc = input.index().getMaxDoc();
+      readers.add(new SegmentReader(input.index(), null, maxDoc));
+      rootDocs[i] =
+          IntStream.range(0, maxDoc)
+              .filter(doc -> isSet(input.liveDocs(), doc) && isSet(input.rootDocs(), doc))
+              .toArray();
+    }
+    rootCount = Arrays.stream(rootDocs).mapToInt(docs -> docs.length).sum();
+    ranks = new Ranks(new int[rootCount], 1);
+  }
+
+  static DocOrder sortDocs(List<IndexMerger.Input> inputs, OrderGoal goal) throws IOException {
+    DocSorter sorter = new DocSorter(inputs);
+    Map<String, Float> shares =
+        goal.filterShares().isEmpty() ? findInheritedShares(inputs) : goal.filterShares();
+    if (goal.indexSort() != null) {
+      for (SortField key : goal.indexSort().getSort()) {
+        sorter.addKey(key.getField(), sorter.refineRanks(rankKeys(sorter.readKeys(key))));
+      }
+    }
+    if (sorter.rootCount >= 2 * MIN_RUN_LENGTH) {
+      List<String> fields =
+          shares.keySet().stream()
+              .filter(field -> sorter.findValuesType(field) != DocValuesType.NONE)
+              .sorted(Comparator.comparing((String field) -> shares.get(field)).reversed())
+              .toList();
+      sorter.addFilterKeys(fields.stream().filter(goal.isPointField().negate()).toList(), shares);
+      for (String field : fields.stream().filter(goal.isPointField()).limit(1).toList()) {
+        sorter.addPointKey(field);
+      }
+    }
+    return sorter.createOrder(shares);
+  }
+
+  private static Map<String, Float> findInheritedShares(List<IndexMerger.Input> inputs) {
+    return inputs.stream()
+        .map(IndexMerger.Input::index)
+        .filter(StoredIndex.class::isInstance)
+        .max(Comparator.comparingInt(SegmentIndex::getMaxDoc))
+        .map(index -> ((StoredIndex) index).getFilterShares())
+        .orElse(Map.of());
+  }
+
+  private static boolean isSet(@Nullable FixedBitSet docs, int doc) {
+    return docs == null || docs.get(doc);
+  }
+
+  /** Returns the type of the field's column, or {@code NONE} unless the inputs agree on one. */
+  private DocValuesType findValuesType(String field) {
+    List<DocValuesType> types =
+        readers.stream()
+            .map(reader -> reader.getFieldInfos().fieldInfo(field))
+            .filter(Objects::nonNull)
+            .map(FieldInfo::getDocValuesType)
+            .distinct()
+            .toList();
+    return types.size() == 1 ? types.getFirst() : DocValuesType.NONE;
+  }
+
+  private void addKey(String field, Ranks refined) {
+    sortFields.add(field);
+    ranks = refined;
+  }
+
+  private void addFilterKeys(List<String> fields, Map<String, Float> shares) throws IOException {
+    int maxRunCount = rootCount / MIN_RUN_LENGTH;
+    List<Candidate> candidates = new ArrayList<>();
+    for (String field : fields.subList(0, Math.min(fields.size(), MAX_CANDIDATE_COUNT))) {
+      SortField key =
+          findValuesType(field) == DocValuesType.SORTED_SET
+              ? new SortedSetSortField(field, false)
+              : new SortedNumericSortField(field, SortField.Type.LONG);
+      Ranks fieldRanks = rankKeys(readKeys(key));
+      double benefit = requireNonNull(shares.get(field)) * estimateExcludedShare(fieldRanks);
+      if (fieldRanks.count() <= maxRunCount && benefit >= MIN_BENEFIT) {
+        candidates.add(new Candidate(field, fieldRanks, benefit));
+      }
+    }
+    candidates.sort(Comparator.comparingDouble(Candidate::benefit).reversed());
+    for (Candidate candidate : candidates) {
+      Ranks refined = refineRanks(candidate.ranks());
+      if (refined.count() <= maxRunCount) {
+        addKey(candidate.field(), refined);
+      }
+    }
+  }
+
+  /** Assumes that filters ask for each value as often as documents have it. */
+  private double estimateExcludedShare(Ranks fieldRanks) {
+    int[] docCounts = new int[fieldRanks.count()];
+    for (int rank : fieldRanks.values()) {
+      docCounts[rank]++;
+    }
+    return 1 - Arrays.stream(docCounts).mapToDouble(n -> Math.pow((double) n / rootCount, 2)).sum();
+  }
+
+  private void addPointKey(String field) throws IOException {
+    long[] keys = readKeys(new SortedNumericSortField(field, SortField.Type.LONG));
+    for (int i = 0; i < keys.length; i++) {
+      // Flipping the sign bits puts negative coordinates next to positive ones.
+      int latitude = (int) (keys[i] >> Integer.SIZE) ^ Integer.MIN_VALUE;
+      keys[i] = BitUtil.interleave(latitude, (int) keys[i] ^ Integer.MIN_VALUE) ^ Long.MIN_VALUE;
+    }
+    addKey(field, refineRanks(rankKeys(keys)));
+  }
+
+  /** Returns a long for each top-level document that ascends in the order of {@code key}. */
+  private long[] readKeys(SortField key) throws IOException {
+    IndexSorter.ComparableProvider[] providers =
+        requireNonNull(key.getIndexSorter()).getComparableProviders(readers);
+    long[] keys = new long[rootCount];
+    int index = 0;
+    for (int input = 0; input < providers.length; input++) {
+      for (int doc : rootDocs[input]) {
+        keys[index++] = providers[input].getAsComparableLong(doc) ^ (key.getReverse() ? -1 : 0);
+      }
+    }
+    return keys;
+  }
+
+  private static Ranks rankKeys(long[] keys) {
+    long[] distinct = keys.clone();
+    Arrays.sort(distinct);
+    int count = 0;
+    for (int i = 0; i < distinct.length; i++) {
+      if (i == 0 || distinct[i] != distinct[count - 1]) {
+        distinct[count++] = distinct[i];
+      }
+    }
+    int[] values = new int[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      values[i] = Arrays.binarySearch(distinct, 0, count, keys[i]);
+    }
+    return new Ranks(values, count);
+  }
+
+  /** Returns the ranks by the keys so far and then by {@code next}. */
+  private Ranks refineRanks(Ranks next) {
+    if (ranks.count() == 1) {
+      return next;
+    }
+    long[] keys = new long[rootCount];
+    Arrays.setAll(keys, i -> (long) ranks.values()[i] << Integer.SIZE | next.values()[i]);
+    return rankKeys(keys);
+  }
+
+  /** Assigns the new doc IDs by a stable counting sort. */
+  private DocOrder createOrder(Map<String, Float> shares) {
+    int[] nextDocs = new int[ranks.count() + 1];
+    int index = 0;
+    for (int input = 0; input < rootDocs.length; input++) {
+      for (int rootDoc : rootDocs[input]) {
+        nextDocs[ranks.values()[index++] + 1] += rootDoc + 1 - findBlockStart(input, rootDoc);
+      }
+    }
+    for (int rank = 1; rank < nextDocs.length; rank++) {
+      nextDocs[rank] += nextDocs[rank - 1];
+    }
+    int[][] docMaps = new int[rootDocs.length][];
+    index = 0;
+    for (int input = 0; input < rootDocs.length; input++) {
+      docMaps[input] = new int[readers.get(input).maxDoc()];
+      Arrays.fill(docMaps[input], IndexMerger.DELETED);
+      for (int rootDoc : rootDocs[input]) {
+        int rank = ranks.values()[index++];
+        for (int doc = findBlockStart(input, rootDoc); doc <= rootDoc; doc++) {
+          docMaps[input][doc] = nextDocs[rank]++;
+        }
+      }
+    }
+    return new DocOrder(nextDocs[ranks.count()], docMaps, sortFields, shares);
+  }
+
+  /** Returns the first nested document of {@code rootDoc}, or that document if it has none. */
+  private int findBlockStart(int input, int rootDoc) {
+    FixedBitSet roots = inputs.get(input).rootDocs();
+    return roots == null || rootDoc == 0 ? rootDoc : roots.prevSetBit(rootDoc - 1) + 1;
+  }
+}

@@ -1,0 +1,77 @@
+package wulan.engine.index.format;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.function.IntToLongFunction;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.IndexOutput;
+import wulan.engine.store.file.Section;
+
+/**
+ * {@code length} unsigned integers of {@code width} bits each, from the lowest bit of the byte at
+ * {@code offset} on. A read takes 8 bytes, which the section's trailer keeps within its bounds.
+ */
+record PackedArray(long offset, int width, int length) {
+  static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  /** A wider element could span 9 bytes. */
+  private static final int MAX_UNALIGNED_WIDTH = 57;
+
+  /** Returns the width for elements up to the unsigned {@code maxValue}. */
+  static int computeWidth(long maxValue) {
+    int width = Long.SIZE - Long.numberOfLeadingZeros(maxValue);
+    return width > MAX_UNALIGNED_WIDTH ? Long.SIZE : width;
+  }
+
+  /** Appends an array to the section. */
+  static PackedArray writeArray(
+      IndexOutput output, int width, int length, IntToLongFunction elements) throws IOException {
+    PackedArray array = new PackedArray(output.getFilePointer(), width, length);
+    writeElements(output, width, length, elements);
+    return array;
+  }
+
+  /** Calls {@code elements} once for each index, in order, unless {@code width} is 0. */
+  static void writeElements(DataOutput output, int width, int length, IntToLongFunction elements)
+      throws IOException {
+    long word = 0;
+    int bitCount = 0;
+    for (int index = 0; index < length && width > 0; index++) {
+      long element = elements.applyAsLong(index);
+      word |= element << bitCount;
+      bitCount += width;
+      if (bitCount >= Long.SIZE) {
+        output.writeLong(word);
+        bitCount -= Long.SIZE;
+        word = bitCount == 0 ? 0 : element >>> (width - bitCount);
+      }
+    }
+    for (; bitCount > 0; bitCount -= Byte.SIZE, word >>>= Byte.SIZE) {
+      output.writeByte((byte) word);
+    }
+  }
+
+  long getEndOffset() {
+    return offset + (((long) length * width + 7) >>> 3);
+  }
+
+  /** Returns the section's memory, in which the elements {@code [from, to)} can be read. */
+  MemorySegment loadElements(Section section, int from, int to) {
+    long start = ((long) from * width) >>> 3;
+    return section.loadRange(offset + start, (((long) to * width + 7) >>> 3) - start);
+  }
+
+  /** Returns an element that has been loaded into {@code memory}. */
+  long getElement(MemorySegment memory, int index) {
+    long bit = (long) index * width;
+    long mask = width == Long.SIZE ? -1L : (1L << width) - 1;
+    return (memory.get(WORD, offset + (bit >>> 3)) >>> (bit & 7)) & mask;
+  }
+
+  long readElement(Section section, int index) {
+    return getElement(loadElements(section, index, index + 1), index);
+  }
+}

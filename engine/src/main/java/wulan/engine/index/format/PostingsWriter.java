@@ -1,0 +1,141 @@
+package wulan.engine.index.format;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Impacts;
+import wulan.engine.index.format.IndexLayout.PostingsParts;
+
+/**
+ * Writes the postings of one field, term after term; see {@link TermEntry}. Positions go straight
+ * to the section, and the other data is collected into chunks between them. Used once.
+ */
+final class PostingsWriter {
+  /** Shorter data is in the term's entry, which saves its address and a cache miss. */
+  private static final int MAX_INLINE_BYTES = 32;
+
+  /** Many of the file's verified blocks, so that few hold both positions and other data. */
+  private static final int MIN_CHUNK_BYTES = 1 << 20;
+
+  private final IndexOutput output;
+  private final FieldInfo info;
+  private final byte[] normByDoc;
+  private final DictionaryWriter dictionary = new DictionaryWriter();
+  private final Impacts impacts = new Impacts();
+  private final FixedBitSet docsWithTerms;
+  private final ByteBuffersDataOutput termData = ByteBuffersDataOutput.newResettableInstance();
+  private final ByteBuffersDataOutput chunk = ByteBuffersDataOutput.newResettableInstance();
+  private long[] chunkOffsets = {};
+  private long sumDocFreq;
+  private long sumTotalTermFreq;
+
+  /** {@code normByDoc} has the norm that each document of the segment is scored with. */
+  PostingsWriter(IndexOutput output, FieldInfo info, byte[] normByDoc) {
+    this.output = output;
+    this.info = info;
+    this.normByDoc = normByDoc;
+    docsWithTerms = new FixedBitSet(normByDoc.length);
+  }
+
+  DictionaryWriter getDictionary() {
+    return dictionary;
+  }
+
+  /**
+   * Adds the next higher term. {@code postings} is sorted and not empty, and has a value for each
+   * occurrence, which is its position if the field has positions.
+   */
+  void addTerm(BytesRef term, PostingBuffer postings) throws IOException {
+    int docCount = postings.docCount;
+    int[] starts = postings.starts;
+    int maxFrequency = 1;
+    for (int rank = 0; rank < docCount; rank++) {
+      int frequency = starts[rank + 1] - starts[rank];
+      maxFrequency = Math.max(maxFrequency, frequency);
+      impacts.addPosting(frequency, Byte.toUnsignedInt(normByDoc[postings.docs[rank]]));
+      docsWithTerms.set(postings.docs[rank]);
+    }
+    sumDocFreq += docCount;
+    sumTotalTermFreq += postings.getValueCount();
+    boolean hasPositions = TermEntry.hasPositions(info);
+    PackedArray positions = hasPositions ? writePositions(postings) : new PackedArray(0, 0, 0);
+    termData.reset();
+    TermEntry entry =
+        new TermEntry(
+            DocIds.writeDocs(
+                termData, chunk.size(), postings.docs, docCount, hasPositions || maxFrequency > 1),
+            (long) postings.getValueCount() - docCount,
+            PackedArray.computeWidth(maxFrequency - 1),
+            -1,
+            positions.width(),
+            positions.offset());
+    PackedArray.writeElements(
+        termData,
+        entry.repeatWidth(),
+        docCount,
+        rank -> (long) starts[rank + 1] - starts[rank] - 1L);
+    if (hasPositions) {
+      PackedArray sums = entry.getRepeatSums();
+      PackedArray.writeElements(
+          termData,
+          sums.width(),
+          sums.length(),
+          index -> {
+            int rank = (index + 1) * TermEntry.DOCS_PER_REPEAT_SUM;
+            return (long) starts[rank] - rank;
+          });
+    }
+    boolean inline = termData.size() <= MAX_INLINE_BYTES;
+    DataOutput entryOutput = dictionary.addTerm(term);
+    entry.writeEntry(
+        entryOutput,
+        info,
+        impacts.removeBestImpacts(),
+        inline ? TermEntry.INLINE : chunkOffsets.length);
+    if (termData.size() > 0) {
+      termData.copyTo(inline ? entryOutput : chunk);
+    }
+    if (chunk.size() >= MIN_CHUNK_BYTES) {
+      writeChunk();
+    }
+  }
+
+  private PackedArray writePositions(PostingBuffer postings) throws IOException {
+    long positionBits = 0;
+    for (int index = 0; index < postings.getValueCount(); index++) {
+      positionBits |= postings.values[index];
+    }
+    return PackedArray.writeArray(
+        output,
+        PackedArray.computeWidth(positionBits),
+        postings.getValueCount(),
+        index -> postings.values[index]);
+  }
+
+  private void writeChunk() throws IOException {
+    chunkOffsets = Arrays.copyOf(chunkOffsets, chunkOffsets.length + 1);
+    chunkOffsets[chunkOffsets.length - 1] = output.getFilePointer();
+    chunk.copyTo(output);
+    chunk.reset();
+  }
+
+  /** Writes the last chunk and the dictionary. Returns null if no term was added. */
+  @Nullable PostingsParts finishField() throws IOException {
+    if (dictionary.getTermCount() == 0) {
+      return null;
+    }
+    writeChunk();
+    return new PostingsParts(
+        dictionary.writeDictionary(output, true),
+        chunkOffsets,
+        docsWithTerms.cardinality(),
+        sumDocFreq,
+        sumTotalTermFreq);
+  }
+}

@@ -1,0 +1,136 @@
+package wulan.engine.index.format;
+
+import java.lang.foreign.MemorySegment;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
+import wulan.engine.store.file.Section;
+
+/** Lucene's iterator over the documents, frequencies and positions of one term in the section. */
+final class StoredPostingsEnum extends PostingsEnum {
+  private static final int MAX_BUFFER_LENGTH = 128;
+
+  /** A caller that skips is likely to skip again, so it gets few documents at a time. */
+  private static final int READ_LENGTH_AFTER_SKIP = 8;
+
+  private static final int UNKNOWN = -1;
+
+  private final Cancellation cancellation = Cancellation.getCurrent();
+  private final Section section;
+  private final TermEntry entry;
+  private final PackedArray repeats;
+  private final @Nullable PackedArray positions;
+  private final MemorySegment memory;
+  private final int[] buffer;
+  private int bufferLength;
+  private int bufferIndex = -1;
+
+  /** The rank of {@code buffer[0]}, or {@link #UNKNOWN}. */
+  private int bufferRank = UNKNOWN;
+
+  private int doc = -1;
+
+  /** The index of the current document's next position, or {@link #UNKNOWN}. */
+  private int positionIndex = UNKNOWN;
+
+  /** The documents before the rank {@link #summedRank} have {@link #repeatSum} repeats. */
+  private int summedRank;
+
+  private int repeatSum;
+
+  StoredPostingsEnum(Section section, TermEntry entry, boolean hasPositions) {
+    this.section = section;
+    this.entry = entry;
+    repeats = entry.getRepeats();
+    positions = hasPositions ? entry.getPositions() : null;
+    long offset = entry.docs().offset();
+    memory =
+        section.loadRange(
+            offset, (hasPositions ? entry.getRepeatSums() : repeats).getEndOffset() - offset);
+    buffer = new int[Math.min(MAX_BUFFER_LENGTH, entry.docs().count())];
+  }
+
+  @Override
+  public int docID() {
+    return doc;
+  }
+
+  @Override
+  public int nextDoc() {
+    return advance(doc + 1);
+  }
+
+  @Override
+  public int advance(int target) {
+    positionIndex = UNKNOWN;
+    if (bufferLength > 0 && target <= buffer[bufferLength - 1]) {
+      do {
+        bufferIndex++;
+      } while (buffer[bufferIndex] < target);
+    } else {
+      int limit = target == doc + 1 ? buffer.length : READ_LENGTH_AFTER_SKIP;
+      bufferLength = entry.docs().readDocs(memory, target, buffer, Math.min(limit, buffer.length));
+      bufferIndex = 0;
+      bufferRank = UNKNOWN;
+      cancellation.countSteps(bufferLength);
+    }
+    doc = bufferLength == 0 ? NO_MORE_DOCS : buffer[bufferIndex];
+    return doc;
+  }
+
+  @Override
+  public long cost() {
+    return entry.docs().count();
+  }
+
+  @Override
+  public int freq() {
+    return repeats.width() == 0 ? 1 : 1 + (int) repeats.getElement(memory, getRank());
+  }
+
+  private int getRank() {
+    if (bufferRank == UNKNOWN) {
+      bufferRank = entry.docs().countBefore(memory, buffer[0]);
+    }
+    return bufferRank + bufferIndex;
+  }
+
+  @Override
+  public int nextPosition() {
+    if (positions == null) {
+      return -1;
+    } else if (positionIndex == UNKNOWN) {
+      positionIndex = getRank() + (repeats.width() == 0 ? 0 : sumRepeatsBefore(getRank()));
+    }
+    cancellation.countSteps(1);
+    return (int) positions.readElement(section, positionIndex++);
+  }
+
+  private int sumRepeatsBefore(int rank) {
+    int sumCount = rank / TermEntry.DOCS_PER_REPEAT_SUM;
+    if (summedRank < sumCount * TermEntry.DOCS_PER_REPEAT_SUM) {
+      summedRank = sumCount * TermEntry.DOCS_PER_REPEAT_SUM;
+      repeatSum = (int) entry.getRepeatSums().getElement(memory, sumCount - 1);
+    }
+    for (; summedRank < rank; summedRank++) {
+      repeatSum += (int) repeats.getElement(memory, summedRank);
+    }
+    return repeatSum;
+  }
+
+  @Override
+  public int startOffset() {
+    return -1;
+  }
+
+  @Override
+  public int endOffset() {
+    return -1;
+  }
+
+  @Override
+  public @Nullable BytesRef getPayload() {
+    return null;
+  }
+}

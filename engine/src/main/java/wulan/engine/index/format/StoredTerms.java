@@ -1,0 +1,210 @@
+package wulan.engine.index.format;
+
+import static java.util.Objects.requireNonNull;
+
+import org.apache.lucene.index.BaseTermsEnum;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.ImpactsEnum;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SlowImpactsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IOBooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.Postings;
+import wulan.engine.store.file.Section;
+
+/** The terms, postings and statistics of one field in the section. Immutable. */
+final class StoredTerms extends Terms {
+  private final Section section;
+  private final FieldInfo info;
+  private final IndexLayout.PostingsParts parts;
+  private final StoredDictionary dictionary;
+
+  StoredTerms(Section section, FieldInfo info, IndexLayout.PostingsParts parts) {
+    this.section = section;
+    this.info = info;
+    this.parts = parts;
+    dictionary = new StoredDictionary(section, parts.terms());
+  }
+
+  @Nullable Postings findPostings(BytesRef term) {
+    SectionCursor cursor = dictionary.findEntry(term);
+    return cursor == null ? null : new StoredPostings(section, readEntry(cursor));
+  }
+
+  private TermEntry readEntry(SectionCursor cursor) {
+    return TermEntry.readEntry(cursor, info, parts.chunkOffsets());
+  }
+
+  @Override
+  public TermsEnum iterator() {
+    return new TermCursor();
+  }
+
+  @Override
+  public long size() {
+    return dictionary.getTermCount();
+  }
+
+  @Override
+  public long getSumTotalTermFreq() {
+    return parts.sumTotalTermFreq();
+  }
+
+  @Override
+  public long getSumDocFreq() {
+    return parts.sumDocFreq();
+  }
+
+  @Override
+  public int getDocCount() {
+    return parts.docCount();
+  }
+
+  @Override
+  public boolean hasFreqs() {
+    return TermEntry.hasFrequencies(info);
+  }
+
+  @Override
+  public boolean hasOffsets() {
+    return false;
+  }
+
+  @Override
+  public boolean hasPositions() {
+    return TermEntry.hasPositions(info);
+  }
+
+  @Override
+  public boolean hasPayloads() {
+    return false;
+  }
+
+  /** An exact seek is a hash lookup, which does not yield the term's ordinal. */
+  private final class TermCursor extends BaseTermsEnum {
+    private static final int UNKNOWN_ORDINAL = -2;
+
+    private final Cancellation cancellation = Cancellation.getCurrent();
+    private final BytesRefBuilder term = new BytesRefBuilder();
+    private final BytesRefBuilder probedTerm = new BytesRefBuilder();
+    private int ordinal = -1;
+
+    /** Behind the current term, until {@link #entry} has been read. */
+    private @Nullable SectionCursor cursor;
+
+    private @Nullable TermEntry entry;
+
+    @Override
+    public boolean seekExact(BytesRef target) {
+      cancellation.countSteps(1);
+      SectionCursor found = dictionary.findEntry(target);
+      if (found != null) {
+        term.copyBytes(target);
+        ordinal = UNKNOWN_ORDINAL;
+        cursor = found;
+        entry = null;
+      }
+      return found != null;
+    }
+
+    @Override
+    public @Nullable IOBooleanSupplier prepareSeekExact(BytesRef target) {
+      return seekExact(target) ? () -> true : null;
+    }
+
+    @Override
+    public boolean preferSeekExact() {
+      return true;
+    }
+
+    @Override
+    public void seekExact(long newOrdinal) {
+      cancellation.countSteps(1);
+      ordinal = (int) newOrdinal;
+      cursor = dictionary.openEntry(ordinal);
+      cursor.readTerm(term);
+      entry = null;
+    }
+
+    /** An automaton seeks forwards in short steps, so the search widens from the current term. */
+    @Override
+    public SeekStatus seekCeil(BytesRef target) {
+      int from = 0;
+      int to = dictionary.getTermCount();
+      if (ordinal >= 0 && term.get().compareTo(target) < 0) {
+        from = ordinal + 1;
+        int step = 1;
+        for (; step < to - from && isBelow(from + step - 1, target); step *= 2) {
+          from += step;
+        }
+        to = from + Math.min(step, to - from);
+      }
+      int index = dictionary.searchTerm(target, from, to);
+      int ceiling = index >= 0 ? index : -1 - index;
+      if (ceiling == dictionary.getTermCount()) {
+        return SeekStatus.END;
+      }
+      seekExact(ceiling);
+      return index >= 0 ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
+    }
+
+    private boolean isBelow(int probedOrdinal, BytesRef target) {
+      return dictionary.readTerm(probedOrdinal, probedTerm).compareTo(target) < 0;
+    }
+
+    @Override
+    public @Nullable BytesRef next() {
+      long nextOrdinal = ord() + 1;
+      if (nextOrdinal == dictionary.getTermCount()) {
+        return null;
+      }
+      seekExact(nextOrdinal);
+      return term();
+    }
+
+    @Override
+    public BytesRef term() {
+      return term.get();
+    }
+
+    @Override
+    public long ord() {
+      if (ordinal == UNKNOWN_ORDINAL) {
+        ordinal = dictionary.searchTerm(term.get());
+      }
+      return ordinal;
+    }
+
+    private TermEntry getEntry() {
+      if (entry == null) {
+        entry = readEntry(requireNonNull(cursor));
+      }
+      return entry;
+    }
+
+    @Override
+    public int docFreq() {
+      return getEntry().docs().count();
+    }
+
+    @Override
+    public long totalTermFreq() {
+      return docFreq() + getEntry().repeatCount();
+    }
+
+    @Override
+    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
+      return new StoredPostingsEnum(section, getEntry(), hasPositions());
+    }
+
+    @Override
+    public ImpactsEnum impacts(int flags) {
+      return new SlowImpactsEnum(postings(null, flags));
+    }
+  }
+}

@@ -1,0 +1,312 @@
+package wulan.engine.index.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.KeywordField;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.CheckIndex;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SlowCodecReaderWrapper;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Impacts;
+import wulan.engine.index.Postings;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.SegmentReader;
+import wulan.engine.index.format.RandomSegments.Merged;
+import wulan.engine.store.tail.TailIndex;
+
+/** A merged index holds exactly what the live documents of its inputs hold, in any order. */
+class IndexFormatTest {
+  private static final Map<String, Float> SHARES =
+      Map.of("category", 0.9f, "tags", 0.3f, "year", 0.2f, RandomSegments.POINT_FIELD, 0.1f);
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("wulan.test.seed_count", 8));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void preservesTheContentOfItsInputs(int seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    RandomSegments segments = new RandomSegments(random);
+    boolean nested = seed % 2 == 1;
+    List<IndexMerger.Input> inputs = new ArrayList<>();
+    for (int maxDocCount : List.of(2, 200, 1 + seed % 4 * 2_000)) {
+      SegmentIndex tail =
+          RandomSegments.indexDocuments(
+              1 + random.nextInt(maxDocCount), _ -> segments.generateDocument());
+      inputs.add(segments.generateInput(tail, nested));
+      checkOperations(tail, random);
+    }
+    Merged first = mergeAndCompare(inputs, seed % 3 == 0 ? Map.of() : SHARES, random);
+    SegmentIndex tail = RandomSegments.indexDocuments(300, _ -> segments.generateDocument());
+    mergeAndCompare(
+        List.of(
+            segments.generateInput(first.index(), nested), segments.generateInput(tail, nested)),
+        Map.of("year", 1f),
+        random);
+  }
+
+  @Test
+  void findsTermsInEveryChunkOfALargeField() throws IOException {
+    int docCount = 70_000;
+    SegmentIndex tail =
+        RandomSegments.indexDocuments(
+            docCount,
+            doc -> {
+              Document document = new Document();
+              for (int i = 0; i < 12; i++) {
+                document.add(new StringField("tags", i + "-" + doc % (500 + i), Field.Store.NO));
+              }
+              return document;
+            });
+    Merged merged =
+        mergeAndCompare(
+            List.of(new IndexMerger.Input(tail, null, null)), Map.of(), new SplittableRandom(1));
+    assertThat(merged.byteCount()).as("more than one chunk").isGreaterThan(1_300_000);
+  }
+
+  @Test
+  void sparseFieldsCostWhatTheyHold() throws IOException {
+    TailIndex tail = new TailIndex();
+    for (int doc = 0; doc < 100_000; doc++) {
+      Document document = new Document();
+      if (doc % 50 == 0) {
+        document.add(new SortedNumericDocValuesField("number" + doc / 50 % 500, doc));
+        document.add(new KeywordField("keyword" + doc / 50 % 500, "v" + doc, Field.Store.NO));
+      }
+      tail.addDocument(document, new org.apache.lucene.analysis.core.KeywordAnalyzer());
+    }
+    Merged merged =
+        RandomSegments.mergeSegments(
+            List.of(new IndexMerger.Input(tail.createView(), null, null)),
+            RandomSegments.createGoal(Map.of()));
+    // A single bit for each document and field would take 12.5 MB.
+    assertThat(tail.getMemoryBytes()).isLessThan(2_000_000);
+    assertThat(merged.byteCount()).isLessThan(200_000);
+    assertThat(merged.index().findColumn("number499").readValue(99_950)).isEqualTo(99_950);
+  }
+
+  private static Merged mergeAndCompare(
+      List<IndexMerger.Input> inputs, Map<String, Float> shares, SplittableRandom random)
+      throws IOException {
+    Merged merged = RandomSegments.mergeSegments(inputs, RandomSegments.createGoal(shares));
+    StoredIndex index = merged.index();
+    SegmentReader reader = new SegmentReader(index, null, index.getMaxDoc());
+    List<List<String>> actual = describeDocuments(reader);
+    int liveCount = 0;
+    for (int i = 0; i < inputs.size(); i++) {
+      IndexMerger.Input input = inputs.get(i);
+      int[] docMap = merged.docMaps()[i];
+      List<List<String>> expected =
+          describeDocuments(new SegmentReader(input.index(), null, docMap.length));
+      for (int doc = 0; doc < docMap.length; doc++) {
+        if (input.liveDocs() != null && !input.liveDocs().get(doc)) {
+          assertThat(docMap[doc]).isEqualTo(IndexMerger.DELETED);
+          continue;
+        }
+        liveCount++;
+        assertThat(actual.get(docMap[doc])).isEqualTo(expected.get(doc));
+        if (input.rootDocs() != null && !input.rootDocs().get(doc)) {
+          assertThat(docMap[doc + 1]).as("the next document of a block").isEqualTo(docMap[doc] + 1);
+        }
+      }
+    }
+    assertThat(index.getMaxDoc()).isEqualTo(liveCount);
+    // Lucene checks the statistics, seeking, skipping, ordinals and the order of terms.
+    CodecReader codecReader = SlowCodecReaderWrapper.wrap(reader);
+    CheckIndex.testPostings(
+        codecReader, null, false, CheckIndex.Level.MIN_LEVEL_FOR_SLOW_CHECKS, true);
+    CheckIndex.testDocValues(codecReader, null, true);
+    CheckIndex.testFieldNorms(codecReader, null, true);
+    checkOperations(index, random);
+    return merged;
+  }
+
+  /** Returns, for each document, a line for each of its terms, values and norms. */
+  private static List<List<String>> describeDocuments(LeafReader reader) throws IOException {
+    List<List<String>> documents = new ArrayList<>();
+    for (int doc = 0; doc < reader.maxDoc(); doc++) {
+      documents.add(new ArrayList<>());
+    }
+    for (FieldInfo info : reader.getFieldInfos()) {
+      TermsEnum terms = Terms.getTerms(reader, info.name).iterator();
+      for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+        PostingsEnum postings = terms.postings(null, PostingsEnum.POSITIONS);
+        while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+          for (int count = postings.freq(); count > 0; count--) {
+            documents.get(postings.docID()).add(info.name + term + postings.nextPosition());
+          }
+        }
+      }
+      NumericDocValues norms = reader.getNormValues(info.name);
+      while (norms != null && norms.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+        documents.get(norms.docID()).add(info.name + " norm " + norms.longValue());
+      }
+      if (info.getDocValuesType() == DocValuesType.SORTED_SET) {
+        SortedSetDocValues values = DocValues.getSortedSet(reader, info.name);
+        while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+          for (int i = 0; i < values.docValueCount(); i++) {
+            documents.get(values.docID()).add(info.name + i + values.lookupOrd(values.nextOrd()));
+          }
+        }
+      } else if (info.getDocValuesType() != DocValuesType.NONE) {
+        SortedNumericDocValues values = DocValues.getSortedNumeric(reader, info.name);
+        while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+          for (int i = 0; i < values.docValueCount(); i++) {
+            documents.get(values.docID()).add(info.name + i + "=" + values.nextValue());
+          }
+        }
+      }
+    }
+    documents.forEach(Collections::sort);
+    return documents;
+  }
+
+  /** The operations on sets agree with reading one document at a time. */
+  private static void checkOperations(SegmentIndex index, SplittableRandom random)
+      throws IOException {
+    for (FieldInfo info : index.getFieldInfos()) {
+      Column column = index.findColumn(info.name);
+      for (int round = 0; column != null && round < 12; round++) {
+        checkColumn(column, index.getMaxDoc(), random);
+      }
+      Terms terms = index.findTerms(info.name);
+      TermsEnum iterator = terms == null ? TermsEnum.EMPTY : terms.iterator();
+      for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
+        if (random.nextInt(200)
+            < Math.min(iterator.docFreq(), 2_000_000 / index.getMaxDoc() / 10)) {
+          checkPostings(index, info.name, iterator, random);
+        }
+      }
+      assertThat(index.findPostings(info.name, new BytesRef("absent"))).isNull();
+    }
+  }
+
+  private static void checkColumn(Column column, int maxDoc, SplittableRandom random) {
+    List<long[]> valuesByDoc = new ArrayList<>();
+    for (int doc = 0; doc < maxDoc; doc++) {
+      int start = column.findValueIndex(doc);
+      int end = start == Column.NO_VALUE ? start : start + column.getValueCount(doc);
+      valuesByDoc.add(IntStream.range(start, end).mapToLong(column::getValue).toArray());
+    }
+    long[] values = valuesByDoc.stream().flatMapToLong(Arrays::stream).toArray();
+    long first = values[random.nextInt(values.length)] + random.nextInt(-1, 2);
+    long second = random.nextInt(5) == 0 ? first : values[random.nextInt(values.length)];
+    long min = random.nextInt(8) == 0 ? Long.MIN_VALUE : Math.min(first, second);
+    long max = random.nextInt(8) == 0 ? Long.MAX_VALUE : Math.max(first, second);
+    DocSet candidates = generateSet(maxDoc, random);
+    DocSet inRange = new DocSet().copyFrom(candidates);
+    column.retainRange(inRange, min, max);
+    assertThat(listDocs(inRange, _ -> true))
+        .isEqualTo(
+            listDocs(
+                candidates,
+                doc -> Arrays.stream(valuesByDoc.get(doc)).anyMatch(v -> v >= min && v <= max)));
+    DocSet present = new DocSet().copyFrom(candidates);
+    column.retainPresent(present);
+    int[] presentDocs = listDocs(candidates, doc -> valuesByDoc.get(doc).length > 0);
+    assertThat(listDocs(present, _ -> true)).isEqualTo(presentDocs);
+    long[] firstValues = new long[presentDocs.length];
+    column.readValues(presentDocs, presentDocs.length, firstValues);
+    assertThat(firstValues)
+        .isEqualTo(Arrays.stream(presentDocs).mapToLong(doc -> valuesByDoc.get(doc)[0]).toArray());
+    if (column.getTerms() != null) {
+      int[] expectedCounts = new int[column.getTerms().getTermCount()];
+      for (int doc : presentDocs) {
+        Arrays.stream(valuesByDoc.get(doc)).forEach(ordinal -> expectedCounts[(int) ordinal]++);
+      }
+      int[] counts = new int[expectedCounts.length];
+      column.countOrdinals(present, counts);
+      assertThat(counts).isEqualTo(expectedCounts);
+    }
+  }
+
+  private static void checkPostings(
+      SegmentIndex index, String field, TermsEnum terms, SplittableRandom random)
+      throws IOException {
+    Postings postings = index.findPostings(field, terms.term());
+    Column norms = index.findNorms(field);
+    int[] frequencyByDoc = new int[index.getMaxDoc()];
+    PostingsEnum iterator = terms.postings(null, PostingsEnum.FREQS);
+    while (iterator.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+      int frequency = iterator.freq();
+      long norm = norms == null ? Impacts.DEFAULT_NORM : norms.readValue(iterator.docID());
+      frequencyByDoc[iterator.docID()] = frequency;
+      assertThat(
+              Arrays.stream(postings.getBestImpacts())
+                  .anyMatch(
+                      best ->
+                          Impacts.getFrequency(best) >= frequency && Impacts.getNorm(best) <= norm))
+          .as("an impact bounds each posting")
+          .isTrue();
+    }
+    DocSet candidates = generateSet(index.getMaxDoc(), random);
+    int[] docs = listDocs(candidates, _ -> true);
+    int[] frequencies = new int[docs.length];
+    postings.readFrequencies(docs, docs.length, frequencies);
+    assertThat(frequencies)
+        .isEqualTo(Arrays.stream(docs).map(doc -> frequencyByDoc[doc]).toArray());
+    DocSet added = new DocSet().clearWithSpan(candidates);
+    postings.addTo(added);
+    assertThat(listDocs(added, _ -> true))
+        .isEqualTo(
+            IntStream.range(64 * added.getStart(), Math.min(index.getMaxDoc(), 64 * added.getEnd()))
+                .filter(doc -> frequencyByDoc[doc] > 0)
+                .toArray());
+    int[] expected = listDocs(candidates, doc -> frequencyByDoc[doc] > 0);
+    postings.retainIn(candidates);
+    assertThat(listDocs(candidates, _ -> true)).isEqualTo(expected);
+  }
+
+  /** The words outside the span are not 0, as in a reused set. */
+  private static DocSet generateSet(int maxDoc, SplittableRandom random) {
+    int blockCount = DocSet.countBlocks(maxDoc);
+    DocSet docs = new DocSet();
+    docs.resetSpan(0, blockCount);
+    int maskCount = random.nextInt(4);
+    Arrays.setAll(
+        docs.getWords(), _ -> random.longs(maskCount).reduce(-1L, (left, right) -> left & right));
+    int firstDoc = random.nextBoolean() ? 0 : random.nextInt(maxDoc);
+    docs.retainRange(
+        firstDoc, random.nextBoolean() ? maxDoc - 1 : random.nextInt(firstDoc, maxDoc));
+    return docs;
+  }
+
+  private static int[] listDocs(DocSet docs, IntPredicate filter) {
+    return IntStream.iterate(
+            docs.findNextDoc(0),
+            doc -> doc != DocIdSetIterator.NO_MORE_DOCS,
+            doc -> docs.findNextDoc(doc + 1))
+        .filter(filter)
+        .toArray();
+  }
+}
