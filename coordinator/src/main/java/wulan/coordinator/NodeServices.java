@@ -1,4 +1,7 @@
 package wulan.coordinator;
+import wulan.runtime.Callback;
+import wulan.state.ClusterState;
+import wulan.master.protocol.MasterCalls;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -54,8 +57,7 @@ public final class NodeServices {
    * @param storage null unless {@code localNode} is a data node
    */
   public record Dependencies(
-      NodeInfo localNode,
-      List<NodeAddress> masters,
+      NodeInfo localNode, String clusterName, List<NodeAddress> masters,
       int entriesPerSnapshot,
       IndexValidator validator,
       Function<JsonNode, Query> filterParser,
@@ -78,8 +80,7 @@ public final class NodeServices {
         dependencies.localNode.masterEligible()
             ? new MasterService(
                 runtime,
-                dependencies.masters,
-                dependencies.entriesPerSnapshot,
+                dependencies.masters, dependencies.clusterName, dependencies.entriesPerSnapshot,
                 context ->
                     List.of(
                         new MetadataComponent(context, dependencies.validator),
@@ -87,7 +88,7 @@ public final class NodeServices {
                         new Allocator(context),
                         new ShardSupervisor(context)))
             : null;
-    cluster = new ClusterService(runtime, dependencies.localNode, dependencies.masters);
+    cluster = new ClusterService(runtime, dependencies.localNode, dependencies.clusterName, dependencies.masters);
     ClusterView view = cluster.getClusterView();
     MasterClient masterClient = cluster.getMasterClient();
     runtime
@@ -135,6 +136,20 @@ public final class NodeServices {
             () -> cluster.getStats().masterAddress() != null,
             dependencies.filterParser,
             replication == null ? _ -> {} : replication::recordSearchLatency);
+  }
+
+  /**
+   * Ends a data node's writes for good, and lets its next process prove that its disk has them all.
+   * The process must exit afterwards, whatever the outcome. Data loop only.
+   */
+  public void recordCleanShutdown(long timeoutNanos, Callback<ClusterState> callback) {
+    if (replication == null) {
+      callback.onSuccess(cluster.getClusterView().getState());
+    } else if (cluster.getStats().masterAddress() == null) {
+      callback.onFailure(MasterCalls.createRetryFailure("no master is reachable"));
+    } else {
+      cluster.recordCleanShutdown(replication.sealLog(), timeoutNanos, callback);
+    }
   }
 
   public NodeRuntime getRuntime() {

@@ -87,6 +87,11 @@ final class DataNode {
     markOnline(false);
   }
 
+  /** Removes this stopped node from the state, as an operator does to end a wait for it. */
+  void forgetNode() {
+    master.commitBatch(builder -> builder.applyChange(new StateChange.RemoveNode(getId())));
+  }
+
   MemoryStore getStore() {
     return stores.findStore(ShardFixture.SHARD);
   }

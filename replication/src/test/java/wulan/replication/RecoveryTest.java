@@ -245,7 +245,7 @@ final class RecoveryTest {
     crashAll();
     fixture.simulation.getNetwork().healPartitions();
     second.startNode();
-    fixture.runForMillis(25_000);
+    fixture.runForMillis(120_000);
     assertThat(fixture.findPrimary()).isNull();
 
     first.startNode();
@@ -289,10 +289,9 @@ final class RecoveryTest {
     fixture.flushCopy(first);
     crashAll();
     second.machine.replaceDisk(backup);
-    second.startNode(false);
-    fixture.putDocument("b", "1");
+    second.startNode(false); first.forgetNode(); fixture.putDocument("b", "1");
 
-    first.startNode();
+ first.startNode(); fixture.addCopy(first, null);
     fixture.runForMillis(30_000);
 
     assertThat(fixture.isActive(first)).isFalse();
@@ -393,8 +392,7 @@ final class RecoveryTest {
     assertThat(first.searchDocument("b")).isEqualTo("2");
     second.crashNode();
     first.crashNode();
-    first.startNode();
-    assertThat(fixture.getDocument("b")).isEqualTo("2");
+    first.startNode(); second.forgetNode(); assertThat(fixture.getDocument("b")).isEqualTo("2");
   }
 
   @Test
@@ -440,6 +438,6 @@ final class RecoveryTest {
             fixture.master.executeRequest(
                 builder,
                 node.runtime.getIdentity(),
-                new AcceptDataLossRequest(SHARD, node.getId())));
+                new AcceptDataLossRequest(SHARD, node.getId(), fixture.getRouting().primaryTerm())));
   }
 }

@@ -1,4 +1,7 @@
 package wulan.server;
+import wulan.coordinator.cluster.ClusterService;
+import java.util.function.Consumer;
+import wulan.coordinator.NodeServices;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,38 +28,18 @@ import wulan.state.MasterClient;
 import wulan.state.ShardCopy;
 
 /**
- * The steps between SIGTERM and exit. Each waits a bounded time; skipping one only costs latency.
+ * The steps between SIGTERM and exit. Each waits a bounded time, and skipping one loses no data.
  */
-record GracefulStop(
-    NodeRuntime runtime,
-    ClusterView view,
-    MasterClient masterClient,
-    @Nullable MasterService masterService,
-    Channel httpListener,
-    ActiveRequests requests) {
+record GracefulStop(NodeServices services, Channel httpListener, ActiveRequests requests) {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulStop.class);
   private static final long STEP_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
+  /** Writes to this node's replicas wait from the start of the last step until the exit. */
+  private static final long SHUTDOWN_RECORD_TIMEOUT_NANOS = Nanos.ofSeconds(2);
+
   void stopNode() {
-    CompletableFuture<Unit> handedOver = new CompletableFuture<>();
-    runtime
-        .getLane(Lane.Kind.DATA)
-        .scheduler()
-        .executeTask(
-            () -> {
-              Callback<ClusterState> done =
-                  Callback.createCallback(
-                      _ -> handedOver.complete(Unit.INSTANCE), handedOver::completeExceptionally);
-              masterClient.submitRequest(
-                  new MarkShuttingDownRequest(),
-                  MasterClient.Completion.APPLIED_LOCALLY,
-                  STEP_TIMEOUT_NANOS / 2,
-                  done.onResult(
-                      _ ->
-                          view.awaitState(
-                              state -> !holdsMovablePrimary(state), STEP_TIMEOUT_NANOS, done)));
-            });
-    awaitStep("handing over primaries", handedOver);
+    awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
+    MasterService masterService = services.getMasterService();
     if (masterService != null) {
       CompletableFuture<Unit> steppedDown = new CompletableFuture<>();
       masterService.transferMastership(() -> steppedDown.complete(Unit.INSTANCE));
@@ -64,11 +47,37 @@ record GracefulStop(
     }
     httpListener.close();
     awaitStep("finishing client requests", requests.drainRequests());
+    awaitStep(
+        "recording the clean shutdown",
+        startOnDataLoop(done -> services.recordCleanShutdown(SHUTDOWN_RECORD_TIMEOUT_NANOS, done)));
     LOG.info("stopping on request");
   }
 
-  private boolean holdsMovablePrimary(ClusterState state) {
-    NodeId localId = runtime.getIdentity().id();
+  private CompletableFuture<Unit> startOnDataLoop(Consumer<Callback<ClusterState>> step) {
+    CompletableFuture<Unit> result = new CompletableFuture<>();
+    Callback<ClusterState> done =
+        Callback.createCallback(_ -> result.complete(Unit.INSTANCE), result::completeExceptionally);
+    services.getRuntime().getLane(Lane.Kind.DATA).scheduler().executeTask(() -> step.accept(done));
+    return result;
+  }
+
+  private void handOverPrimaries(Callback<ClusterState> done) {
+    ClusterService cluster = services.getClusterService();
+    cluster
+        .getMasterClient()
+        .submitRequest(
+            new MarkShuttingDownRequest(),
+            MasterClient.Completion.APPLIED_LOCALLY,
+            STEP_TIMEOUT_NANOS / 2,
+            done.onResult(
+                _ ->
+                    cluster
+                        .getClusterView()
+                        .awaitState(state -> !holdsMovablePrimary(state), STEP_TIMEOUT_NANOS, done)));
+  }
+
+private boolean holdsMovablePrimary(ClusterState state) {
+    NodeId localId = services.getRuntime().getIdentity().id();
     return state.indices().values().stream()
         .flatMap(index -> index.shards().stream())
         .anyMatch(

@@ -88,15 +88,8 @@ public final class Node implements Closeable {
     ChannelFuture httpBinding =
         httpServer.bindAddress(
             options.getHttpBindAddress(), EventLoops.createServerBootstrap(httpLoops));
-    gracefulStop =
-        new GracefulStop(
-            runtime,
-            assembly.getClusterView(),
-            assembly.getMasterClient(),
-            assembly.getMasterService(),
-            httpBinding.channel(),
-            activeRequests);
-    runtime.startLoops();
+    gracefulStop = new GracefulStop(assembly.getServices(), httpBinding.channel(), activeRequests);
+runtime.startLoops();
     awaitBinding(transportBinding, options.getTransportBindAddress());
     awaitBinding(httpBinding, options.getHttpBindAddress());
     LOG.info(

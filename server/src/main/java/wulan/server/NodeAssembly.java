@@ -78,8 +78,7 @@ final class NodeAssembly implements Closeable {
         new NodeServices(
             runtime,
             new NodeServices.Dependencies(
-                localNode,
-                options.getMasterAddresses(),
+                localNode, options.clusterName, options.getMasterAddresses(),
                 MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                 new SchemaValidator(schemas),
                 QueryParser::parseQuery,
@@ -127,15 +126,11 @@ final class NodeAssembly implements Closeable {
     return router;
   }
 
-  MasterClient getMasterClient() {
-    return clusterService.getMasterClient();
+  NodeServices getServices() {
+    return services;
   }
 
-  @Nullable MasterService getMasterService() {
-    return services.getMasterService();
-  }
-
-  @Override
+@Override
   public void close() throws IOException {
     if (stores != null) {
       requireNonNull(services.getReplicationService()).close();

@@ -1,4 +1,5 @@
 package wulan.server;
+import wulan.state.ClusterState;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -36,6 +37,12 @@ public final class NodeOptions {
 
   @Option(names = "--name", description = "The node's name.")
   String name = "node-0";
+
+  @Option(
+      names = "--cluster-name",
+      paramLabel = "NAME",
+      description = "The only cluster that this node joins. The first master gives a cluster its name.")
+  String clusterName = ClusterState.DEFAULT_NAME;
 
   @Option(
       names = "--roles",
@@ -136,6 +143,10 @@ public final class NodeOptions {
   void validateOptions() throws IOException {
     if (name.isBlank()) {
       throw new IllegalArgumentException("--name must not be blank");
+    }
+    if (clusterName.isEmpty() || !clusterName.equals(clusterName.strip())) {
+      throw new IllegalArgumentException(
+          "--cluster-name must not be empty, or start or end with a space, but was [" + clusterName + "]");
     }
     if (getMaxBodyBytes() < 1) {
       throw new IllegalArgumentException(

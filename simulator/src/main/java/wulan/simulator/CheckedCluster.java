@@ -53,7 +53,7 @@ final class CheckedCluster {
   /** Longer than an election and the longest timeout of the failure detector. */
   private static final long FAILOVER_TIMEOUT_NANOS = Nanos.ofSeconds(15);
 
-  /** Longer than the master waits for absent in-sync copies. */
+  /** Longer than the recovery of a shard that needs no operator. */
   private static final long OPERATOR_DELAY_NANOS = Nanos.ofSeconds(45);
 
   final Simulation simulation;
@@ -68,7 +68,7 @@ final class CheckedCluster {
 
   CheckedCluster(Simulation simulation, ClusterShape shape) {
     this.simulation = simulation;
-    checker = new GuaranteeChecker(simulation);
+    checker = new GuaranteeChecker();
     cluster = new SimulatedCluster(simulation, shape, checker);
     health = new ClusterHealth(cluster);
     supervisor = new NodeSupervisor(cluster);
@@ -172,7 +172,7 @@ final class CheckedCluster {
         checker.abandonHistory(shardId);
         NodeProcess target = cluster.drawElement(cluster.listDataNodes()).getProcess();
         admin.submitRequest(
-            target, new AcceptDataLossRequest(shardId, target.getIdentity().id()), _ -> {});
+            target, new AcceptDataLossRequest(shardId, target.getIdentity().id(), routing.primaryTerm()), _ -> {});
       }
     }
   }

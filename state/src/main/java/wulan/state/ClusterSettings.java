@@ -13,6 +13,10 @@ import wulan.runtime.Limit;
 public final class ClusterSettings {
   public static final SettingRegistry REGISTRY = new SettingRegistry();
 
+  /** Renames the cluster. An empty string selects the name that its first master had. */
+  public static final Setting<String> CLUSTER_NAME =
+      REGISTRY.registerSetting(Setting.ofScalar("cluster.name", "", String::strip));
+
   // Metadata.
   public static final Setting<Integer> MAX_SHARDS_PER_NODE =
       REGISTRY.registerSetting(ofInt("cluster.max_shards_per_node", 1000, 1));

@@ -1,4 +1,5 @@
 package wulan.state;
+import java.util.stream.IntStream;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,12 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 
-/** One immutable version of the cluster state. Versions share their unchanged parts. */
+/**
+ * One immutable version of the cluster state. Versions share their unchanged parts.
+ *
+ * @param initialName the name that the first master gave the cluster, or an empty string before that
+ * @param deletedIndices the most recently deleted indices, oldest first
+ */
 public record ClusterState(
     long clusterUuid,
     long term,
@@ -29,7 +35,8 @@ public record ClusterState(
     MappingPool mappingPool,
     PVector<Long> recentRequestIds,
     Settings persistentSettings,
-    Settings transientSettings) {
+    Settings transientSettings, String initialName, StateLineage lineage, PVector<IndexUuid> deletedIndices) {
+  public static final String DEFAULT_NAME = "wulan";
   public static final ClusterState EMPTY =
       new ClusterState(
           0,
@@ -45,8 +52,18 @@ public record ClusterState(
           TreePMap.empty(),
           MappingPool.EMPTY,
           TreePVector.empty(),
-          Settings.EMPTY,
-          Settings.EMPTY);
+          Settings.EMPTY, Settings.EMPTY, "", StateLineage.EMPTY, TreePVector.empty());
+
+  /** Returns the name that a node needs to join. */
+  public String getClusterName() {
+    String name = ClusterSettings.CLUSTER_NAME.getValue(this);
+    return name.isEmpty() ? initialName : name;
+  }
+
+  /** Returns whether a recent deletion of the index is committed, so that its files can go. */
+  public boolean isIndexDeleted(IndexUuid uuid) {
+    return !indices.containsKey(uuid) && deletedIndices.contains(uuid);
+  }
 
   public @Nullable NodeInfo getNode(NodeId nodeId) {
     return nodes.get(nodeId);
@@ -76,6 +93,16 @@ public record ClusterState(
   public @Nullable ShardRouting getShard(ShardId shardId) {
     IndexState index = indices.get(shardId.index());
     return index == null ? null : index.shards().get(shardId.number());
+  }
+
+  /** Returns every shard of every index. */
+  public List<ShardId> listShardIds() {
+    return indices.values().stream()
+        .flatMap(
+            index ->
+                IntStream.range(0, index.shards().size())
+                    .mapToObj(number -> new ShardId(index.metadata().uuid(), number)))
+        .toList();
   }
 
   /**

@@ -1,4 +1,7 @@
 package wulan.state;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.Since;
 
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
@@ -9,11 +12,12 @@ import wulan.runtime.NodeIdentity;
  *
  * @param identity the process that joined last
  * @param zone the failure domain, or an empty string
- * @param oldDisk whether this process started on a disk that lacks the previous boot or the WAL
- *     position on record
+ * @param oldDisk whether this process started on a disk that lacks writes of an earlier one
  * @param shuttingDown whether this process has announced a graceful stop
  * @param registeredVersion the state version in which this node ID first joined
  * @param statusVersion the state version in which the node last joined or was marked offline
+ * @param earlierBoots the earlier processes that in-sync entries named when this one joined
+ * @param cleanShutdown what this process reported after its last acknowledgement, or null
  */
 public record NodeInfo(
     NodeIdentity identity,
@@ -26,7 +30,7 @@ public record NodeInfo(
     boolean oldDisk,
     boolean shuttingDown,
     long registeredVersion,
-    long statusVersion) {
+    long statusVersion, @Since(2) List<EarlierBoot> earlierBoots, @Since(2) @Nullable BootSummary cleanShutdown) {
 
   /** Describes a node that has not joined yet. */
   public NodeInfo(
@@ -38,7 +42,7 @@ public record NodeInfo(
       boolean dataNode,
       boolean online,
       boolean oldDisk) {
-    this(identity, name, httpAddress, zone, masterEligible, dataNode, online, oldDisk, false, 0, 0);
+    this(identity, name, httpAddress, zone, masterEligible, dataNode, online, oldDisk, false, 0, 0, List.of(), null);
   }
 
   public NodeId getId() {
@@ -47,6 +51,24 @@ public record NodeInfo(
 
   public NodeAddress getAddress() {
     return identity.address();
+  }
+
+  public @Nullable EarlierBoot findEarlierBoot(long bootId) {
+    return earlierBoots.stream()
+        .filter(boot -> boot.summary().bootId() == bootId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns how much of the writes of the process {@code bootId} this process has on its disk. */
+  public EarlierBoot.DiskStatus getDiskStatus(long bootId) {
+    EarlierBoot boot = findEarlierBoot(bootId);
+    if (bootId == identity.bootId()) {
+      return EarlierBoot.DiskStatus.COMPLETE;
+    } else if (boot != null) {
+      return boot.diskStatus();
+    }
+    return oldDisk ? EarlierBoot.DiskStatus.OLD : EarlierBoot.DiskStatus.UNPROVEN;
   }
 
   /** Returns this node as online or offline from state version {@code version}. */
@@ -62,11 +84,11 @@ public record NodeInfo(
         oldDisk,
         shuttingDown,
         registeredVersion,
-        version);
+        version, earlierBoots, cleanShutdown);
   }
 
   /** Returns this node with the outcome of the first join of its process. */
-  public NodeInfo withRegistration(boolean newOldDisk, long newRegisteredVersion) {
+  public NodeInfo withRegistration(boolean newOldDisk, long newRegisteredVersion, List<EarlierBoot> newEarlierBoots) {
     return new NodeInfo(
         identity,
         name,
@@ -78,10 +100,15 @@ public record NodeInfo(
         newOldDisk,
         shuttingDown,
         newRegisteredVersion,
-        statusVersion);
+        statusVersion, newEarlierBoots, cleanShutdown);
   }
 
   public NodeInfo withShuttingDown() {
+    return withShuttingDown(cleanShutdown);
+  }
+
+  /** Returns this node as stopping; {@code summary} is null until it has stopped writing. */
+public NodeInfo withShuttingDown(@Nullable BootSummary summary) {
     return new NodeInfo(
         identity,
         name,
@@ -93,6 +120,6 @@ public record NodeInfo(
         oldDisk,
         true,
         registeredVersion,
-        statusVersion);
+        statusVersion, earlierBoots, summary);
   }
 }

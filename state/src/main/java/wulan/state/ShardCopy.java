@@ -54,6 +54,14 @@ public record ShardCopy(
     return node != null && node.online() && isVerifiedIn(node.identity().bootId());
   }
 
+  /** Returns whether the registered process of its node lacks what this in-sync copy has stored. */
+  public boolean isOnOldDisk(ClusterState state) {
+    NodeInfo node = state.getNode(nodeId);
+    return node != null
+        && isInSync()
+        && node.getDiskStatus(getInSyncBootId()) == EarlierBoot.DiskStatus.OLD;
+  }
+
   /** Returns this copy as {@link SyncState#IN_SYNC} in the process {@code bootId}. */
   public ShardCopy markInSync(long bootId) {
     return new ShardCopy(allocationId, nodeId, bootId, replacedAllocationId);

@@ -1,4 +1,5 @@
 package wulan.state;
+import org.pcollections.TreePVector;
 
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +25,9 @@ public final class StateBuilder {
   /** Far more metadata requests than can be executed while one of them is still being retried. */
   private static final int MAX_RECENT_REQUEST_COUNT = 1024;
 
+  /** A node that misses more deletions than this keeps the files of the earlier ones. */
+  private static final int MAX_DELETED_INDEX_COUNT = 4096;
+
   private final ClusterState baseState;
   private final List<StateChange> changes = new ArrayList<>();
 
@@ -42,6 +46,9 @@ public final class StateBuilder {
   private Settings transientSettings;
   private PSortedMap<String, Credential> credentials;
   private PSortedMap<String, Template> templates;
+  private String initialName;
+  private StateLineage lineage;
+  private PVector<IndexUuid> deletedIndices;
 
   public StateBuilder(ClusterState baseState) {
     this.baseState = baseState;
@@ -57,6 +64,9 @@ public final class StateBuilder {
     transientSettings = baseState.transientSettings();
     credentials = baseState.credentials();
     templates = baseState.templates();
+    initialName = baseState.initialName();
+    lineage = baseState.lineage();
+    deletedIndices = baseState.deletedIndices();
   }
 
   /** Returns the state before any change. */
@@ -77,11 +87,15 @@ public final class StateBuilder {
   /** Applies and records {@code change}. If it throws, nothing has changed. */
   public void applyChange(StateChange change) {
     switch (change) {
-      case StateChange.SetMaster(long uuid, NodeId nodeId) -> {
+      case StateChange.SetMaster(long uuid, NodeId nodeId, String name, long leadershipId) -> {
         clusterUuid = uuid;
         masterId = nodeId;
+        initialName = name;
+        lineage = lineage.startLeadership(leadershipId);
       }
-      case StateChange.PutNode(NodeInfo node) -> nodes = nodes.plus(node.getId(), node);
+      case StateChange.AcceptRollback(long generation) ->
+          lineage = lineage.advancePosition(generation, baseState.version() + 1);
+case StateChange.PutNode(NodeInfo node) -> nodes = nodes.plus(node.getId(), node);
       case StateChange.PutCredential(String name, Credential credential) ->
           credentials =
               credential == null ? credentials.minus(name) : credentials.plus(name, credential);
@@ -97,24 +111,34 @@ public final class StateBuilder {
         IndexMetadata metadata = requireIndex(uuid).metadata();
         putIndex(metadata.withMapping(metadata.mapping().withFields(version, fields)));
       }
-      case StateChange.RemoveIndex(IndexUuid uuid) -> removeIndex(requireIndex(uuid).metadata());
+      case StateChange.RemoveIndex(IndexUuid uuid) -> {
+        if (indices.containsKey(uuid)) {
+          removeIndex(requireIndex(uuid).metadata());
+        }
+        deletedIndices = appendBounded(deletedIndices, uuid, MAX_DELETED_INDEX_COUNT);
+      }
       case StateChange.PutShard(ShardId shardId, ShardRouting routing) ->
           changedShards
               .computeIfAbsent(
                   shardId.index(), uuid -> new ArrayList<>(requireIndex(uuid).shards()))
               .set(shardId.number(), routing);
-      case StateChange.RecordRequest(long requestId) -> {
-        recentRequestIds = recentRequestIds.plus(requestId);
-        if (recentRequestIds.size() > MAX_RECENT_REQUEST_COUNT) {
-          recentRequestIds = recentRequestIds.minus(0);
-        }
-      }
-      case StateChange.PutSettings(Settings persistent, Settings transients) -> {
+      case StateChange.RecordRequest(long requestId) ->
+          recentRequestIds = appendBounded(recentRequestIds, requestId, MAX_RECENT_REQUEST_COUNT);
+case StateChange.PutSettings(Settings persistent, Settings transients) -> {
         persistentSettings = persistent;
         transientSettings = transients;
       }
     }
+    if (changes.isEmpty()) {
+      lineage = lineage.advancePosition(lineage.position().generation(), baseState.version() + 1);
+    }
     changes.add(change);
+  }
+
+  /** Takes from {@code snapshot} the parts that no change sets. */
+  void restoreHistory(StateSnapshot snapshot) {
+    lineage = snapshot.lineage();
+    deletedIndices = TreePVector.from(snapshot.deletedIndices());
   }
 
   ClusterState buildState(long term, long version, long hash) {
@@ -133,9 +157,7 @@ public final class StateBuilder {
         aliasIndices,
         mappingPool,
         recentRequestIds,
-        persistentSettings,
-        transientSettings);
-  }
+        persistentSettings, transientSettings, initialName, lineage, deletedIndices); }
 
   /** Adds or replaces an index without recording a change. */
   void putIndex(IndexMetadata metadata, List<ShardRouting> shards, long createdVersion) {
@@ -194,6 +216,10 @@ public final class StateBuilder {
       aliasIndices =
           uuids.isEmpty() ? aliasIndices.minus(aliasName) : aliasIndices.plus(aliasName, uuids);
     }
+  }
+
+  private static <T> PVector<T> appendBounded(PVector<T> values, T value, int maxCount) {
+    return (values.size() < maxCount ? values : values.minus(0)).plus(value);
   }
 
   private IndexState requireIndex(IndexUuid uuid) {

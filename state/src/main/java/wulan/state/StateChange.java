@@ -13,9 +13,18 @@ import wulan.state.mapping.Mapping;
 
 /** One step of a {@link StateDelta}. */
 public sealed interface StateChange {
-  /** Names the elected master; the first one also fixes the cluster UUID. */
+  /**
+   * Names the elected master; the first one also fixes the cluster's UUID and name.
+   *
+   * @param leadershipId see {@link StateLineage.Position}
+   */
   @TypeId(41284)
-  record SetMaster(long clusterUuid, NodeId masterId) implements StateChange {}
+  record SetMaster(long clusterUuid, NodeId masterId, @Since(2) String clusterName, @Since(2) long leadershipId) implements StateChange {}
+
+  /** Records that an operator has accepted the loss of any versions that the masters lack. */
+  @TypeId(20)
+  @Since(2)
+  record AcceptRollback(long generation) implements StateChange {}
 
   /** Registers or updates a node. */
   @TypeId(19857)
@@ -52,7 +61,7 @@ public sealed interface StateChange {
     }
   }
 
-  /** Deletes an index. */
+  /** Deletes an index, or only permits the deletion of its files if the state lacks it. */
   @TypeId(39566)
   record RemoveIndex(IndexUuid index) implements StateChange {}
 

@@ -1,4 +1,6 @@
 package wulan.state;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.codec.Since;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,7 +30,7 @@ public record StateSnapshot(
     List<Template> templates,
     List<NodeInfo> nodes,
     List<Mapping> mappings,
-    List<IndexEntry> indices) {
+    List<IndexEntry> indices, @Since(2) String initialName, @Since(value = 2, defaultValue = "EMPTY") StateLineage lineage, @Since(2) List<IndexUuid> deletedIndices) {
   private static final Codec<StateSnapshot> CODEC = RecordCodec.getCodec(StateSnapshot.class);
 
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
@@ -61,8 +63,7 @@ public record StateSnapshot(
         state.credentials(),
         List.copyOf(state.templates().values()),
         List.copyOf(state.nodes().values()),
-        List.copyOf(mappingOrdinals.keySet()),
-        indices);
+        List.copyOf(mappingOrdinals.keySet()), indices, state.initialName(), state.lineage(), state.deletedIndices());
   }
 
   public static StateSnapshot decodeSnapshot(byte[] bytes) throws UnsupportedFormatException {
@@ -76,7 +77,7 @@ public record StateSnapshot(
   public ClusterState toState() {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     if (masterId != null) {
-      builder.applyChange(new StateChange.SetMaster(clusterUuid, masterId));
+      builder.applyChange(new StateChange.SetMaster(clusterUuid, masterId, initialName, 0));
     }
     builder.applyChange(new StateChange.PutSettings(persistentSettings, transientSettings));
     recentRequestIds.forEach(id -> builder.applyChange(new StateChange.RecordRequest(id)));
@@ -91,6 +92,7 @@ public record StateSnapshot(
           List.copyOf(index.shards()),
           index.createdVersion());
     }
+    builder.restoreHistory(this);
     return builder.buildState(term, version, hash);
   }
 }

@@ -179,7 +179,7 @@ class ClusterStateTest {
         builder.applyChange(
             new StateChange.PutShard(
                 new ShardId(uuid, number),
-                new ShardRouting(3, 9, copies.getFirst().allocationId(), 0, copies)));
+                new ShardRouting(3, 9, copies.getFirst().allocationId(), copies)));
       }
     }
     return builder.getState();

@@ -1,4 +1,9 @@
 package wulan.coordinator.cluster;
+import wulan.state.BootSummary;
+import wulan.runtime.Callback;
+import wulan.state.ClusterState;
+import wulan.runtime.Ids;
+import wulan.state.RecordShutdownRequest;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +26,10 @@ import wulan.state.NodeReport;
  * rest of the node on the data loop.
  */
 public final class ClusterService {
-  private final Scheduler controlLoop;
+  private final NodeRuntime runtime;
+ private final String clusterName;
+ private final MembershipFile membership;
+ private final Scheduler controlLoop;
   private final Scheduler dataLoop;
   private final LeasedClusterView view;
   private final StateApplier applier;
@@ -29,23 +37,24 @@ public final class ClusterService {
   private final MasterClient masterClient;
 
   /** {@code masters} are the transport addresses of the master-eligible nodes. */
-  public ClusterService(NodeRuntime runtime, NodeInfo localNode, List<NodeAddress> masters) {
+  public ClusterService(NodeRuntime runtime, NodeInfo localNode, String clusterName, List<NodeAddress> masters) {
+    this.runtime = runtime;
+    this.clusterName = clusterName;
     controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
     dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
-    MembershipFile membership;
+    view = new LeasedClusterView(dataLoop, runtime.getIdentity());
     try {
       membership = new MembershipFile(runtime);
       MarkStore.registerHandlers(runtime);
+      applier = new StateApplier(runtime, membership, view);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    view = new LeasedClusterView(dataLoop, runtime.getIdentity());
-    applier = new StateApplier(runtime, membership, view);
-    MasterCaller caller = new MasterCaller(runtime.getLane(Lane.Kind.STATE));
+MasterCaller caller = new MasterCaller(runtime.getLane(Lane.Kind.STATE));
     WitnessPoller poller = new WitnessPoller(runtime, applier, view);
     masterClient = new RetryingMasterClient(runtime, caller, view);
     heartbeatClient =
-        new HeartbeatClient(runtime, localNode, masters, membership, applier, caller, poller);
+        new HeartbeatClient(runtime, localNode, clusterName, masters, membership, applier, caller, poller);
     applier.setProgressListener(
         () ->
             controlLoop.executeTask(
@@ -65,10 +74,15 @@ public final class ClusterService {
 
   /**
    * Starts to join. {@code reportSupplier} is called once inline, for the WAL position found on
-   * disk, and then on the data loop twice a heartbeat.
-   */
+   * disk, and then on the data loop twice a heartbeat. Blocks.
+ */
   public void startService(Supplier<NodeReport> reportSupplier) {
     NodeReport firstReport = reportSupplier.get();
+    try {
+      membership.recordBoot(firstReport.walPosition());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
     controlLoop.executeTask(
         () -> {
           heartbeatClient.startHeartbeats(firstReport);
@@ -82,12 +96,37 @@ public final class ClusterService {
         });
   }
 
+  /**
+   * Stores a random token on the disk and then with the masters. When both are equal, the next process
+   * has every write that this one acknowledged. Data loop only.
+   *
+   * @param walPosition the end of those writes. The caller must never acknowledge another
+   */
+  public void recordCleanShutdown(long walPosition, long timeoutNanos, Callback<ClusterState> callback) {
+    BootSummary summary =
+        new BootSummary(runtime.getIdentity().bootId(), walPosition, Ids.generateId(dataLoop.getRandom()));
+    Runnable submit =
+        () ->
+            masterClient.submitRequest(
+                new RecordShutdownRequest(summary),
+                MasterClient.Completion.APPLIED_LOCALLY,
+                timeoutNanos,
+                callback);
+    controlLoop.executeTask(
+        () ->
+            membership.storeShutdown(
+                summary,
+                Callback.createCallback(
+                    _ -> dataLoop.executeTask(submit),
+                    failure -> dataLoop.executeTask(() -> callback.onFailure(failure)))));
+  }
+
   /** Callable from any thread. */
   public ClusterStats getStats() {
     HeartbeatClient.Contact contact = heartbeatClient.getContact();
     StateApplier.Counters counters = applier.getCounters();
     long appliedVersion = applier.getVisibleVersion();
-    return new ClusterStats(
+    return new ClusterStats(view.getState().version() == 0 ? clusterName : view.getState().getClusterName(), heartbeatClient.getRefusal(),
         contact == null ? applier.getState().term() : contact.reply().term(),
         contact == null ? null : contact.master(),
         appliedVersion,

@@ -6,12 +6,14 @@ import wulan.runtime.NodeAddress;
 /**
  * One node's figures about the cluster state. Counters start at 0 with the process.
  *
+ * @param clusterName the name of the joined cluster, or else the one that the node is to join
+ * @param refusal why the node and the latest master that answered refuse each other, or null
  * @param masterAddress the master that answers this node's heartbeats, or null
  * @param versionLag how far the applied version is behind the master's latest heartbeat reply
  * @param applyNanos the total time spent decoding and applying {@code appliedDeltaCount} deltas
  * @param listenerNanos the total time spent in state listeners on the data loop
  */
-public record ClusterStats(
+public record ClusterStats(String clusterName, @Nullable String refusal,
     long term,
     @Nullable NodeAddress masterAddress,
     long appliedVersion,

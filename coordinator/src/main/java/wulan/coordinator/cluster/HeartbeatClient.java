@@ -1,4 +1,5 @@
 package wulan.coordinator.cluster;
+import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class HeartbeatClient {
   private final NodeRuntime runtime;
   private final Lane lane;
   private final NodeInfo localNode;
+  private final String clusterName;
   private final List<NodeAddress> masters;
   private final MembershipFile membership;
   private final StateApplier applier;
@@ -49,16 +51,17 @@ final class HeartbeatClient {
 
   private volatile @Nullable Contact contact;
   private volatile @Nullable NodeReport report;
-  private long startWalPosition;
+  private volatile @Nullable String refusal;
   private long highestTerm;
   private long previousMasterVersion = Long.MAX_VALUE;
   private long nextWarningNanos;
   private boolean joining;
+  private boolean joined;
+  private boolean cloned;
 
   HeartbeatClient(
       NodeRuntime runtime,
-      NodeInfo localNode,
-      List<NodeAddress> masters,
+      NodeInfo localNode, String clusterName, List<NodeAddress> masters,
       MembershipFile membership,
       StateApplier applier,
       MasterCaller caller,
@@ -66,7 +69,8 @@ final class HeartbeatClient {
     this.runtime = runtime;
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.localNode = localNode;
-    this.masters = masters;
+    this.clusterName = clusterName;
+ this.masters = masters;
     this.membership = membership;
     this.applier = applier;
     this.caller = caller;
@@ -89,13 +93,18 @@ final class HeartbeatClient {
     return contact;
   }
 
+  /** Returns why the latest master has not let this node join, or null. Callable from any thread. */
+  @Nullable String getRefusal() {
+    return refusal;
+  }
+
   /** Sets what the next heartbeats report. Callable from any thread. */
   void setReport(NodeReport newReport) {
     report = newReport;
   }
 
   void startHeartbeats(NodeReport firstReport) {
-    startWalPosition = firstReport.walPosition();
+    
     nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;
     setReport(firstReport);
     handleTick();
@@ -106,7 +115,7 @@ final class HeartbeatClient {
     long silenceNanos =
         current == null ? Long.MAX_VALUE : lane.scheduler().getNanos() - current.receivedNanos();
     if (current == null) {
-      logWarning("no master answers at " + masters);
+      logWarning(refusal != null ? refusal : "no master answers at " + masters);
     } else if (silenceNanos > MASTER_LOST_NANOS) {
       handleMasterLoss(current, "it is silent");
     } else {
@@ -117,6 +126,9 @@ final class HeartbeatClient {
           .filter(address -> current == null || !address.equals(current.master()))
           .forEach(this::sendHeartbeat);
     }
+    if (cloned) {
+      logWarning(requireNonNull(refusal));
+    }
     poller.handleTick();
   }
 
@@ -126,14 +138,14 @@ final class HeartbeatClient {
     ClusterState state = applier.getState();
     NodeInfo registered = state.getNode(localNode.getId());
     if (registered != null && registered.identity().equals(localNode.identity())) {
-      membership.forgetEarlierBoots();
-      if (registered.online()) {
+      joined = true;
+ membership.dropOldestBoots(); if (registered.online()) {
+ refusal = null;
         return;
       }
     }
     // On a busy cluster the latest version is never reached before the next reply.
-    if (joining
-        || current == null
+    if (joining || cloned || current == null
         || !current.reply().mayJoin()
         || state.version() < Math.min(previousMasterVersion, current.reply().version())) {
       return;
@@ -146,8 +158,7 @@ final class HeartbeatClient {
                 localNode,
                 membership.getClusterUuid(),
                 registeredBootId,
-                membership.hasBoot(registeredBootId),
-                startWalPosition));
+                membership.listEndedBoots()));
     Callback<MasterCalls.Outcome> callback =
         Callback.createCallback(
             outcome -> finishJoin(outcome.refusal()), failure -> finishJoin(failure.getFailure()));
@@ -163,7 +174,8 @@ final class HeartbeatClient {
         .executeTask(
             () -> {
               if (failure != null) {
-                logWarning("cannot join: " + failure.reason());
+                cloned = failure.type().equals(JoinRequest.CLONED_DIRECTORY);
+ recordRefusal("cannot join: " + failure.reason());
               }
               lane.scheduler().scheduleTask(Leases.HEARTBEAT_INTERVAL_NANOS, () -> joining = false);
             });
@@ -182,25 +194,43 @@ final class HeartbeatClient {
                   membership.getClusterUuid(),
                   lane.scheduler().getNanos(),
                   masterTick,
-                  applier.getVisibleVersion(),
-                  currentReport));
+                  applier.getVisibleVersion(), applier.getMemberPosition(), currentReport));
     }
   }
 
   private void handleReply(NodeIdentity sender, Heartbeat.Reply reply) {
     if (reply.receiverBootId() != localNode.identity().bootId()) {
       return;
+    } else if (!joined && !reply.clusterName().equals(clusterName)) {
+      recordRefusal(
+          "refusing master "
+              + sender.address()
+              + " of cluster ["
+              + reply.clusterName()
+              + "]: this node's --cluster-name is ["
+              + clusterName
+              + "]");
+      return;
     } else if (membership.getClusterUuid() == 0) {
       membership.storeClusterUuid(reply.clusterUuid(), () -> sendHeartbeat(sender.address()));
       return;
-    } else if (membership.getClusterUuid() != reply.clusterUuid()) {
-      logWarning(
+    } else if (membership.getClusterUuid() != reply.clusterUuid()) { recordRefusal(
           "refusing master "
               + sender.address()
               + " of cluster "
               + Ids.formatId(reply.clusterUuid())
               + ": this data directory belongs to cluster "
               + Ids.formatId(membership.getClusterUuid()));
+      return;
+    } else if (reply.historyMissing()) {
+      // A master that has just been deposed lacks the versions of its successor, which answers too.
+      if (contact == null) {
+        recordRefusal(
+            "refusing master "
+                + sender.address()
+                + ": "
+                + Heartbeat.describeMissingHistory(applier.getMemberPosition()));
+      }
       return;
     } else if (reply.term() < highestTerm) {
       return;
@@ -231,6 +261,14 @@ final class HeartbeatClient {
     contact = null;
     nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;
     caller.setMaster(null);
+  }
+
+  private void recordRefusal(String reason) {
+    if (refusal == null && !joined) {
+      nextWarningNanos = 0;
+    }
+    refusal = reason;
+    logWarning(reason);
   }
 
   private void logWarning(String message) {

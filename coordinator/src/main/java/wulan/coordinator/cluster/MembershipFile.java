@@ -1,5 +1,10 @@
 package wulan.coordinator.cluster;
-
+import wulan.state.BootSummary;
+import wulan.runtime.codec.Since;
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,34 +16,49 @@ import wulan.runtime.RecordFile;
 import wulan.runtime.Unit;
 
 /**
- * The cluster that this data directory belongs to, and the boots that it has seen. A disk that
- * lacks the boot registered in the cluster state is an old copy. Control loop only, unless noted.
+ * The cluster that this data directory belongs to, and how far each recent process has written to
+ * it. The masters compare that with their own record to find an old disk. Control loop only, unless
+ * noted.
  */
 final class MembershipFile {
+  /** How many earlier boots are kept once the current one is registered. */
+  private static final int RETAINED_BOOT_COUNT = 64;
 
-  /** The registered boot is kept, so this only limits the boots that failed to join after it. */
+  /** The retained boots include the registered one, so this limits those that failed to join. */
   private static final int MAX_BOOT_COUNT = 1024;
 
-  record Content(long clusterUuid, List<Long> bootIds) {}
+  /**
+   * The stored record.
+   *
+   * @param bootIds the processes whose final WAL position is not known yet
+   * @param endedBoots the other processes, oldest first
+   */
+  record Content(long clusterUuid, List<Long> bootIds, @Since(2) List<BootSummary> endedBoots) {}
 
   private final NodeRuntime runtime;
   private final RecordFile<Content> file;
+  private final Queue<Runnable> pendingWrites = new ArrayDeque<>();
   private volatile Content content;
-  private boolean writing;
 
-  /** Durably adds the current boot. */
   MembershipFile(NodeRuntime runtime) throws IOException {
     this.runtime = runtime;
-    file =
-        new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
+    file = new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
+    content = Objects.requireNonNullElse(file.readRecord(), new Content(0, List.of(), List.of()));
+  }
 
-    Content stored = Objects.requireNonNullElse(file.readRecord(), new Content(0, List.of()));
-    List<Long> bootIds = new ArrayList<>(stored.bootIds());
-    bootIds.add(runtime.getIdentity().bootId());
-    if (bootIds.size() > MAX_BOOT_COUNT) {
-      bootIds.remove(1);
+  /** Durably adds the current boot, whose WAL starts at {@code walPosition}. Blocks; at startup. */
+  void recordBoot(long walPosition) throws IOException {
+    List<BootSummary> boots = new ArrayList<>();
+    for (BootSummary boot : content.endedBoots()) {
+      // A WAL that has lost its end has lost it for every process that wrote there.
+      boots.add(
+          new BootSummary(boot.bootId(), Math.min(boot.walPosition(), walPosition), boot.shutdownToken()));
     }
-    content = new Content(stored.clusterUuid(), bootIds);
+    content.bootIds().forEach(bootId -> boots.add(new BootSummary(bootId, walPosition, 0)));
+    if (boots.size() > MAX_BOOT_COUNT) {
+      boots.remove(RETAINED_BOOT_COUNT + 1);
+    }
+    content = new Content(content.clusterUuid(), List.of(runtime.getIdentity().bootId()), boots);
     file.writeRecord(content);
   }
 
@@ -47,28 +67,54 @@ final class MembershipFile {
     return content.clusterUuid();
   }
 
-  boolean hasBoot(long bootId) {
-    return content.bootIds().contains(bootId);
+  List<BootSummary> listEndedBoots() {
+    return content.endedBoots();
   }
 
   /** Binds the directory to a cluster for good, then runs {@code onStored}. No effect if busy. */
   void storeClusterUuid(long clusterUuid, Runnable onStored) {
-    writeContent(new Content(clusterUuid, content.bootIds()), onStored);
-  }
-
-  /** Drops the earlier boots, now that the current one is registered. */
-  void forgetEarlierBoots() {
-    if (content.bootIds().size() > 1) {
-      writeContent(
-          new Content(content.clusterUuid(), List.of(content.bootIds().getLast())), () -> {});
+    if (pendingWrites.isEmpty()) {
+      // The next heartbeat reply repeats a failed attempt.
+      updateContent(
+          stored -> new Content(clusterUuid, stored.bootIds(), stored.endedBoots()),
+          Callback.createCallback(_ -> onStored.run(), _ -> {}));
     }
   }
 
-  private void writeContent(Content newContent, Runnable onStored) {
-    if (writing) {
-      return;
+  /** Drops the oldest boots, now that the current one is registered. No effect if busy. */
+  void dropOldestBoots() {
+    int excessCount = content.endedBoots().size() - RETAINED_BOOT_COUNT;
+    if (excessCount > 0 && pendingWrites.isEmpty()) {
+      updateContent(
+          stored ->
+              new Content(
+                  stored.clusterUuid(),
+                  stored.bootIds(),
+                  stored.endedBoots().stream().skip(excessCount).toList()),
+          Callback.createCallback(_ -> {}, _ -> {}));
     }
-    writing = true;
+  }
+
+  /** Stores {@code summary} as the end of the current boot. */
+  void storeShutdown(BootSummary summary, Callback<Unit> callback) {
+    updateContent(
+        stored ->
+            new Content(
+                stored.clusterUuid(),
+                List.of(),
+                Stream.concat(stored.endedBoots().stream(), Stream.of(summary)).toList()),
+        callback);
+  }
+
+  /** Replaces the file by {@code update} of its content, after the writes that are pending. */
+  private void updateContent(UnaryOperator<Content> update, Callback<Unit> callback) {
+    pendingWrites.add(() -> writeContent(update.apply(content), callback));
+    if (pendingWrites.size() == 1) {
+      pendingWrites.element().run();
+    }
+  }
+
+  private void writeContent(Content newContent, Callback<Unit> callback) {
     runtime
         .getExecutor(NodeRuntime.Pool.SYNC, runtime.getLane(Lane.Kind.CONTROL).scheduler())
         .submitTask(
@@ -77,12 +123,21 @@ final class MembershipFile {
               return Unit.INSTANCE;
             },
             Callback.createCallback(
-                _ -> {
-                  writing = false;
+                result -> {
                   content = newContent;
-                  onStored.run();
+                  startNextWrite();
+                  callback.onSuccess(result);
                 },
-                // The file is replaced whole, and the next heartbeat reply repeats the attempt.
-                _ -> writing = false));
+                failure -> {
+                  startNextWrite();
+                  callback.onFailure(failure);
+                }));
+  }
+
+  private void startNextWrite() {
+    pendingWrites.remove();
+    if (!pendingWrites.isEmpty()) {
+      pendingWrites.element().run();
+    }
   }
 }

@@ -1,4 +1,6 @@
 package wulan.coordinator.cluster;
+import java.io.IOException;
+import wulan.state.StateLineage;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,15 +39,18 @@ final class StateApplier {
   private final Lane lane;
   private final Scheduler dataLoop;
   private final MembershipFile membership;
+  private final AppliedPositionFile appliedPosition;
   private final LeasedClusterView view;
   private final SnapshotFetcher snapshotFetcher;
   private final DeltaHistory history = new DeltaHistory(MAX_HISTORY_BYTES);
+  private boolean joined;
   private Runnable progressListener = () -> {};
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile long visibleVersion;
   private volatile Counters counters = new Counters(0, 0, 0);
 
-  StateApplier(NodeRuntime runtime, MembershipFile membership, LeasedClusterView view) {
+  StateApplier(NodeRuntime runtime, MembershipFile membership, LeasedClusterView view) throws IOException {
+ appliedPosition = new AppliedPositionFile(runtime);
     this.runtime = runtime;
     this.membership = membership;
     this.view = view;
@@ -66,6 +71,11 @@ final class StateApplier {
   /** Returns the latest state, which the data loop may not have yet. Callable from any thread. */
   ClusterState getState() {
     return state;
+  }
+
+  /** Returns the latest position of this process once it has joined, else the stored one. Thread-safe. */
+  StateLineage.Position getMemberPosition() {
+    return appliedPosition.getPosition();
   }
 
   /** Returns the latest version that the data loop has processed. Callable from any thread. */
@@ -148,7 +158,11 @@ final class StateApplier {
   }
 
   private void applySnapshot(ClusterState snapshot) {
-    if (snapshot.version() > state.version()) {
+    if (snapshot.version() <= state.version()) {
+      return;
+    } else if (!snapshot.lineage().containsPosition(state.lineage().position())) {
+      runtime.haltNode("snapshot " + snapshot.version() + " does not continue this node's cluster state");
+    } else {
       setState(snapshot, null);
       Counters previous = counters;
       counters =
@@ -158,6 +172,10 @@ final class StateApplier {
 
   private void setState(ClusterState newState, @Nullable List<StateChange> changes) {
     state = newState;
+    joined |= newState.findProcess(runtime.getIdentity()) != null;
+    if (joined) {
+      appliedPosition.recordPosition(newState.lineage().position());
+    }
     dataLoop.executeTask(
         () -> {
           view.publishState(newState, changes);

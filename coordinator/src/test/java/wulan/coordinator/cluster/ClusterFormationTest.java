@@ -1,4 +1,5 @@
 package wulan.coordinator.cluster;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -122,7 +123,7 @@ class ClusterFormationTest {
     ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(8, 3, 3);
     Node client = cluster.dataNodes.getFirst();
     Node target = cluster.dataNodes.getLast();
-    ForgetNodeRequest request = new ForgetNodeRequest(target.getId());
+    ForgetNodeRequest request = new ForgetNodeRequest(List.of(target.getId()), false);
     assertThatThrownBy(() -> client.submitRequest(request, MasterClient.Completion.ACKNOWLEDGED))
         .hasMessageContaining("is online");
     target.machine.killProcess();

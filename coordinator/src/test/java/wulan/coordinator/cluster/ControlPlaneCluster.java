@@ -83,11 +83,13 @@ final class ControlPlaneCluster {
     NodeRuntime runtime;
     ClusterService service;
     MasterService master;
-    long walPosition;
-    long pendingSyncNanos;
+    String name;
+ String clusterName = ClusterState.DEFAULT_NAME;
+ long walPosition; long pendingSyncNanos;
 
     Node(String name, boolean masterEligible, boolean dataNode) {
-      this.machine = simulation.addMachine(name);
+      this.name = name;
+ this.machine = simulation.addMachine(name);
       this.masterEligible = masterEligible;
       this.dataNode = dataNode;
     }
@@ -97,22 +99,19 @@ final class ControlPlaneCluster {
       master =
           masterEligible
               ? new MasterService(
-                  runtime,
-                  masterAddresses,
-                  MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
+                  runtime, masterAddresses, clusterName, MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                   TestComponent::createComponents)
               : null;
       NodeInfo info =
           new NodeInfo(
               runtime.getIdentity(),
-              getAddress().host(),
-              getAddress(),
+              name, getAddress(),
               "",
               masterEligible,
               dataNode,
               false,
               false);
-      service = new ClusterService(runtime, info, masterAddresses);
+      service = new ClusterService(runtime, info, clusterName, masterAddresses);
       service.getClusterView().addListener(ControlPlaneCluster.this::checkAppliedState);
       service.startService(
           () -> new NodeReport(walPosition, pendingSyncNanos, new Disk.Usage(100, 50)));

@@ -165,7 +165,7 @@ class FailureDetectionTest {
     cluster.awaitConvergence();
     JoinRequest join =
         new JoinRequest(
-            earlier, observer.getState().clusterUuid(), earlier.identity().bootId(), true, 0);
+            earlier, observer.getState().clusterUuid(), earlier.identity().bootId(), List.of());
     assertThatThrownBy(() -> observer.submitRequest(join, MasterClient.Completion.APPLIED_LOCALLY))
         .hasMessageContaining("another process");
   }

@@ -20,6 +20,8 @@ import wulan.state.admin.AllocationExplanation.Rejection;
 final class PlacementRules {
   private static final Rejection SAME_SHARD =
       new Rejection("same_shard", "a copy of this shard is already on this node");
+  private static final Rejection RETAINED_FILES =
+      new Rejection("retained_files", "the node keeps operations of this shard that the primary lacks");
   private static final Rejection UNAVAILABLE =
       new Rejection("node_unavailable", "the node is offline, shutting down or not a data node");
   private static final Rejection EXCLUDED =
@@ -96,6 +98,9 @@ final class PlacementRules {
         if (copy.node().equals(node)) {
           return SAME_SHARD;
         }
+      }
+      if (shard.routing.findRetainedFiles(node.getId()) != null) {
+        return RETAINED_FILES;
       }
       if (zoneCount > 1 && countZoneCopies(shard, node, replacedCopy) >= zoneLimit) {
         return ZONE_FULL;

@@ -1,4 +1,5 @@
 package wulan.master.protocol;
+import wulan.state.StateLineage;
 
 import wulan.runtime.Message;
 import wulan.runtime.codec.TypeId;
@@ -9,15 +10,17 @@ import wulan.state.NodeReport;
  *
  * @param clusterUuid the UUID stored on the sender's disk, or 0
  * @param masterTick the {@code tick} of the latest reply, which proves a round trip; 0 if none
+ * @param position the latest state that a member of the cluster on this disk has applied
  */
 @TypeId(505)
 public record Heartbeat(
-    long clusterUuid, long sentNanos, long masterTick, long appliedVersion, NodeReport report)
+    long clusterUuid, long sentNanos, long masterTick, long appliedVersion, StateLineage.Position position, NodeReport report)
     implements Message {
   /**
    * The master's committed state was current {@code confirmationAgeNanos} before this was sent.
    *
    * @param receiverBootId the process whose heartbeat of {@code sentNanos} is answered
+   * @param historyMissing whether the master lacks the receiver's position, and so ignores it
    * @param mayJoin false while the failure detector keeps the receiver out
    */
   @TypeId(504)
@@ -25,8 +28,7 @@ public record Heartbeat(
       long receiverBootId,
       long sentNanos,
       long tick,
-      long clusterUuid,
-      long term,
+      long clusterUuid, String clusterName, boolean historyMissing, long term,
       long version,
       long hash,
       long confirmationAgeNanos,
@@ -36,4 +38,12 @@ public record Heartbeat(
   /** Asks for a heartbeat at once: after an election, and after a connection has failed. */
   @TypeId(503)
   public record Probe() implements Message {}
+
+  /** Tells an operator why a node at {@code position} and the masters refuse each other. */
+  public static String describeMissingHistory(StateLineage.Position position) {
+    return "the node has applied state version "
+        + position.version()
+        + ", which the masters have lost, as after a restore of their disks. Start them on their"
+        + " current disks, or accept the loss with `wulan admin force-master`";
+  }
 }

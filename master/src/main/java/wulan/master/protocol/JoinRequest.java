@@ -1,4 +1,6 @@
 package wulan.master.protocol;
+import wulan.state.BootSummary;
+import java.util.List;
 
 import wulan.runtime.codec.TypeId;
 import wulan.state.MasterRequest;
@@ -9,14 +11,15 @@ import wulan.state.NodeInfo;
  *
  * @param registeredBootId the boot that the sender saw registered under its node ID, or 0. The join
  *     is conditional on it, so that a delayed join of an earlier process cannot win.
- * @param diskHasRegisteredBoot whether the sender's disk records that boot
- * @param walPosition the end of the WAL as found at startup
- */
+ * @param storedBoots the earlier processes that the sender's disk records
+*/
 @TypeId(506)
 public record JoinRequest(
     NodeInfo node,
     long clusterUuid,
     long registeredBootId,
-    boolean diskHasRegisteredBoot,
-    long walPosition)
-    implements MasterRequest {}
+    List<BootSummary> storedBoots)
+    implements MasterRequest {
+  /** The type of the refusal of a process that has run beside another with its node ID. */
+  public static final String CLONED_DIRECTORY = "cloned_data_directory_exception";
+}

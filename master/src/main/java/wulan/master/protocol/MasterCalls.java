@@ -1,4 +1,5 @@
 package wulan.master.protocol;
+import wulan.state.RecordShutdownRequest;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ public final class MasterCalls {
           MetadataRequest.class,
           MoveCopyRequest.class,
           PutCredentialRequest.class,
-          PutMappingRequest.class,
+          PutMappingRequest.class, RecordShutdownRequest.class,
           ShardRequest.class);
 
   /** Executes a {@link MasterRequest}, at most once a term for a recent {@code requestId}. */

@@ -1,4 +1,9 @@
 package wulan.master.service;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.Nanos;
+import wulan.state.NodeInfo;
+import wulan.state.StateLineage;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +23,9 @@ import wulan.state.ClusterState;
  * loop, so that leases are renewed and failures are found however long the state loop is busy.
  */
 final class HeartbeatServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
+  private static final long WARNING_INTERVAL_NANOS = Nanos.ofSeconds(10);
+  private static final int PROBE_INTERVAL_TICKS = 20;
   private final Lane lane;
   private final Scheduler stateLoop;
   private final RaftNode raft;
@@ -34,12 +42,15 @@ final class HeartbeatServer {
     Map<NodeIdentity, Heartbeat> unforwardedHeartbeats = new LinkedHashMap<>();
 
     boolean forwarding;
+    long nextWarningNanos;
 
-    Session(MasterTerm masterTerm, ClusterState state, FailureDetector detector) {
+    Session(MasterTerm masterTerm, ClusterState state, long nowNanos, FailureDetector detector) {
       this.term = state.term();
       this.masterTerm = masterTerm;
       this.state = state;
       this.detector = detector;
+      // A node can apply the first version of the term before the control loop has it.
+ this.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS / 10;
     }
   }
 
@@ -67,9 +78,7 @@ final class HeartbeatServer {
               if (session == null || session.term != state.term()) {
                 session =
                     new Session(
-                        masterTerm,
-                        state,
-                        new FailureDetector(
+                        masterTerm, state, lane.scheduler().getNanos(), new FailureDetector(
                             lane.network(),
                             state,
                             suspicion ->
@@ -98,6 +107,26 @@ final class HeartbeatServer {
     if (session != null) {
       session.detector.handleTick();
       forwardHeartbeats(session);
+      if (session.detector.getTick() % PROBE_INTERVAL_TICKS == 0) {
+        probeOfflineMasters(session.state);
+      }
+    }
+  }
+
+  /** A master whose list lacks this one cannot find it, but answers a probe with a heartbeat. */
+  private void probeOfflineMasters(ClusterState state) {
+    for (NodeInfo node : state.nodes().values()) {
+      if (node.masterEligible() && !node.online() && lane.network().isWritable(node.getAddress())) {
+        lane.network().sendMessage(node.getAddress(), new Heartbeat.Probe());
+      }
+    }
+  }
+
+  private void logMissingHistory(Session current, NodeIdentity sender, StateLineage.Position position) {
+    long nowNanos = lane.scheduler().getNanos();
+    if (nowNanos >= current.nextWarningNanos) {
+current.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOGGER.warn("the node at {} cannot join: {}", sender.address(), Heartbeat.describeMissingHistory(position));
     }
   }
 
@@ -110,12 +139,16 @@ final class HeartbeatServer {
   private void handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {
     Session current = session;
     long confirmedNanos = current == null ? 0 : raft.getConfirmedNanos(current.term);
-    if (current == null || confirmedNanos == 0 || current.state.clusterUuid() == 0) {
+    if (current == null || confirmedNanos == 0 || current.state.initialName().isEmpty()) {
       return;
     }
     ClusterState state = current.state;
     boolean mayJoin = false;
-    if (heartbeat.clusterUuid() == state.clusterUuid()) {
+    boolean sameCluster = heartbeat.clusterUuid() == state.clusterUuid();
+    boolean historyMissing = sameCluster && !state.lineage().admitsPosition(heartbeat.position());
+    if (historyMissing) {
+      logMissingHistory(current, sender, heartbeat.position());
+    } else if (sameCluster) {
       mayJoin = current.detector.handleHeartbeat(sender, heartbeat);
       current.unforwardedHeartbeats.put(sender, heartbeat);
       // The heartbeat of a node that is up to date waits for the tick, which saves two thread
@@ -131,8 +164,7 @@ final class HeartbeatServer {
                 sender.bootId(),
                 heartbeat.sentNanos(),
                 current.detector.getTick(),
-                state.clusterUuid(),
-                current.term,
+                state.clusterUuid(), state.getClusterName(), historyMissing, current.term,
                 state.version(),
                 state.hash(),
                 lane.scheduler().getNanos() - confirmedNanos,

@@ -58,13 +58,13 @@ public final class MasterService {
    * Reads the Raft log and starts to take part in elections.
    *
    * @param masters the transport addresses of all master-eligible nodes, this one included
+   * @param clusterName the name of the cluster, if this master is the first to give it one
    * @param entriesPerSnapshot the number of entries after which the Raft log is compacted
    * @param componentFactory creates the components at the start of each term of leadership
    */
   public MasterService(
       NodeRuntime runtime,
-      List<NodeAddress> masters,
-      int entriesPerSnapshot,
+      List<NodeAddress> masters, String clusterName, int entriesPerSnapshot,
       Function<MasterContext, List<MasterComponent>> componentFactory) {
     Lane stateLane = runtime.getLane(Lane.Kind.STATE);
     this.controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
@@ -76,8 +76,9 @@ public final class MasterService {
         masters.stream()
             .filter(address -> !address.equals(runtime.getIdentity().address()))
             .toList();
-    try {
-      nodeProgress = new NodeProgressTable(runtime, otherMasters);
+    RollbackConsent rollbackConsent;
+ try { rollbackConsent = RollbackConsent.readConsent(runtime.getDisk());
+ nodeProgress = new NodeProgressTable(runtime, otherMasters);
       raft = new RaftNode(runtime, masters, new StateLoopForwarder());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -89,8 +90,7 @@ public final class MasterService {
             raft,
             new HeartbeatServer(runtime, raft),
             committed,
-            nodeProgress,
-            otherMasters);
+            nodeProgress, otherMasters, clusterName, rollbackConsent);
     raftStatus = raft.getStatus();
     stats = computeStats();
     registerHandlers(stateLane);

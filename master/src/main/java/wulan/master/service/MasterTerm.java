@@ -53,7 +53,7 @@ final class MasterTerm implements MasterContext {
       HeartbeatServer heartbeatServer,
       CommittedState committed,
       NodeProgressTable nodeProgress,
-      List<NodeAddress> otherMasters) {}
+      List<NodeAddress> otherMasters, String clusterName, RollbackConsent rollbackConsent) {}
 
   private final Dependencies dependencies;
   private final long term;
@@ -176,7 +176,8 @@ final class MasterTerm implements MasterContext {
       reports.put(sender.id(), heartbeat.report());
     }
     if (registered != null && registered.identity().equals(sender)) {
-      dependencies.nodeProgress().recordWalPosition(registered, heartbeat.report().walPosition());
+      membership.recordHeartbeat(sender.id());
+ dependencies.nodeProgress().recordWalPosition(registered, heartbeat.report().walPosition());
     }
     publisher.handleHeartbeat(sender, heartbeat.appliedVersion());
     acknowledgements.handleProgress(sender.id());
@@ -272,6 +273,20 @@ final class MasterTerm implements MasterContext {
     }
   }
 
+  private void startLeadership(StateBuilder builder) {
+    ClusterState state = builder.getBaseState();
+    builder.applyChange(
+        new StateChange.SetMaster(
+            state.clusterUuid() != 0 ? state.clusterUuid() : Ids.generateId(scheduler.getRandom()),
+            dependencies.runtime().getIdentity().id(),
+            state.initialName().isEmpty() ? dependencies.clusterName() : state.initialName(),
+            Ids.generateId(scheduler.getRandom())));
+    long generation = dependencies.rollbackConsent().generation();
+    if (generation > state.lineage().position().generation()) {
+      builder.applyChange(new StateChange.AcceptRollback(generation));
+    }
+  }
+
   private void runBatch() {
     if (batchInFlight || ended) {
       return;
@@ -280,11 +295,8 @@ final class MasterTerm implements MasterContext {
     StateBuilder builder = new StateBuilder(state);
     if (!masterNamed) {
       masterNamed = true;
-      long clusterUuid =
-          state.clusterUuid() != 0 ? state.clusterUuid() : Ids.generateId(scheduler.getRandom());
-      builder.applyChange(
-          new StateChange.SetMaster(clusterUuid, dependencies.runtime().getIdentity().id()));
-      // The components examine the whole state before they see a request.
+      startLeadership(builder);
+// The components examine the whole state before they see a request.
       components.reconcileAll(builder);
     }
     membership.reconcileState(builder);

@@ -1,4 +1,10 @@
 package wulan.master.service;
+import wulan.state.BootSummary;
+import java.util.HashMap;
+import java.util.List;
+import wulan.state.RecordShutdownRequest;
+import wulan.master.shard.ShardDescriptions;
+import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
@@ -30,9 +36,22 @@ final class NodeMembership implements MasterComponent {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMembership.class);
   private static final long CLEANUP_INTERVAL_NANOS = Nanos.ofSeconds(5);
 
+  private static final int MAX_NAMED_SHARD_COUNT = 20;
+
+  /** A heartbeat that arrives this long after another process tried to join was not just delayed. */
+  private static final long OVERLAP_NANOS = Nanos.ofSeconds(2);
+
+  private static final long CLAIM_RETENTION_NANOS = Nanos.ofSeconds(60);
+
   private final Scheduler scheduler;
   private final NodeProgressTable nodeProgress;
   private final Map<NodeId, Suspicion> suspicions = new TreeMap<>();
+  /** When the registered process of each node last sent a heartbeat. */
+  private final Map<NodeId, Long> heartbeatNanos = new HashMap<>();
+
+  /** When a process first tried to join with the ID of a node that is online at another address. */
+  private final Map<NodeIdentity, Long> claimNanos = new HashMap<>();
+
   private long nextCleanupNanos;
 
   NodeMembership(Scheduler scheduler, NodeProgressTable nodeProgress) {
@@ -59,6 +78,10 @@ final class NodeMembership implements MasterComponent {
             .anyMatch(other -> other.online() || other.registeredVersion() >= node.statusVersion());
   }
 
+  void recordHeartbeat(NodeId nodeId) {
+    heartbeatNanos.put(nodeId, scheduler.getNanos());
+  }
+
   void addSuspicion(Suspicion suspicion) {
     suspicions.put(suspicion.nodeId(), suspicion);
   }
@@ -67,7 +90,13 @@ final class NodeMembership implements MasterComponent {
   public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
     switch (request) {
       case JoinRequest join -> joinNode(builder, join);
-      case ForgetNodeRequest(NodeId nodeId) -> forgetNode(builder, nodeId);
+      case ForgetNodeRequest forget -> forgetNodes(builder, forget);
+      case RecordShutdownRequest(BootSummary summary) -> {
+        NodeInfo node = builder.getState().findProcess(sender);
+        if (node != null && node.cleanShutdown() == null) {
+          builder.applyChange(new StateChange.PutNode(node.withShuttingDown(summary)));
+        }
+      }
       case MarkShuttingDownRequest _ -> {
         NodeInfo node = builder.getState().findProcess(sender);
         if (node != null && !node.shuttingDown()) {
@@ -94,6 +123,8 @@ final class NodeMembership implements MasterComponent {
     if (scheduler.getNanos() >= nextCleanupNanos) {
       nextCleanupNanos = scheduler.getNanos() + CLEANUP_INTERVAL_NANOS;
       ClusterState state = builder.getState();
+      claimNanos.values().removeIf(nanos -> scheduler.getNanos() - nanos > CLAIM_RETENTION_NANOS);
+      heartbeatNanos.keySet().retainAll(state.nodes().keySet());
       for (NodeId nodeId : findReplacedNodes(state)) {
         if (!holdsCopy(state, nodeId)) {
           forgetNode(builder, nodeId);
@@ -120,24 +151,24 @@ final class NodeMembership implements MasterComponent {
       throw WulanException.createIllegalArgument(
           "another process of node " + node.name() + " has joined");
     } else if (registered == null) {
-      node = node.withRegistration(false, version);
-    } else if (registered.online() && !registered.getAddress().equals(node.getAddress())) {
-      throw WulanException.createIllegalArgument(
-          "node ID "
-              + node.getId()
-              + " is in use at "
-              + registered.getAddress()
-              + "; was the data directory copied?");
+      checkNameIsFree(state, node);
+      node = node.withRegistration(false, version, List.of());
     } else {
-      boolean oldDisk =
-          !join.diskHasRegisteredBoot()
-              || join.walPosition() < nodeProgress.getWalPosition(registered);
+      if (!node.name().equals(registered.name())) {
+        checkNameIsFree(state, node);
+      }
+      DiskAssessment disk =
+          DiskAssessment.assessDisk(state, registered, nodeProgress.getWalPosition(registered), join);
+      if (!registered.getAddress().equals(node.getAddress())) {
+        checkNotCloned(registered, node.identity(), disk);
+      }
       node =
           node.withRegistration(
-              oldDisk,
-              node.dataNode() && !registered.dataNode() ? version : registered.registeredVersion());
+              disk.oldDisk(),
+              node.dataNode() && !registered.dataNode() ? version : registered.registeredVersion(),
+              disk.earlierBoots());
     }
-    for (NodeInfo other : state.nodes().values()) {
+for (NodeInfo other : state.nodes().values()) {
       if (other.online()
           && other.getAddress().equals(node.getAddress())
           && !other.getId().equals(node.getId())) {
@@ -153,6 +184,46 @@ final class NodeMembership implements MasterComponent {
     builder.applyChange(new StateChange.PutNode(node.withStatus(true, version)));
   }
 
+  /** A node at the same address is no rival: the joining node has replaced its disk. */
+  private static void checkNameIsFree(ClusterState state, NodeInfo node) {
+    for (NodeInfo other : state.nodes().values()) {
+      if (other.online()
+          && other.name().equals(node.name())
+          && !other.getAddress().equals(node.getAddress())) {
+        throw WulanException.createIllegalArgument(
+            "node name [" + node.name() + "] is in use at " + other.getAddress() + "; change --name");
+      }
+    }
+  }
+
+  /** Lets a node ID move to another address only with a disk that can be its current one. */
+  private void checkNotCloned(NodeInfo registered, NodeIdentity process, DiskAssessment disk) {
+    String owner =
+        "node [" + registered.name() + "] (" + registered.getId() + ") at " + registered.getAddress();
+    Long firstClaimNanos = claimNanos.get(process);
+    if (firstClaimNanos != null
+        && !disk.holdsOwnCopies()
+        && heartbeatNanos.getOrDefault(process.id(), 0L) - firstClaimNanos > OVERLAP_NANOS) {
+      throw new WulanException(
+          400,
+          JoinRequest.CLONED_DIRECTORY,
+          "this data directory is a copy of that of the running "
+              + owner
+              + "; restart with an empty --data-dir");
+    } else if (registered.online()) {
+      claimNanos.putIfAbsent(process, scheduler.getNanos());
+      throw WulanException.createIllegalArgument(
+          "this node ID is in use by " + owner + "; was the data directory copied?");
+    } else if (disk.oldDisk() && !disk.holdsOwnCopies()) {
+      throw WulanException.createIllegalArgument(
+          "this data directory is an outdated copy of that of "
+              + owner
+              + "; if that node's disk is lost, run `wulan admin forget "
+              + registered.getId()
+              + "`");
+    }
+  }
+
   private static void markOffline(StateBuilder builder, NodeInfo node, String reason) {
     LOGGER
         .atLevel(node.shuttingDown() ? Level.INFO : Level.WARN)
@@ -161,19 +232,40 @@ final class NodeMembership implements MasterComponent {
         new StateChange.PutNode(node.withStatus(false, builder.getBaseState().version() + 1)));
   }
 
-  private static void forgetNode(StateBuilder builder, NodeId nodeId) {
-    NodeInfo node = builder.getState().getNode(nodeId);
-    if (node == null) {
-      return;
-    } else if (node.online()) {
-      throw WulanException.createIllegalArgument(
-          "node [" + node.name() + "] is online; stop it before forgetting it");
+  private static void forgetNodes(StateBuilder builder, ForgetNodeRequest request) {
+    ClusterState state = builder.getState();
+    Set<NodeId> nodeIds = new TreeSet<>(request.nodeIds());
+    nodeIds.retainAll(state.nodes().keySet());
+    for (NodeId nodeId : nodeIds) {
+      NodeInfo node = requireNonNull(state.getNode(nodeId));
+      if (node.online()) {
+        throw WulanException.createIllegalArgument(
+            "node [" + node.name() + "] is online; stop it before forgetting it");
+      }
     }
-    LOGGER.info("forgetting node {} ({})", node.name(), nodeId);
+    List<String> shards = ShardDescriptions.listShardsThatNeed(state, nodeIds);
+    if (!shards.isEmpty() && !request.acceptDataLoss()) {
+      throw WulanException.createIllegalArgument(
+          "no other in-sync copy is online for the shards "
+              + shards.stream().limit(MAX_NAMED_SHARD_COUNT).collect(Collectors.joining(", "))
+              + (shards.size() > MAX_NAMED_SHARD_COUNT
+                  ? " and " + (shards.size() - MAX_NAMED_SHARD_COUNT) + " more"
+                  : "")
+              + ", so acknowledged writes can be lost; bring a node with an in-sync copy back, or"
+              + " confirm with --accept-data-loss (accept_data_loss=true)");
+    } else if (!shards.isEmpty()) {
+      LOGGER.warn("an operator accepted the loss of in-sync copies of the shards {}", shards);
+    }
+    nodeIds.forEach(nodeId -> forgetNode(builder, nodeId));
+  }
+
+  private static void forgetNode(StateBuilder builder, NodeId nodeId) {
+    LOGGER.info(
+        "forgetting node {} ({})", requireNonNull(builder.getState().getNode(nodeId)).name(), nodeId);
     builder.applyChange(new StateChange.RemoveNode(nodeId));
   }
 
-  private static boolean holdsCopy(ClusterState state, NodeId nodeId) {
+private static boolean holdsCopy(ClusterState state, NodeId nodeId) {
     return state.indices().values().stream()
         .flatMap(index -> index.shards().stream())
         .anyMatch(shard -> shard.findCopy(nodeId) != null);

@@ -1,7 +1,6 @@
 package wulan.master.shard;
-
+import wulan.state.EarlierBoot;
 import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,24 +13,32 @@ import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.shard.ReportCopiesRequest.Status;
 import wulan.state.shard.ReportCopiesRequest.Report;
 
-/** Chooses a primary among restarted copies, for one term of a shard that has no active copy. */
+/**
+ * Chooses a primary among restarted copies, for one term of a shard that has no active copy.
+ *
+ * <p>A crashed disk and a disk that was rolled back look alike, so no timeout ends the wait for a
+ * second copy. The rules assume that at most one disk of the shard is empty, old or corrupt.
+ */
 final class RestartElection {
-  static final long ABSENT_COPY_TIMEOUT_NANOS = Nanos.ofSeconds(30);
-
   private static final Comparator<Report> LOG_ORDER =
       Comparator.comparingLong(Report::lastTerm).thenComparingLong(Report::lastSeqNo);
 
-  private record Candidate(Report report, long bootId) {}
+  private record ProcessReport(Report report, long bootId) {}
+
+  private record Candidate(ShardCopy copy, NodeInfo node, Report report) {
+    boolean isComplete() {
+      return node.getDiskStatus(copy.getInSyncBootId()) == EarlierBoot.DiskStatus.COMPLETE;
+    }
+  }
 
   private final long primaryTerm;
-  private final long startNanos;
-  private final Map<Long, Candidate> candidates = new TreeMap<>();
+  private final Map<Long, ProcessReport> reportsByAllocationId = new TreeMap<>();
 
-  RestartElection(long primaryTerm, long startNanos) {
+  RestartElection(long primaryTerm) {
     this.primaryTerm = primaryTerm;
-    this.startNanos = startNanos;
   }
 
   long getPrimaryTerm() {
@@ -39,49 +46,62 @@ final class RestartElection {
   }
 
   void addReport(Report report, long bootId) {
-    candidates.put(report.allocationId(), new Candidate(report, bootId));
+    reportsByAllocationId.put(report.allocationId(), new ProcessReport(report, bootId));
   }
 
   /**
-   * Promotes the copy with the highest {@code (last term, seqNo)}, once every other in-sync copy
-   * has reported, has lost its disk, or has been absent for the timeout. A copy whose store failed
-   * without a restart waits for none. Until then, returns {@code routing} itself.
+   * Promotes the intact copy with the highest {@code (last term, seqNo)}, or returns {@code routing}
+   * itself. Two intact copies, or one that is known to be complete, prove that it has every
+   * acknowledged write. A single one starts a new history, and needs to be the only in-sync copy or
+   * to have another that is ruled out.
    */
-  ShardRouting electPrimary(
-      ClusterState state, ShardRouting routing, Predicate<NodeInfo> isDiskGone, long nowNanos) {
-    List<Candidate> present = new ArrayList<>();
-    boolean awaitsCopy = false;
-    boolean hasUnrestartedCopy = false;
-    for (ShardCopy copy : routing.copies()) {
-      NodeInfo node = state.getNode(copy.nodeId());
-      if (!copy.isInSync() || node == null) {
-        continue;
-      }
-      Candidate candidate = candidates.get(copy.allocationId());
-      if (candidate != null && node.online() && node.identity().bootId() == candidate.bootId) {
-        // Among equal logs the first wins, so that primaries stay where they were.
-        present.add(
-            copy.allocationId() == routing.primaryAllocationId() ? 0 : present.size(), candidate);
-        hasUnrestartedCopy |= copy.isInSyncSince(candidate.bootId);
-      } else if (nowNanos - startNanos < ABSENT_COPY_TIMEOUT_NANOS && !isDiskGone.test(node)) {
-        awaitsCopy = true;
-      }
-    }
-    if (present.isEmpty() || (awaitsCopy && !hasUnrestartedCopy)) {
+  ShardRouting electPrimary(ClusterState state, ShardRouting routing, InSyncCandidates candidates) {
+    List<Candidate> reported = listReportedCopies(state, routing, candidates);
+    List<Candidate> intact =
+        reported.stream().filter(candidate -> candidate.report.status() == Status.INTACT).toList();
+    if (intact.isEmpty()) {
       return routing;
     }
-    Report best =
-        Collections.max(present, Comparator.comparing(Candidate::report, LOG_ORDER)).report;
-    ShardRouting verified = routing;
-    for (Candidate candidate : present) {
+    Report best = Collections.max(intact, Comparator.comparing(Candidate::report, LOG_ORDER)).report;
+    boolean proven = intact.size() > 1 || intact.getFirst().isComplete();
+    boolean onlyCopy = candidates.present().size() == 1 && candidates.absent().isEmpty();
+    if (!proven
+        && !onlyCopy
+        && !candidates.hasBadDisk()
+        && reported.stream().noneMatch(other -> isRuledOut(other.report, best))) {
+      return routing;
+    }
+    ShardRouting updated = routing;
+    for (Candidate candidate : intact) {
       if (LOG_ORDER.compare(candidate.report, best) == 0) {
-        verified =
+        updated =
             RoutingChanges.updateCopy(
-                verified,
-                requireNonNull(routing.findAllocation(candidate.report.allocationId()))
-                    .markInSync(candidate.bootId));
+                updated, candidate.copy.markInSync(candidate.node.identity().bootId()));
       }
     }
-    return RoutingChanges.promoteCopy(verified, best.allocationId());
+    updated = RoutingChanges.promoteCopy(updated, best.allocationId());
+    return proven ? updated : updated.withNewHistory(false);
+  }
+
+  /** Lists the former primary first, so that it keeps its role among equal logs. */
+  private List<Candidate> listReportedCopies(
+      ClusterState state, ShardRouting routing, InSyncCandidates candidates) {
+    List<Candidate> reported = new ArrayList<>();
+    for (ShardCopy copy : candidates.present()) {
+      NodeInfo node = requireNonNull(state.getNode(copy.nodeId()));
+      ProcessReport latest = reportsByAllocationId.get(copy.allocationId());
+      if (latest != null && latest.bootId == node.identity().bootId()) {
+        reported.add(
+            copy.allocationId() == routing.primaryAllocationId() ? 0 : reported.size(),
+            new Candidate(copy, node, latest.report));
+      }
+    }
+    return reported;
+  }
+
+  /** A store that fails for another reason than corruption can be the only one with a write. */
+  private static boolean isRuledOut(Report other, Report best) {
+    return other.status() == Status.CORRUPT
+        || (other.status() == Status.FAILED && LOG_ORDER.compare(other, best) <= 0);
   }
 }

@@ -33,25 +33,17 @@ final class RoutingChanges {
     ShardCopy copy = routing.findAllocation(allocationId);
     Invariants.checkInvariant(
         copy != null && copy.isInSync(), "copy %s is not in sync in %s", allocationId, routing);
-    return new ShardRouting(
-        routing.primaryTerm() + 1,
-        routing.epoch() + 1,
-        allocationId,
-        routing.historyId(),
-        routing.copies());
+    return routing.withPrimary(routing.primaryTerm() + 1, allocationId);
   }
 
-  /** Replaces the copies. A primary that is no longer in sync loses its role. */
+/** Replaces the copies. A primary that is no longer in sync loses its role. */
   static ShardRouting replaceCopies(ShardRouting routing, List<ShardCopy> copies) {
     boolean keepsPrimary =
         copies.stream()
             .anyMatch(
                 copy -> copy.allocationId() == routing.primaryAllocationId() && copy.isInSync());
-    return new ShardRouting(
-        routing.primaryTerm(),
-        routing.epoch() + 1,
-        keepsPrimary ? routing.primaryAllocationId() : 0,
-        routing.historyId(),
-        copies);
+    return routing
+        .withCopies(copies)
+        .withPrimary(routing.primaryTerm(), keepsPrimary ? routing.primaryAllocationId() : 0);
   }
 }

@@ -19,7 +19,7 @@ import wulan.state.shard.AcceptDataLossRequest;
 import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.HandOverRequest;
 
-/** Checks and executes the requests by which a primary or an operator changes a shard's routing. */
+/** Checks and executes the requests by which a primary changes a shard's routing. */
 final class RoutingRequests {
   private static final Logger LOG = LoggerFactory.getLogger(RoutingRequests.class);
 
@@ -67,45 +67,8 @@ final class RoutingRequests {
     }
   }
 
-  static void acceptDataLoss(
-      StateBuilder builder, AcceptDataLossRequest request, RandomGenerator random) {
-    ClusterState state = builder.getState();
-    ShardRouting routing = state.getShard(request.shardId());
-    NodeInfo node = state.getNode(request.nodeId());
-    if (routing == null) {
-      throw WulanException.createIllegalArgument(
-          "shard [" + request.shardId() + "] does not exist");
-    }
-    if (node == null || !node.online() || !node.dataNode()) {
-      throw WulanException.createIllegalArgument(
-          "node [" + request.nodeId() + "] is not an online data node");
-    }
-    ShardCopy primary = routing.findActivePrimary(state);
-    if (primary != null) {
-      if (primary.nodeId().equals(node.getId()) && routing.historyId() == routing.primaryTerm()) {
-        return; // A repeated request.
-      }
-      throw WulanException.createIllegalArgument(
-          "shard ["
-              + request.shardId()
-              + "] already has a primary on node ["
-              + primary.nodeId()
-              + "]");
-    }
-    LOG.warn(
-        "shard {}: an operator accepted data loss and promoted node {}",
-        ShardDescriptions.describeShard(builder.getState(), request.shardId()),
-        node.name());
-    long term = routing.primaryTerm() + 1;
-    long allocationId = Ids.generateId(random);
-    ShardCopy copy = new ShardCopy(allocationId, node.getId(), node.identity().bootId(), 0);
-    builder.applyChange(
-        new StateChange.PutShard(
-            request.shardId(),
-            new ShardRouting(term, routing.epoch() + 1, allocationId, term, List.of(copy))));
-  }
-
-  private static ShardRouting requirePrimary(
+  
+private static ShardRouting requirePrimary(
       ClusterState state, NodeIdentity sender, ShardId shardId, long primaryTerm) {
     ShardRouting routing = state.getShard(shardId);
     ShardCopy primary = routing == null ? null : routing.findActivePrimary(state);

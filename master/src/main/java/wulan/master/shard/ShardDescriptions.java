@@ -1,4 +1,10 @@
 package wulan.master.shard;
+import java.util.stream.Collectors;
+import wulan.state.EarlierBoot;
+import org.jspecify.annotations.Nullable;
+import wulan.state.RetainedFiles;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,38 +21,84 @@ import wulan.state.ShardRouting;
 public final class ShardDescriptions {
   private ShardDescriptions() {}
 
-  /** Returns what a shard without an active primary waits for. */
+  /** Returns what a shard without an active primary waits for, and the command that ends the wait. */
   public static String explainMissingPrimary(ClusterState state, ShardId shardId) {
     ShardRouting routing = state.getShard(shardId);
     if (routing == null || routing.primaryTerm() == 0) {
       return "the shard is new and waits for a data node to be allocated";
     }
+    InSyncCandidates candidates =
+        InSyncCandidates.classifyCopies(
+            state, routing, node -> InSyncCandidates.hasEmptyDisk(state, node));
+    if (candidates.present().size() == 1
+        && !candidates.absent().isEmpty()
+        && !candidates.hasBadDisk()
+        && isUnproven(state, candidates.present().getFirst())) {
+      return explainSecondCopy(state, candidates);
+    }
     List<String> waits = new ArrayList<>();
-    for (ShardCopy copy : routing.copies()) {
-      NodeInfo node = state.getNode(copy.nodeId());
-      if (copy.isInSync() && node != null) {
-        waits.add("node [" + node.name() + "] (" + node.getId() + ")" + describeWait(copy, node));
-      }
+    for (ShardCopy copy : candidates.present()) {
+      waits.add(
+          describeHolder(state, copy)
+              + (copy.getSyncState() == ShardCopy.SyncState.STORE_FAILED
+                  ? " to reopen its failed copy (see that node's log)"
+                  : " to open and report its copy (see that node's log)"));
     }
-    String override = "Promoting any other copy needs _cluster/reroute with accept_data_loss.";
-    if (waits.isEmpty()) {
-      return "no in-sync copy remains: each was damaged, on an old disk or on a forgotten node. "
-          + override;
+    candidates.absent().forEach(copy -> waits.add(describeHolder(state, copy) + " to return"));
+    for (ShardCopy copy : candidates.oldDisks()) {
+      waits.add(describeHolder(state, copy) + " to return with its current disk instead of an old one");
     }
-    return "the shard waits for an in-sync copy: for "
-        + String.join(", or for ", waits)
-        + ". A restarted copy waits up to "
-        + Nanos.toMillis(RestartElection.ABSENT_COPY_TIMEOUT_NANOS) / 1000
-        + " s for the other in-sync copies. "
-        + override;
+    for (ShardCopy copy : candidates.emptyDisks()) {
+      waits.add(describeHolder(state, copy) + " to return with its disk instead of an empty one");
+    }
+    return (waits.isEmpty()
+            ? "no in-sync copy remains: each was damaged or on a forgotten node. To"
+            : "the shard waits for " + String.join(", or for ", waits) + ". If that cannot happen, to")
+        + " promote other files, which can lack acknowledged writes, choose a node from"
+        + " _cluster/allocation/explain and run "
+        + formatOverride(state, shardId, "NODE");
   }
 
-  /** Returns the name that operators see, and the ID that data nodes log. */
+  /** Returns which files of a shard with a primary await an operator, or null if there are none. */
+  public static @Nullable String explainRetainedFiles(ClusterState state, ShardId shardId) {
+    ShardRouting routing = requireNonNull(state.getShard(shardId));
+    ShardCopy primary = routing.findActivePrimary(state);
+    List<String> names =
+        routing.retainedFiles().stream()
+            .filter(RetainedFiles::awaitsOperator)
+            .map(files -> describeNode(state, files.nodeId()))
+            .toList();
+    if (primary == null || names.isEmpty()) {
+      return null;
+    }
+    return "the nodes "
+        + names
+        + " keep operations that the primary lacks, and that can have been acknowledged. To discard"
+        + " those files, run "
+        + formatOverride(state, shardId, describeNode(state, primary.nodeId()))
+        + ". To promote them and discard the primary's later writes, name their node instead";
+  }
+
+  /** Returns the shards that have an in-sync copy on {@code nodeIds}, and no usable one online. */
+  public static List<String> listShardsThatNeed(ClusterState state, Set<NodeId> nodeIds) {
+    List<String> shards = new ArrayList<>();
+    for (ShardId shardId : state.listShardIds()) {
+      ShardRouting routing = requireNonNull(state.getShard(shardId));
+      if (routing.copies().stream()
+              .anyMatch(copy -> copy.isInSync() && nodeIds.contains(copy.nodeId()))
+          && InSyncCandidates.classifyCopies(state, routing, _ -> false).present().isEmpty()) {
+        shards.add(formatShardName(state, shardId));
+      }
+    }
+    return shards;
+  }
+
+/** Returns the name that operators see, and the ID that data nodes log. */
   static String describeShard(ClusterState state, ShardId shardId) {
     IndexState index = state.getIndex(shardId.index());
     return index == null
         ? shardId.toString()
-        : "[" + index.metadata().name() + "][" + shardId.number() + "] (" + shardId + ")";
+        : formatShardName(state, shardId) + " (" + shardId + ")";
   }
 
   static String describeNode(ClusterState state, NodeId nodeId) {
@@ -54,12 +106,52 @@ public final class ShardDescriptions {
     return node == null ? nodeId.toString() : node.name();
   }
 
-  private static String describeWait(ShardCopy copy, NodeInfo node) {
-    if (!node.online()) {
-      return " to return";
-    }
-    return copy.isInSyncSince(node.identity().bootId())
-        ? " to reopen its failed copy (see that node's log)"
-        : " to open and report its copy";
+  private static String explainSecondCopy(ClusterState state, InSyncCandidates candidates) {
+    return "the shard waits for "
+        + candidates.absent().stream()
+            .map(copy -> describeHolder(state, copy))
+            .collect(Collectors.joining(" or "))
+        + " to return, because the copy on "
+        + describeHolder(state, candidates.present().getFirst())
+        + " has restarted without a clean shutdown and could be on an old disk. To promote that copy"
+        + " without the comparison, run `wulan admin forget "
+        + candidates.absent().stream()
+            .map(copy -> formatOfflineNode(state, requireNonNull(state.getNode(copy.nodeId()))))
+            .collect(Collectors.joining(" "))
+        + "`";
+  }
+
+  private static boolean isUnproven(ClusterState state, ShardCopy copy) {
+    return requireNonNull(state.getNode(copy.nodeId())).getDiskStatus(copy.getInSyncBootId())
+        == EarlierBoot.DiskStatus.UNPROVEN;
+  }
+
+  /** Returns the name of {@code node}, or its ID if the name does not identify it in a command. */
+  private static String formatOfflineNode(ClusterState state, NodeInfo node) {
+    long nameCount =
+        state.nodes().values().stream().filter(other -> other.name().equals(node.name())).count();
+    return nameCount == 1 && node.name().matches("\\w[\\w.-]*") ? node.name() : node.getId().toString();
+  }
+
+  private static String describeHolder(ClusterState state, ShardCopy copy) {
+    return "node [" + describeNode(state, copy.nodeId()) + "] (" + copy.nodeId() + ")";
+  }
+
+  private static String formatShardName(ClusterState state, ShardId shardId) {
+    return "[" + getIndexName(state, shardId) + "][" + shardId.number() + "]";
+  }
+
+  private static String formatOverride(ClusterState state, ShardId shardId, String nodeName) {
+    return "`wulan admin accept-data-loss --index "
+        + getIndexName(state, shardId)
+        + " --shard "
+        + shardId.number()
+        + " --node "
+        + nodeName
+        + "`";
+  }
+
+  private static String getIndexName(ClusterState state, ShardId shardId) {
+    return requireNonNull(state.getIndex(shardId.index())).metadata().name();
   }
 }

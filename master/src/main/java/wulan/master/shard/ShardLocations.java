@@ -1,4 +1,7 @@
 package wulan.master.shard;
+import java.util.List;
+import wulan.state.RetainedFiles;
+import java.util.stream.Stream;
 
 import java.util.Map;
 import java.util.Set;
@@ -11,13 +14,21 @@ import wulan.state.ClusterState;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 
-/** Finds the shards that have a copy on a node, without a scan of the routing table. */
+/** Finds the shards that have files on a node, without a scan of the routing table. */
 final class ShardLocations {
   private final Map<NodeId, Set<ShardId>> shardsByNode = new TreeMap<>();
 
+  /** Returns the nodes that have a copy or an entry of retained files in {@code routing}. */
+  static List<NodeId> listNodesWithFiles(ShardRouting routing) {
+    return Stream.concat(
+            routing.copies().stream().map(ShardCopy::nodeId),
+            routing.retainedFiles().stream().map(RetainedFiles::nodeId))
+        .toList();
+  }
+
   void addShard(ShardId shardId, ShardRouting routing) {
-    for (ShardCopy copy : routing.copies()) {
-      shardsByNode.computeIfAbsent(copy.nodeId(), _ -> new TreeSet<>()).add(shardId);
+    for (NodeId nodeId : listNodesWithFiles(routing)) {
+      shardsByNode.computeIfAbsent(nodeId, _ -> new TreeSet<>()).add(shardId);
     }
   }
 
@@ -31,7 +42,7 @@ final class ShardLocations {
     shards.removeIf(
         shardId -> {
           ShardRouting routing = state.getShard(shardId);
-          return routing == null || routing.findCopy(nodeId) == null;
+          return routing == null || !listNodesWithFiles(routing).contains(nodeId);
         });
     return shards;
   }

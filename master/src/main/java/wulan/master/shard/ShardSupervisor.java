@@ -1,4 +1,6 @@
 package wulan.master.shard;
+import java.util.HashMap;
+import wulan.state.RetainedFiles;
 
 import static java.util.Objects.requireNonNull;
 
@@ -35,12 +37,13 @@ import wulan.state.shard.HandOverRequest;
 import wulan.state.shard.ReportCopiesRequest;
 import wulan.state.shard.ReportCopiesRequest.Report;
 import wulan.state.shard.ReportUnreachableRequest;
+import wulan.state.shard.ReportCopiesRequest.Status;
 import wulan.state.shard.ShardRequest;
 
 /** Makes every change of a primary term or an in-sync set, on the elected master (P1, P2). */
 public final class ShardSupervisor implements MasterComponent {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSupervisor.class);
-  private static final long ELECTION_CHECK_NANOS = Nanos.ofSeconds(1);
+  
 
   private final MasterContext context;
   private final ShardLocations locations = new ShardLocations();
@@ -48,12 +51,12 @@ public final class ShardSupervisor implements MasterComponent {
   private final Set<ShardId> dirtyShards = new TreeSet<>();
   private final ChangeCursor changeCursor = new ChangeCursor();
   private boolean scanned;
-  private long nextElectionCheckNanos;
+  private boolean nodesChanged;
+  
+  /** Whether an offline node has come back with an empty disk; dropped when a node changes. */
+  private final Map<NodeId, Boolean> emptyDisks = new HashMap<>();
 
-  /** The addresses of online nodes; computed on demand, and dropped when a node changes. */
-  private @Nullable Set<NodeAddress> onlineAddresses;
-
-  public ShardSupervisor(MasterContext context) {
+public ShardSupervisor(MasterContext context) {
     this.context = context;
   }
 
@@ -85,7 +88,7 @@ public final class ShardSupervisor implements MasterComponent {
       case ReportCopiesRequest(List<Report> reports) ->
           reports.forEach(report -> handleReport(builder, sender, report));
       case AcceptDataLossRequest override ->
-          RoutingRequests.acceptDataLoss(builder, override, context.getScheduler().getRandom());
+          DataLossOverride.acceptDataLoss(builder, override, context.getScheduler().getRandom());
     }
     return true;
   }
@@ -93,9 +96,8 @@ public final class ShardSupervisor implements MasterComponent {
   @Override
   public void reconcileState(StateBuilder builder) {
     collectChanges(builder);
-    long nowNanos = context.getScheduler().getNanos();
-    if (nowNanos >= nextElectionCheckNanos) {
-      nextElectionCheckNanos = nowNanos + ELECTION_CHECK_NANOS;
+    if (nodesChanged) {
+      nodesChanged = false;
       dirtyShards.addAll(elections.keySet());
     }
     ClusterState state = builder.getState();
@@ -106,8 +108,9 @@ public final class ShardSupervisor implements MasterComponent {
         continue;
       }
       locations.addShard(shardId, routing);
-      ShardRouting updated = dropLostCopies(state, shardId, routing);
+      ShardRouting updated = dropForgottenNodes(state, routing);
       updated = retireRelocatedCopies(state, ensurePrimary(state, shardId, updated));
+      updated = dropObsoleteRetentions(state, updated);
       if (updated != routing) {
         builder.applyChange(new StateChange.PutShard(shardId, updated));
       }
@@ -119,52 +122,62 @@ public final class ShardSupervisor implements MasterComponent {
     ClusterState state = builder.getState();
     if (!scanned) {
       scanned = true;
-      for (IndexState index : state.indices().values()) {
-        for (int number = 0; number < index.shards().size(); number++) {
-          dirtyShards.add(new ShardId(index.metadata().uuid(), number));
-        }
-      }
+      dirtyShards.addAll(state.listShardIds());
     }
-    for (StateChange change : changeCursor.readChanges(builder)) {
+for (StateChange change : changeCursor.readChanges(builder)) {
       switch (change) {
         case StateChange.PutShard putShard -> dirtyShards.add(putShard.shardId());
         case StateChange.PutNode(NodeInfo node) -> markNodeChanged(state, node.getId());
         case StateChange.RemoveNode(NodeId nodeId) -> markNodeChanged(state, nodeId);
         case StateChange.RemoveIndex(IndexUuid index) -> locations.removeIndex(index);
+        case StateChange.AcceptRollback(long generation) -> skipLostTerms(builder, generation);
         default -> {}
       }
     }
   }
 
+  /** A node that joins can be the empty disk of another, so every election is examined again. */
   private void markNodeChanged(ClusterState state, NodeId nodeId) {
     dirtyShards.addAll(locations.listShards(state, nodeId));
-    onlineAddresses = null;
+    nodesChanged = true;
+    emptyDisks.clear();
   }
 
-  /** Drops the copies on forgotten nodes, and takes those on old disks out of the in-sync set. */
-  private static ShardRouting dropLostCopies(
-      ClusterState state, ShardId shardId, ShardRouting routing) {
+  private static void skipLostTerms(StateBuilder builder, long generation) {
+    ClusterState state = builder.getState();
+    for (ShardId shardId : state.listShardIds()) {
+      ShardRouting routing = requireNonNull(state.getShard(shardId));
+      if (routing.primaryTerm() > 0) {
+        builder.applyChange(
+            new StateChange.PutShard(shardId, DataLossOverride.skipLostTerms(routing, generation)));
+      }
+    }
+  }
+
+  private static ShardRouting dropForgottenNodes(ClusterState state, ShardRouting routing) {
     ShardRouting updated = routing;
     for (ShardCopy copy : routing.copies()) {
-      NodeInfo node = state.getNode(copy.nodeId());
-      if (node == null) {
+      if (state.getNode(copy.nodeId()) == null) {
         updated = RoutingChanges.dropCopy(updated, copy.allocationId());
-      } else if (isOnOldDisk(copy, node)) {
-        LOG.warn(
-            "shard {}: node {} returned with an old disk, so its copy is stale",
-            ShardDescriptions.describeShard(state, shardId),
-            node.name());
-        updated = RoutingChanges.updateCopy(updated, copy.markOutOfSync());
       }
     }
     return updated;
   }
 
-  private static boolean isOnOldDisk(ShardCopy copy, NodeInfo node) {
-    return node.oldDisk() && copy.isInSync() && !copy.isInSyncSince(node.identity().bootId());
+  /** Drops the entries of retained files whose process has been replaced or has an active copy. */
+  private static ShardRouting dropObsoleteRetentions(ClusterState state, ShardRouting routing) {
+    ShardRouting updated = routing;
+    for (RetainedFiles files : routing.retainedFiles()) {
+      ShardCopy copy = routing.findCopy(files.nodeId());
+      NodeInfo node = state.getNode(files.nodeId());
+ if (node == null || node.identity().bootId() != files.bootId() || (copy != null && copy.isActive(state))) {
+        updated = updated.withRetainedFiles(files.nodeId(), null);
+      }
+    }
+    return updated;
   }
 
-  private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRouting routing) {
+private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRouting routing) {
     if (routing.findActivePrimary(state) != null) {
       elections.remove(shardId);
       return routing;
@@ -180,18 +193,20 @@ public final class ShardSupervisor implements MasterComponent {
     } else if (election != null && election.getPrimaryTerm() == routing.primaryTerm()) {
       updated =
           election.electPrimary(
-              state, routing, node -> isDiskGone(state, node), context.getScheduler().getNanos());
+              state, routing, InSyncCandidates.classifyCopies(state, routing, node -> hasEmptyDisk(state, node)));
     }
     if (updated != routing) {
       elections.remove(shardId);
       LOG.info(
-          "shard {}: promoted {} copy on node {} in term {}, because the primary is offline, restarted or failed",
+          "shard {}: promoted {} copy on node {} in term {}, because the primary is offline, restarted or failed{}",
           ShardDescriptions.describeShard(state, shardId),
           successor != null ? "the in-sync" : "the most recent restarted",
           ShardDescriptions.describeNode(
               state,
-              requireNonNull(updated.findAllocation(updated.primaryAllocationId())).nodeId()),
-          updated.primaryTerm());
+              requireNonNull(updated.findAllocation(updated.primaryAllocationId())).nodeId()), updated.primaryTerm(),
+          updated.getHistoryStartTerm() == updated.primaryTerm()
+              ? "; nothing proves that it is complete, so it starts a new history"
+              : "");
     }
     return updated;
   }
@@ -230,41 +245,30 @@ public final class ShardSupervisor implements MasterComponent {
     return updated;
   }
 
-  /** A node's disk is gone if a node with another ID has joined from its address. */
-  private boolean isDiskGone(ClusterState state, NodeInfo node) {
-    if (onlineAddresses == null) {
-      onlineAddresses =
-          state.nodes().values().stream()
-              .filter(NodeInfo::online)
-              .map(NodeInfo::getAddress)
-              .collect(Collectors.toSet());
-    }
-    return !node.online() && onlineAddresses.contains(node.getAddress());
+  private boolean hasEmptyDisk(ClusterState state, NodeInfo node) {
+    return emptyDisks.computeIfAbsent(node.getId(), _ -> InSyncCandidates.hasEmptyDisk(state, node));
   }
 
   private void handleReport(StateBuilder builder, NodeIdentity sender, Report report) {
     ClusterState state = builder.getState();
     ShardRouting routing = state.getShard(report.shardId());
-    ShardCopy copy = routing == null ? null : routing.findAllocation(report.allocationId());
     if (routing == null
-        || copy == null
         || routing.primaryTerm() != report.primaryTerm()
-        || !RoutingRequests.isOnline(state, copy.nodeId(), sender.bootId())) {
+        || !RoutingRequests.isOnline(state, sender.id(), sender.bootId())) {
       return;
     }
-    ShardRouting updated =
-        switch (report.status()) {
-          case INTACT -> {
-            addCandidate(report, sender.bootId());
-            yield routing;
-          }
-          case FAILED -> failCopy(state, routing, copy);
-          // A copy that entered the in-sync set in this boot has been repaired since the report.
-          case DAMAGED ->
-              copy.isInSync() && !copy.isActive(state)
-                  ? RoutingChanges.updateCopy(routing, copy.markOutOfSync())
-                  : routing;
-        };
+    ShardCopy copy = routing.findCopy(sender.id());
+    ShardRouting updated = routing;
+    if (report.status() == Status.RETAINED) {
+      updated = retainFiles(state, routing, sender, report);
+    } else if (copy != null && copy.allocationId() == report.allocationId()) {
+      recordReport(report, sender.bootId());
+      if (report.status() == Status.DAMAGED) {
+        updated = disqualifyCopy(state, routing, copy);
+      } else if (report.status() != Status.INTACT) {
+        updated = failCopy(state, routing, copy);
+      }
+    }
     if (updated != routing) {
       LOG.warn(
           "shard {}: node {} reports its copy as {}",
@@ -275,17 +279,45 @@ public final class ShardSupervisor implements MasterComponent {
     }
   }
 
-  private void addCandidate(Report report, long bootId) {
+  private void recordReport(Report report, long bootId) {
     RestartElection election = elections.get(report.shardId());
     if (election == null || election.getPrimaryTerm() != report.primaryTerm()) {
-      election = new RestartElection(report.primaryTerm(), context.getScheduler().getNanos());
+      election = new RestartElection(report.primaryTerm());
       elections.put(report.shardId(), election);
     }
     election.addReport(report, bootId);
     dirtyShards.add(report.shardId());
   }
 
-  /** The last active copy is never dropped. It is inactive until it reports an open store. */
+  /** Records files that the primary lacks, and frees the copy on that node for another node. */
+  private static ShardRouting retainFiles(
+      ClusterState state, ShardRouting routing, NodeIdentity sender, Report report) {
+ NodeId nodeId = sender.id();
+    ShardCopy copy = routing.findCopy(nodeId);
+    if (routing.findActivePrimary(state) == null
+        || (copy != null && copy.isActive(state))
+        || routing.findRetainedFiles(nodeId) != null
+        || routing.mayDiscardFiles(nodeId, report.lastTerm())) {
+      return routing;
+    }
+    return (copy == null ? routing : RoutingChanges.dropCopy(routing, copy.allocationId()))
+        .withRetainedFiles(
+            nodeId, new RetainedFiles(nodeId, sender.bootId(), report.lastTerm(), report.lastSeqNo(), 0));
+  }
+
+  /**
+   * Takes a damaged copy out of the in-sync set, unless it has been repaired since the report. Damage
+   * on an old disk says nothing about the current disk, which a shard without a primary waits for.
+   */
+  private static ShardRouting disqualifyCopy(
+      ClusterState state, ShardRouting routing, ShardCopy copy) {
+    boolean awaitsCurrentDisk = copy.isOnOldDisk(state) && routing.findActivePrimary(state) == null;
+    return copy.isInSync() && !copy.isActive(state) && !awaitsCurrentDisk
+        ? RoutingChanges.updateCopy(routing, copy.markOutOfSync())
+        : routing;
+  }
+
+/** The last active copy is never dropped. It is inactive until it reports an open store. */
   private static ShardRouting failCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
     if (findSuccessor(state, routing, copy.allocationId()) != null) {
       return RoutingChanges.dropCopy(routing, copy.allocationId());

@@ -256,7 +256,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
     builder.applyChange(
         new StateChange.PutShard(
             shardId,
-            new ShardRouting(term, routing.epoch() + 1, primaryId, routing.historyId(), copies)));
+            routing.withCopies(copies).withPrimary(term, primaryId)));
   }
 
   @Override

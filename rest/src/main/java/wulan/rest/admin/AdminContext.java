@@ -40,7 +40,7 @@ public record AdminContext(
     ClusterView clusterView,
     MasterClient masterClient,
     Supplier<ClusterStats> clusterStats) {
-  public static final String CLUSTER_NAME = "wulan";
+  
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
   private static final long MASTER_POLL_NANOS = Nanos.ofMillis(25);
@@ -117,6 +117,10 @@ public record AdminContext(
     return getLane().scheduler();
   }
 
+  public String getClusterName() {
+    return clusterStats.get().clusterName();
+  }
+
   /** Returns whether an elected master answers this node's heartbeats. */
   public boolean hasMaster() {
     return clusterStats.get().masterAddress() != null;
@@ -150,8 +154,10 @@ public record AdminContext(
 
   /** Says why this node lacks a master or a state lease. */
   public String describeIsolation() {
-    if (hasStateLease()) {
-      return "no master is elected or reachable; this node still serves its healthy shards";
+    String refusal = clusterStats.get().refusal();
+    if (refusal != null) {
+      return refusal;
+    } else if (hasStateLease()) { return "no master is elected or reachable; this node still serves its healthy shards";
     }
     return clusterView.getState().version() == 0
         ? "this node has not joined a cluster"

@@ -20,7 +20,7 @@ record HealthTable(AdminContext context) implements CatTable<HealthTable.Row> {
         context,
         request,
         List.of(
-            CatColumn.createColumn("cluster,cl", "cluster name", _ -> AdminContext.CLUSTER_NAME),
+            CatColumn.createColumn("cluster,cl", "cluster name", _ -> context.getClusterName()),
             CatColumn.createColumn(
                 "status,st", "health status", row -> row.health().status().getLabel()),
             defineFigure(

@@ -94,11 +94,11 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
         });
   }
 
-  private static ObjectNode renderState(
+  private ObjectNode renderState(
       ClusterState state, List<IndexState> indices, List<String> metrics, boolean flat) {
     ObjectNode json =
         Json.createObject()
-            .put("cluster_name", AdminContext.CLUSTER_NAME)
+            .put("cluster_name", context.getClusterName())
             .put("cluster_uuid", IndexJson.formatUuid(state.clusterUuid()));
     for (String metric : metrics) {
       switch (metric) {

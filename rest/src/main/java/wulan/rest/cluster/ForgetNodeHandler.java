@@ -1,17 +1,24 @@
 package wulan.rest.cluster;
-
+import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.Nodes;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.state.ForgetNodeRequest;
 
-/** {@code DELETE /_nodes/{node}}: removes an offline node from the cluster state. */
+/** {@code DELETE /_nodes/{nodes}}: removes offline nodes from the cluster state. */
 public record ForgetNodeHandler(AdminContext context) implements RestHandler {
   @Override
   public Action prepareAction(RestRequest request) {
-    String nameOrId = request.getRequiredString("node");
+    List<String> namesOrIds = request.getList("node");
+    boolean acceptDataLoss = request.getBoolean("accept_data_loss", false);
     return context.prepareUpdate(
-        request, state -> new ForgetNodeRequest(Nodes.resolveNode(state, nameOrId, false).getId()));
+        request,
+        state ->
+            new ForgetNodeRequest(
+                namesOrIds.stream()
+                    .map(nameOrId -> Nodes.resolveNode(state, nameOrId, false).getId())
+                    .toList(),
+                acceptDataLoss));
   }
 }

@@ -130,7 +130,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
   private ObjectNode renderHealth(
       ClusterState state, List<IndexState> indices, Health health, boolean timedOut, Query query) {
     String level = query.level();
-    ObjectNode json = Json.createObject().put("cluster_name", AdminContext.CLUSTER_NAME);
+    ObjectNode json = Json.createObject().put("cluster_name", context.getClusterName());
     json.put("status", health.status().getLabel())
         .put("timed_out", timedOut)
         .put("number_of_nodes", Nodes.listOnlineNodes(state).size())

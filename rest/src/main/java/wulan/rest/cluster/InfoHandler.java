@@ -19,7 +19,7 @@ public record InfoHandler(AdminContext context, String nodeName, String luceneVe
     ObjectNode json =
         Json.createObject()
             .put("name", nodeName)
-            .put("cluster_name", AdminContext.CLUSTER_NAME)
+            .put("cluster_name", context.getClusterName())
             .put(
                 "cluster_uuid",
                 IndexJson.formatUuid(context.clusterView().getState().clusterUuid()));

@@ -62,7 +62,7 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
               .put("successful", nodes.size())
               .put("failed", 0);
           ObjectNode nodesJson =
-              json.put("cluster_name", AdminContext.CLUSTER_NAME).putObject("nodes");
+              json.put("cluster_name", context.getClusterName()).putObject("nodes");
           nodes.forEach(
               node ->
                   renderNode(nodesJson.putObject(node.getId().toString()), node, metrics, human));

@@ -1,4 +1,5 @@
 package wulan.server.admin;
+import wulan.master.service.RollbackConsent;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +14,7 @@ import wulan.server.runtime.DataDirectory;
 @Command(
     name = "force-master",
     description =
-        "Makes a stopped master the only voter, after most master disks are destroyed. Unsafe: changes that it lacks are lost. Start the other masters only with empty disks, and restart all data nodes.")
+        "Makes a stopped master the only voter, after most master disks are destroyed or were restored from a backup. Unsafe: changes that it lacks are lost. Start the other masters only with empty disks, and restart all data nodes.")
 final class ForceMasterCommand implements Callable<Integer> {
   @Option(
       names = "--data-dir",
@@ -26,7 +27,7 @@ final class ForceMasterCommand implements Callable<Integer> {
       names = "--accept-data-loss",
       required = true,
       description =
-          "Confirms that acknowledged index and mapping changes, and the data of those indices, can be lost.")
+          "Confirms that acknowledged index and mapping changes, can be lost. The files of lost indices stay on the data nodes.")
   private boolean lossAccepted;
 
   @Override
@@ -38,8 +39,8 @@ final class ForceMasterCommand implements Callable<Integer> {
           "--data-dir must be the data directory of a master, but was " + path);
     }
     try (DataDirectory directory = DataDirectory.openDirectory(path)) {
-      long version =
-          UnsafeRecovery.forceSoleVoter(directory.disk(), directory.bootRecord().nodeId());
+      new RollbackConsent(System.currentTimeMillis()).writeConsent(directory.disk());
+ long version = UnsafeRecovery.forceSoleVoter(directory.disk(), directory.bootRecord().nodeId());
       System.out.println(
           "This master is now the only voter, with state version "
               + version

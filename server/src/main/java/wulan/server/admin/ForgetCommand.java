@@ -1,26 +1,39 @@
 package wulan.server.admin;
-
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** Removes an offline node from the cluster state. */
+/** Removes offline nodes from the cluster state. */
 @Command(
     name = "forget",
     description =
-        "Removes a stopped node from the cluster for good, so that leases and shards no longer wait for it.")
+        "Removes stopped nodes from the cluster for good, so that leases and shards no longer wait for them.")
 final class ForgetCommand implements Callable<Integer> {
   @Mixin private AdminClient client = new AdminClient();
 
-  @Parameters(paramLabel = "NODE", description = "The node's name or ID.")
-  private String node = "";
+  @Parameters(paramLabel = "NODE", arity = "1..*", description = "A node's name or ID.")
+  private List<String> nodes = new ArrayList<>();
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Proceeds although a shard has no other in-sync copy online. That shard stays red.")
+  private boolean lossAccepted;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    client.sendRequest("DELETE", "/_nodes/" + AdminClient.encodeSegment(node), null);
-    System.out.println("Removed " + node + " from the cluster.");
+    client.sendRequest(
+        "DELETE",
+        "/_nodes/"
+            + AdminClient.encodeSegment(String.join(",", nodes))
+            + "?accept_data_loss="
+            + lossAccepted,
+        null);
+    System.out.println("Removed " + String.join(", ", nodes) + " from the cluster.");
     return 0;
   }
 }

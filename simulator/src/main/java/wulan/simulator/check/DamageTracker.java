@@ -21,23 +21,16 @@ import wulan.state.ShardRouting;
  * promises. It decides from the faults and the committed in-sync sets, never from a result.
  */
 public final class DamageTracker {
-  /** The master's 30 s wait for absent in-sync copies, on its fastest clock. */
-  private static final long ABSENT_COPY_TIMEOUT_NANOS = Nanos.ofSeconds(27);
-
-  private final Simulation simulation;
-
-  /** For each process whose disk was damaged later: whether the system must notice the damage. */
+  
+/** For each process whose disk was damaged later: whether the system must notice the damage. */
   private final Map<Long, Boolean> detectabilityByBootId = new HashMap<>();
 
-  private final Map<ShardId, Long> primaryLossNanos = new HashMap<>();
+  
   private final Set<ShardId> lostShards = new TreeSet<>();
   private final Set<ShardId> rolledBackShards = new TreeSet<>();
 
-  public DamageTracker(Simulation simulation) {
-    this.simulation = simulation;
-  }
-
-  /** Records that what {@code processes} wrote may be gone. */
+  
+/** Records that what {@code processes} wrote may be gone. */
   public void recordDamage(List<NodeIdentity> processes, boolean detectable, ClusterState state) {
     processes.forEach(
         process -> detectabilityByBootId.merge(process.bootId(), detectable, Boolean::logicalAnd));
@@ -54,7 +47,7 @@ public final class DamageTracker {
 
   /**
    * Returns the shards that reached the documented limit: a disk that was rolled back without a
-   * trace may have been promoted, because no intact in-sync copy was left or returned in time.
+   * trace may have been promoted, because no intact in-sync copy was left.
    */
   public Set<ShardId> getRolledBackShards() {
     return Collections.unmodifiableSet(rolledBackShards);
@@ -77,38 +70,27 @@ public final class DamageTracker {
     }
     for (IndexState index : state.indices().values()) {
       for (int number = 0; number < index.shards().size(); number++) {
-        examineShard(
-            state, new ShardId(index.metadata().uuid(), number), index.shards().get(number));
+        examineShard(new ShardId(index.metadata().uuid(), number), index.shards().get(number));
       }
     }
   }
 
-  private void examineShard(ClusterState state, ShardId shardId, ShardRouting routing) {
-    boolean lost = routing.primaryTerm() > 0 && routing.copies().stream().noneMatch(this::isIntact);
-    boolean hidesDamage =
-        routing.copies().stream()
-            .anyMatch(
-                copy -> !detectabilityByBootId.getOrDefault(Math.abs(copy.inSyncBootId()), true));
-    Long lossNanos = primaryLossNanos.get(shardId);
-    if (lost) {
-      lostShards.add(shardId);
+  private void examineShard(ShardId shardId, ShardRouting routing) {
+    if (routing.primaryTerm() == 0 || routing.copies().stream().anyMatch(this::isIntact)) {
+      return;
     }
-    if ((lost && hidesDamage)
-        || (lossNanos != null && simulation.getNanos() - lossNanos > ABSENT_COPY_TIMEOUT_NANOS)) {
+    lostShards.add(shardId);
+    if (routing.copies().stream()
+        .anyMatch(copy -> !detectabilityByBootId.getOrDefault(copy.getInSyncBootId(), true))) {
       rolledBackShards.add(shardId);
-    }
-    if (hidesDamage && routing.findActivePrimary(state) == null) {
-      primaryLossNanos.putIfAbsent(shardId, simulation.getNanos());
-    } else {
-      primaryLossNanos.remove(shardId);
     }
   }
 
-  boolean isDamaged(long bootId) {
+boolean isDamaged(long bootId) {
     return detectabilityByBootId.containsKey(bootId);
   }
 
   boolean isIntact(ShardCopy copy) {
-    return copy.isInSync() && !isDamaged(Math.abs(copy.inSyncBootId()));
+    return copy.isInSync() && !isDamaged(copy.getInSyncBootId());
   }
 }

@@ -30,7 +30,7 @@ final class DurabilityChecker {
     ShardRouting routing = state.getShard(shardId);
     for (ShardCopy copy : routing == null ? List.<ShardCopy>of() : routing.copies()) {
       NodeProcess process = requireNonNull(processes.get(copy.nodeId()));
-      if (process.isRunning() && copy.inSyncBootId() == process.getIdentity().bootId()) {
+      if (process.isRunning() && copy.isVerifiedIn(process.getIdentity().bootId())) {
         long durableSeqNo =
             requireNonNull(process.services().getReplicationService()).getDurableSeqNo(shardId);
         Checks.checkCondition(

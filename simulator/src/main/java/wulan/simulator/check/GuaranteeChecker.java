@@ -36,8 +36,7 @@ public final class GuaranteeChecker implements ClusterObserver {
   private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Operation> operationsByToken = new HashMap<>();
 
-  public GuaranteeChecker(Simulation simulation) {
-    damage = new DamageTracker(simulation);
+  public GuaranteeChecker() { damage = new DamageTracker();
     disks = new DiskChecker(damage);
     states = new StateChecker(damage);
   }

@@ -1,4 +1,5 @@
 package wulan.simulator.cluster;
+import wulan.state.ClusterState;
 
 import static java.util.Objects.requireNonNull;
 
@@ -138,7 +139,7 @@ public final class SimulatedNode {
                     dataNode,
                     true,
                     false),
-                cluster.listMasters().stream().map(SimulatedNode::getAddress).toList(),
+                ClusterState.DEFAULT_NAME, cluster.listMasters().stream().map(SimulatedNode::getAddress).toList(),
                 shape.entriesPerSnapshot(),
                 _ -> {},
                 _ -> Query.MATCH_ALL,

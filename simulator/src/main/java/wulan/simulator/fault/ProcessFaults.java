@@ -109,6 +109,18 @@ final class ProcessFaults {
     if (master != null) {
       master.transferMastership(() -> {});
     }
-    return () -> stopNode(node, SimulatedMachine::killProcess).run();
+    return () -> {
+      process.executeTask(
+          () ->
+              process
+                  .services()
+                  .recordCleanShutdown(Nanos.ofSeconds(2), Callback.createCallback(_ -> {}, _ -> {})));
+      // The exit can come before, during or after the recording of the token.
+      cluster
+          .getSimulation()
+          .scheduleEvent(
+              random.nextLong(Nanos.ofMillis(cluster.drawElement(List.of(5, 100, 2_000)))),
+              () -> stopNode(node, SimulatedMachine::killProcess).run());
+    };
   }
 }

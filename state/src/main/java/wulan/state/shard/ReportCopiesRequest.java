@@ -17,10 +17,20 @@ public record ReportCopiesRequest(List<Report> reports) implements ShardRequest 
     FAILED,
     /** The copy may have lost acknowledged writes. */
     @TypeId(2)
-    DAMAGED
+    DAMAGED,
+    /** As {@link #FAILED}, and the store's files are known to be corrupt. */
+    @TypeId(10)
+    CORRUPT,
+    /** The node keeps files with operations that the active primary lacks. */
+    @TypeId(11)
+    RETAINED
   }
 
-  /** Ignored unless the shard's term is still {@code primaryTerm}. The log ends at the last two. */
+  /**
+   * Ignored unless the shard's term is still {@code primaryTerm}. The log ends at the last two.
+   *
+   * @param allocationId 0 for retained files that are not assigned
+   */
   public record Report(
       ShardId shardId,
       long allocationId,

@@ -1,0 +1,81 @@
+package wulan.coordinator.cluster;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.CorruptDataException;
+import java.io.IOException;
+import wulan.runtime.Lane;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import java.util.Objects;
+import wulan.runtime.RecordFile;
+import wulan.runtime.Scheduler;
+import wulan.state.StateLineage;
+
+/**
+ * The latest state that this data directory has applied as a member of its cluster. Masters that
+ * lack it have lost committed versions, and would reuse primary terms and miss indices.
+ *
+ * <p>It is written in the background, so that a slow or full disk never delays a state. State loop
+ * only, unless noted.
+ */
+final class AppliedPositionFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AppliedPositionFile.class);
+  private static final long WRITE_INTERVAL_NANOS = Nanos.ofMillis(200);
+
+  private final Scheduler scheduler;
+  private final BlockingExecutor executor;
+  private final RecordFile<StateLineage.Position> file;
+  private volatile StateLineage.Position position = StateLineage.Position.START;
+  private StateLineage.Position storedPosition;
+  private boolean writing;
+
+  AppliedPositionFile(NodeRuntime runtime) throws IOException {
+    scheduler = runtime.getLane(Lane.Kind.STATE).scheduler();
+    executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
+    file =
+        new RecordFile<>(
+            runtime.getDisk().openDirectory("cluster"), "applied", StateLineage.Position.class);
+    try {
+      position = Objects.requireNonNullElse(file.readRecord(), position);
+    } catch (CorruptDataException exception) {
+      LOGGER.warn("the recorded state version is lost: {}", exception.getMessage());
+    }
+    storedPosition = position;
+  }
+
+  /** Callable from any thread. */
+  StateLineage.Position getPosition() {
+    return position;
+  }
+
+  void recordPosition(StateLineage.Position newPosition) {
+    position = newPosition;
+    writeIfChanged();
+  }
+
+  private void writeIfChanged() {
+    StateLineage.Position written = position;
+    if (writing || written.equals(storedPosition)) {
+      return;
+    }
+    writing = true;
+    executor.submitTask(
+        () -> {
+          file.writeRecord(written);
+          return written;
+        },
+        Callback.createCallback(this::finishWrite, _ -> finishWrite(storedPosition)));
+  }
+
+  private void finishWrite(StateLineage.Position newStoredPosition) {
+    storedPosition = newStoredPosition;
+    scheduler.scheduleTask(
+        WRITE_INTERVAL_NANOS,
+        () -> {
+          writing = false;
+          writeIfChanged();
+        });
+  }
+}

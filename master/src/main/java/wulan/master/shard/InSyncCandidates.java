@@ -1,0 +1,56 @@
+package wulan.master.shard;
+import java.util.ArrayList;
+import wulan.state.ClusterState;
+import java.util.List;
+import wulan.state.NodeInfo;
+import java.util.function.Predicate;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+
+/**
+ * The in-sync copies of a shard, by what the cluster state says of their disks.
+ *
+ * @param present those whose node is online, with a disk that is not known to be old
+ * @param absent those whose node is offline
+ * @param oldDisks those whose node is online with an old disk
+ * @param emptyDisks those whose node has come back with an empty disk, under a new node ID
+ */
+record InSyncCandidates(
+    List<ShardCopy> present,
+    List<ShardCopy> absent,
+    List<ShardCopy> oldDisks,
+    List<ShardCopy> emptyDisks) {
+  static InSyncCandidates classifyCopies(
+      ClusterState state, ShardRouting routing, Predicate<NodeInfo> hasEmptyDisk) {
+    InSyncCandidates candidates =
+        new InSyncCandidates(
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (ShardCopy copy : routing.copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (node == null || !copy.isInSync()) {
+        continue;
+      }
+      if (!node.online()) {
+        (hasEmptyDisk.test(node) ? candidates.emptyDisks : candidates.absent).add(copy);
+      } else {
+        (copy.isOnOldDisk(state) ? candidates.oldDisks : candidates.present).add(copy);
+      }
+    }
+    return candidates;
+  }
+
+  /** Returns whether another node ID is online with the name and address of the offline {@code node}. */
+  static boolean hasEmptyDisk(ClusterState state, NodeInfo node) {
+    return state.nodes().values().stream()
+        .anyMatch(
+            other ->
+                other.online()
+                    && other.getAddress().equals(node.getAddress())
+                    && other.name().equals(node.name()));
+  }
+
+  /** Returns whether the shard's one tolerated bad disk is known, so that the others are sound. */
+  boolean hasBadDisk() {
+    return !oldDisks.isEmpty() || !emptyDisks.isEmpty();
+  }
+}
