@@ -38,17 +38,12 @@ public record StateLineage(List<Position> earlierPositions, Position position) {
         && other.version < earlierPositions.getFirst().version;
   }
 
-  /**
-   * Returns whether the master with this lineage may lead a node that has applied {@code applied}:
-   * the master has that version, is just publishing it, or an operator has accepted its loss.
-   */
+  /** Returns whether this history has {@code applied}, or an operator has accepted its loss. */
   public boolean admitsPosition(Position applied) {
-    return applied.leadershipId == position.leadershipId
-        || applied.generation < position.generation
-        || containsPosition(applied);
+    return applied.generation < position.generation || containsPosition(applied);
   }
 
-  StateLineage startLeadership(long leadershipId) {
+StateLineage startLeadership(long leadershipId) {
     List<Position> positions = new ArrayList<>(earlierPositions);
     positions.add(position);
     if (positions.size() > MAX_LEADERSHIP_COUNT) {

@@ -284,6 +284,20 @@ final class ControlPlaneCluster {
         new TreeMap<>());
   }
 
+  /** Adds a stopped data node. */
+  Node addDataNode(String host) {
+    Node node = new Node(host, false, true);
+    nodes.add(node);
+    return node;
+  }
+
+  /** Exempts the changes so far from the checks, because the masters are about to lose them. */
+  void allowRollback() {
+    hashes.clear();
+    committedNames.clear();
+    lastAcknowledgedName = null;
+  }
+
   AddIndex createAddIndex(String name) {
     return new AddIndex(new IndexUuid(nextIndexUuid++), name, 1);
   }

@@ -36,6 +36,7 @@ final class HeartbeatServer {
     final long term;
     final MasterTerm masterTerm;
     final FailureDetector detector;
+ final long previousLeadershipId;
     ClusterState state;
 
     /** The latest heartbeat of each process, until the state loop has taken the previous ones. */
@@ -48,9 +49,16 @@ final class HeartbeatServer {
       this.term = state.term();
       this.masterTerm = masterTerm;
       this.state = state;
+ this.previousLeadershipId = state.lineage().position().leadershipId();
       this.detector = detector;
       // A node can apply the first version of the term before the control loop has it.
- this.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS / 10;
+ this.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS / 10; }
+
+    /** A node can be ahead of {@link #state} only with a version that this term is publishing. */
+    boolean admitsPosition(StateLineage.Position applied) {
+      long leadershipId = state.lineage().position().leadershipId();
+      return (applied.leadershipId() == leadershipId && leadershipId != previousLeadershipId)
+          || state.lineage().admitsPosition(applied);
     }
   }
 
@@ -145,7 +153,7 @@ current.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
     ClusterState state = current.state;
     boolean mayJoin = false;
     boolean sameCluster = heartbeat.clusterUuid() == state.clusterUuid();
-    boolean historyMissing = sameCluster && !state.lineage().admitsPosition(heartbeat.position());
+    boolean historyMissing = sameCluster && !current.admitsPosition(heartbeat.position());
     if (historyMissing) {
       logMissingHistory(current, sender, heartbeat.position());
     } else if (sameCluster) {

@@ -16,6 +16,10 @@ final class DiskChecker {
     this.damage = damage;
   }
 
+  void forgetProcess(NodeId nodeId) {
+    processes.remove(nodeId);
+  }
+
   void checkRestart(NodeProcess process) {
     NodeProcess previous = processes.put(process.getIdentity().id(), process);
     if (previous != null

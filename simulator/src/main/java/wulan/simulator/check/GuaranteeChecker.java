@@ -1,4 +1,5 @@
 package wulan.simulator.check;
+import wulan.runtime.NodeId;
 
 import static java.util.Objects.requireNonNull;
 import static wulan.simulator.check.Checks.checkCondition;
@@ -89,6 +90,11 @@ public final class GuaranteeChecker implements ClusterObserver {
     if (isChecked(shardId)) {
       durability.checkCopies(getLatestState(), shardId, seqNo);
     }
+  }
+
+  /** Lets the next process of {@code nodeId} start on an old disk, without exempting any shard. */
+  public void allowDiskRollback(NodeId nodeId) {
+    disks.forgetProcess(nodeId);
   }
 
   /** Ends the history of a lost shard, for which an operator is about to accept data loss. */

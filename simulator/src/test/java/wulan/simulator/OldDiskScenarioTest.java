@@ -1,0 +1,336 @@
+package wulan.simulator;
+import wulan.simulator.cluster.NodeProcess;
+import org.junit.jupiter.api.AfterEach;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.state.ClusterState;
+import wulan.state.ForgetNodeRequest;
+import wulan.state.IndexMetadata;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import wulan.state.MasterClient;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeRuntime;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.master.shard.ShardDescriptions;
+import wulan.runtime.ShardId;
+import wulan.state.ShardRouting;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+import wulan.simulator.history.WriteCall;
+import wulan.api.document.WriteOptions;
+import wulan.api.write.WriteResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/**
+ * The counterexamples to simpler rules for promoting a restarted copy. Each test ends with all checks
+ * of a random run, which find an acknowledged write that is lost.
+ */
+class OldDiskScenarioTest {
+  /** Far longer than any timeout of the cluster. */
+  private static final long LONG_WAIT_NANOS = Nanos.ofSeconds(150);
+
+  private final CheckedCluster checked =
+      new CheckedCluster(new Simulation(1), ClusterShape.createShape(3, 1));
+  private final SimulatedCluster cluster = checked.cluster;
+  private final Simulation simulation = checked.simulation;
+  private final Map<SimulatedNode, Runnable> restarts = new LinkedHashMap<>();
+  private IndexMetadata index;
+  private ShardId shardId;
+  private SimulatedNode primary;
+  private SimulatedNode replica;
+  private int writeCount;
+
+  @AfterEach
+  void verifyGuarantees() {
+    List.copyOf(restarts.keySet()).forEach(this::startNode);
+    checked.verifyGuarantees(() -> List.of(index));
+  }
+
+  @Test
+  void diskRolledBackWithinAHeartbeatWaitsForTheOtherCopy() {
+    createShard(1);
+    SimulatedDisk image = copyDisk(replica);
+    writeWithoutMasters();
+    stopNodes(primary, replica);
+    cluster.listMasters().forEach(this::startNode);
+    restoreDisk(replica, image);
+
+    assertShardWaits("node [" + primary + "]", "`wulan admin forget " + primary + "`");
+
+    startNode(primary);
+    assertPromoted(primary, true);
+  }
+
+  @Test
+  void cleanShutdownLetsOneCopyStartAlone() {
+    createShard(1);
+    recordCleanShutdown(replica);
+    stopNodes(primary, replica);
+
+    startNode(replica);
+
+    assertPromoted(replica, true);
+  }
+
+  /** A flag that only says that the shutdown was clean would accept this image. */
+  @Test
+  void imageFromBeforeACleanShutdownWaits() {
+    createShard(1);
+    SimulatedDisk image = copyDisk(replica);
+    recordCleanShutdown(replica);
+    stopNodes(primary, replica);
+
+    restoreDisk(replica, image);
+
+    assertShardWaits("without a clean shutdown");
+  }
+
+  /** A token of any boot would accept this backup. */
+  @Test
+  void coldBackupWaitsAfterLaterWrites() {
+    createShard(1);
+    recordCleanShutdown(replica);
+    stopNodes(replica);
+    SimulatedDisk backup = copyDisk(replica);
+    startNode(replica);
+    checked.waitUntilGreen(_ -> true);
+    writeWithoutMasters();
+    stopNodes(primary, replica);
+    cluster.listMasters().forEach(this::startNode);
+
+    restoreDisk(replica, backup);
+
+    assertShardWaits("node [" + primary + "]", "instead of an old one");
+  }
+
+  @Test
+  void tokenSurvivesRestartsThatWriteNothing() {
+    createShard(1);
+    recordCleanShutdown(replica);
+    stopNodes(primary, replica);
+    replica.getMachine().setPoolStalled(NodeRuntime.Pool.BACKGROUND, true);
+    startNode(replica);
+    checked.waitUntilSolved(checked.health::findNodeProblem);
+    stopNodes(replica);
+    assertThat(getRouting().findActivePrimary(getState())).isNull();
+    replica.getMachine().setPoolStalled(NodeRuntime.Pool.BACKGROUND, false);
+
+    startNode(replica);
+
+    assertPromoted(replica, true);
+  }
+
+  @Test
+  void twoReportsOfThreeSufficeAndTheHighestLogWins() {
+    createShard(2);
+    SimulatedNode third = findNodeOtherThan(primary, replica);
+    SimulatedDisk image = copyDisk(primary);
+    writeWithoutMasters();
+    stopNodes(primary, replica, third);
+    cluster.listMasters().forEach(this::startNode);
+    restoreDisk(primary, image);
+    assertShardWaits("node [" + replica + "]", "node [" + third + "]");
+
+    startNode(replica);
+
+    assertPromoted(replica, true);
+  }
+
+  @Test
+  void emptyDiskWithTheSameNameAndAddressIsAReport() {
+    createShard(1);
+    stopNodes(primary, replica);
+    startNode(replica);
+
+    restoreDisk(primary, new SimulatedDisk());
+
+    assertPromoted(replica, false);
+  }
+
+  @Test
+  void oldDiskIsAReportButIsNotPromoted() {
+    createShard(1);
+    SimulatedDisk image = copyDisk(primary);
+    writeDocument();
+    simulation.runFor(Nanos.ofSeconds(2));
+    stopNodes(primary, replica);
+    restoreDisk(primary, image);
+    assertShardWaits("node [" + replica + "]");
+
+    startNode(replica);
+
+    assertPromoted(replica, false);
+  }
+
+  @Test
+  void forgetEndsTheWaitWithoutAConfirmation() {
+    createShard(1);
+    NodeId primaryId = primary.getProcess().getIdentity().id();
+    stopNodes(primary, replica);
+    startNode(replica);
+    assertShardWaits("`wulan admin forget " + primary + "`");
+
+    forgetNode(primaryId);
+
+    assertPromoted(replica, false);
+  }
+
+  @Test
+  void forgetRefusesToDiscardTheLastInSyncCopy() {
+    createShard(1);
+    NodeId primaryId = primary.getProcess().getIdentity().id();
+    stopNodes(replica);
+    writeDocument();
+    stopNodes(primary);
+    startNode(replica);
+    assertShardWaits("node [" + primary + "]", "accept-data-loss --index listings --shard 0");
+
+    assertThatThrownBy(() -> forgetNode(primaryId))
+        .hasMessageContaining("[listings][0]")
+        .hasMessageContaining("--accept-data-loss");
+  }
+
+  @Test
+  void currentDiskOfTheOnlyCopyReturnsAfterAnOldOne() {
+    createShard(0);
+    SimulatedDisk image = copyDisk(primary);
+    writeDocument();
+    simulation.runFor(Nanos.ofSeconds(2));
+    stopNodes(primary);
+    SimulatedDisk currentDisk = copyDisk(primary);
+    restoreDisk(primary, image);
+    assertShardWaits("instead of an old one");
+    stopNodes(primary);
+    startNode(primary);
+    assertShardWaits("instead of an old one");
+    stopNodes(primary);
+
+    primary.getMachine().replaceDisk(currentDisk);
+    startNode(primary);
+
+    assertPromoted(primary, false);
+  }
+
+  private void createShard(int replicaCount) {
+    checked.supervisor.superviseNodes();
+    checked.waitUntilGreen(_ -> true);
+    checked.admin.createIndex(
+        getClient(),
+        checked.admin.describeIndex("listings", 1, replicaCount, Settings.EMPTY),
+        created -> index = created);
+    checked.waitUntilGreen(_ -> true);
+    shardId = new ShardId(index.uuid(), 0);
+    primary = getNode(getRouting().findActivePrimary(getState()));
+    replica =
+        getRouting().copies().stream()
+            .map(this::getNode)
+            .filter(node -> node != primary)
+            .findFirst()
+            .orElse(null);
+    writeDocument();
+    simulation.runFor(Nanos.ofSeconds(2));
+  }
+
+  private void writeDocument() {
+    WriteCall write =
+        checked
+            .documents
+            .indexDocuments(
+                primary.getProcess(), index, List.of("id" + writeCount++), WriteOptions.DEFAULT)
+            .getFirst();
+    checked.waitUntilAnswered();
+    assertThat(write.getResult()).isInstanceOf(WriteResult.Success.class);
+  }
+
+  /** The masters learn no WAL position of this write, so no disk that lacks it looks old. */
+  private void writeWithoutMasters() {
+    stopNodes(cluster.listMasters().toArray(SimulatedNode[]::new));
+    writeDocument();
+  }
+
+  private void recordCleanShutdown(SimulatedNode node) {
+    NodeProcess process = node.getProcess();
+    simulation.<ClusterState>awaitResult(
+        done -> process.executeTask(() -> process.services().recordCleanShutdown(Nanos.ofSeconds(2), done)),
+        Nanos.ofSeconds(3));
+  }
+
+  private void forgetNode(NodeId nodeId) {
+    simulation.<ClusterState>awaitResult(
+        done ->
+            getClient()
+                .getMasterClient()
+                .submitRequest(
+                    new ForgetNodeRequest(List.of(nodeId), false),
+                    MasterClient.Completion.APPLIED_LOCALLY,
+                    Nanos.ofSeconds(5),
+                    done),
+        Nanos.ofSeconds(6));
+  }
+
+  private void stopNodes(SimulatedNode... nodes) {
+    for (SimulatedNode node : nodes) {
+      node.getMachine().killProcess();
+      restarts.put(node, checked.supervisor.holdNode(node));
+    }
+  }
+
+  private void startNode(SimulatedNode node) {
+    restarts.remove(node).run();
+  }
+
+  private void restoreDisk(SimulatedNode node, SimulatedDisk disk) {
+    checked.checker.allowDiskRollback(node.listIdentities().getLast().id());
+    node.getMachine().replaceDisk(disk);
+    startNode(node);
+  }
+
+  private void assertShardWaits(String... reasons) {
+    simulation.runFor(LONG_WAIT_NANOS);
+    assertThat(getRouting().findActivePrimary(getState())).isNull();
+    
+    assertThat(ShardDescriptions.explainMissingPrimary(getState(), shardId)).contains(reasons);
+  }
+
+  private void assertPromoted(SimulatedNode node, boolean proven) {
+    simulation.runFor(Nanos.ofSeconds(10));
+    ShardRouting routing = getRouting();
+    assertThat(routing.findActivePrimary(getState())).isNotNull();
+    assertThat(getNode(routing.findActivePrimary(getState()))).isSameAs(node);
+    assertThat(routing.getHistoryStartTerm()).isEqualTo(proven ? 0 : routing.primaryTerm());
+  }
+
+  private static SimulatedDisk copyDisk(SimulatedNode node) {
+    return node.getMachine().getDisk().copyDisk();
+  }
+
+  private SimulatedNode findNodeOtherThan(SimulatedNode first, SimulatedNode second) {
+    return cluster.listDataNodes().stream()
+        .filter(node -> node != first && node != second)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private NodeProcess getClient() {
+    return cluster.listMasters().getFirst().getProcess();
+  }
+
+  private ClusterState getState() {
+    return checked.checker.getLatestState();
+  }
+
+  private ShardRouting getRouting() {
+    return getState().getShard(shardId);
+  }
+
+  private SimulatedNode getNode(ShardCopy copy) {
+    return cluster.getNode(getState().getNode(copy.nodeId()).getAddress());
+  }
+}
