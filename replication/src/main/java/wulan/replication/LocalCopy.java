@@ -225,7 +225,7 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
     boolean unverified = copy.isInSync() && !isVerified(copy);
     Status status;
     if (failures.isFailingAs(copy)) {
-      status = Status.FAILED;
+      status = failures.getReportStatus();
     } else if (unverified && store != null && log.isDamaged()) {
       status = Status.DAMAGED;
     } else if (unverified

@@ -1,4 +1,5 @@
 package wulan.replication;
+import wulan.state.shard.ReportCopiesRequest;
 
 import wulan.runtime.Nanos;
 import wulan.state.ClusterState;
@@ -39,6 +40,11 @@ final class StoreFailureState {
 
   boolean isFailingAs(ShardCopy copy) {
     return failing && failedAllocationId == copy.allocationId();
+  }
+
+  /** Returns how a failing store is reported to the master. */
+  ReportCopiesRequest.Status getReportStatus() {
+    return corrupt ? ReportCopiesRequest.Status.CORRUPT : ReportCopiesRequest.Status.FAILED;
   }
 
   void recordFailure(long allocationId, long nowNanos) {
