@@ -1,7 +1,4 @@
 package wulan.coordinator;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
-import wulan.master.protocol.MasterCalls;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -19,15 +16,18 @@ import wulan.coordinator.search.ShardSearchService;
 import wulan.master.allocation.Allocator;
 import wulan.master.metadata.CredentialComponent;
 import wulan.master.metadata.MetadataComponent;
+import wulan.master.protocol.MasterCalls;
 import wulan.master.service.MasterService;
 import wulan.master.shard.ShardSupervisor;
 import wulan.replication.DocumentProcessor;
 import wulan.replication.ReplicationOptions;
 import wulan.replication.ReplicationService;
 import wulan.replication.ShardStoreProvider;
+import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
+import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.IndexValidator;
 import wulan.state.MasterClient;
@@ -57,7 +57,9 @@ public final class NodeServices {
    * @param storage null unless {@code localNode} is a data node
    */
   public record Dependencies(
-      NodeInfo localNode, String clusterName, List<NodeAddress> masters,
+      NodeInfo localNode,
+      String clusterName,
+      List<NodeAddress> masters,
       int entriesPerSnapshot,
       IndexValidator validator,
       Function<JsonNode, Query> filterParser,
@@ -80,7 +82,9 @@ public final class NodeServices {
         dependencies.localNode.masterEligible()
             ? new MasterService(
                 runtime,
-                dependencies.masters, dependencies.clusterName, dependencies.entriesPerSnapshot,
+                dependencies.masters,
+                dependencies.clusterName,
+                dependencies.entriesPerSnapshot,
                 context ->
                     List.of(
                         new MetadataComponent(context, dependencies.validator),
@@ -88,7 +92,9 @@ public final class NodeServices {
                         new Allocator(context),
                         new ShardSupervisor(context)))
             : null;
-    cluster = new ClusterService(runtime, dependencies.localNode, dependencies.clusterName, dependencies.masters);
+    cluster =
+        new ClusterService(
+            runtime, dependencies.localNode, dependencies.clusterName, dependencies.masters);
     ClusterView view = cluster.getClusterView();
     MasterClient masterClient = cluster.getMasterClient();
     runtime

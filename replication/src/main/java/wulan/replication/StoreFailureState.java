@@ -1,10 +1,10 @@
 package wulan.replication;
-import wulan.state.shard.ReportCopiesRequest;
 
 import wulan.runtime.Nanos;
 import wulan.state.ClusterState;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.shard.ReportCopiesRequest;
 
 /**
  * The failures of one copy's store, and the rules for when it is opened again or discarded. Data

@@ -164,9 +164,13 @@ final class FailoverTest {
   void restartedReplicaKeepsWritesAboveItsRememberedCommitPoint() {
     startShard(2);
     fixture.putDocument("a", "2");
-    second.crashNode(); first.crashNode(); second.startNode(); first.forgetNode();
+    second.crashNode();
+    first.crashNode();
+    second.startNode();
+    first.forgetNode();
 
-    assertThat(fixture.getDocument("a")).isEqualTo("2"); assertThat(fixture.findPrimary()).isSameAs(second);
+    assertThat(fixture.getDocument("a")).isEqualTo("2");
+    assertThat(fixture.findPrimary()).isSameAs(second);
   }
 
   /** Scenario 18, and: a requested copy counts until a later epoch excludes it. */

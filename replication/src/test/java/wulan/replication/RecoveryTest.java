@@ -289,9 +289,12 @@ final class RecoveryTest {
     fixture.flushCopy(first);
     crashAll();
     second.machine.replaceDisk(backup);
-    second.startNode(false); first.forgetNode(); fixture.putDocument("b", "1");
+    second.startNode(false);
+    first.forgetNode();
+    fixture.putDocument("b", "1");
 
- first.startNode(); fixture.addCopy(first, null);
+    first.startNode();
+    fixture.addCopy(first, null);
     fixture.runForMillis(30_000);
 
     assertThat(fixture.isActive(first)).isFalse();
@@ -392,7 +395,9 @@ final class RecoveryTest {
     assertThat(first.searchDocument("b")).isEqualTo("2");
     second.crashNode();
     first.crashNode();
-    first.startNode(); second.forgetNode(); assertThat(fixture.getDocument("b")).isEqualTo("2");
+    first.startNode();
+    second.forgetNode();
+    assertThat(fixture.getDocument("b")).isEqualTo("2");
   }
 
   @Test
@@ -438,6 +443,7 @@ final class RecoveryTest {
             fixture.master.executeRequest(
                 builder,
                 node.runtime.getIdentity(),
-                new AcceptDataLossRequest(SHARD, node.getId(), fixture.getRouting().primaryTerm())));
+                new AcceptDataLossRequest(
+                    SHARD, node.getId(), fixture.getRouting().primaryTerm())));
   }
 }

@@ -71,7 +71,9 @@ final class WriteSemanticsTest {
         new WriteItem("a", null, new WriteItem.Delete(), new WriteItem.ExternalVersion(3, false)));
     fixture.rollOverWal();
     primary.crashNode();
-    replica.crashNode(); replica.startNode(); primary.forgetNode();
+    replica.crashNode();
+    replica.startNode();
+    primary.forgetNode();
 
     List<WriteResult> results =
         fixture.writeItems(

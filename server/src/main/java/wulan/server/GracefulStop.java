@@ -1,7 +1,4 @@
 package wulan.server;
-import wulan.coordinator.cluster.ClusterService;
-import java.util.function.Consumer;
-import wulan.coordinator.NodeServices;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,19 +7,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.coordinator.NodeServices;
+import wulan.coordinator.cluster.ClusterService;
 import wulan.master.service.MasterService;
 import wulan.rest.http.ActiveRequests;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.state.ClusterState;
-import wulan.state.ClusterView;
 import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterClient;
 import wulan.state.ShardCopy;
@@ -73,10 +70,11 @@ record GracefulStop(NodeServices services, Channel httpListener, ActiveRequests 
                 _ ->
                     cluster
                         .getClusterView()
-                        .awaitState(state -> !holdsMovablePrimary(state), STEP_TIMEOUT_NANOS, done)));
+                        .awaitState(
+                            state -> !holdsMovablePrimary(state), STEP_TIMEOUT_NANOS, done)));
   }
 
-private boolean holdsMovablePrimary(ClusterState state) {
+  private boolean holdsMovablePrimary(ClusterState state) {
     NodeId localId = services.getRuntime().getIdentity().id();
     return state.indices().values().stream()
         .flatMap(index -> index.shards().stream())

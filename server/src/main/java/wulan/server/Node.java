@@ -89,7 +89,7 @@ public final class Node implements Closeable {
         httpServer.bindAddress(
             options.getHttpBindAddress(), EventLoops.createServerBootstrap(httpLoops));
     gracefulStop = new GracefulStop(assembly.getServices(), httpBinding.channel(), activeRequests);
-runtime.startLoops();
+    runtime.startLoops();
     awaitBinding(transportBinding, options.getTransportBindAddress());
     awaitBinding(httpBinding, options.getHttpBindAddress());
     LOG.info(

@@ -78,7 +78,9 @@ final class NodeAssembly implements Closeable {
         new NodeServices(
             runtime,
             new NodeServices.Dependencies(
-                localNode, options.clusterName, options.getMasterAddresses(),
+                localNode,
+                options.clusterName,
+                options.getMasterAddresses(),
                 MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                 new SchemaValidator(schemas),
                 QueryParser::parseQuery,
@@ -130,7 +132,7 @@ final class NodeAssembly implements Closeable {
     return services;
   }
 
-@Override
+  @Override
   public void close() throws IOException {
     if (stores != null) {
       requireNonNull(services.getReplicationService()).close();

@@ -1,5 +1,4 @@
 package wulan.server;
-import wulan.state.ClusterState;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,6 +17,7 @@ import picocli.CommandLine.Option;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.Units;
 import wulan.server.security.SecurityDirectory;
+import wulan.state.ClusterState;
 
 /** The options of {@code wulan node}. Each can also come from the environment or a YAML file. */
 public final class NodeOptions {
@@ -41,7 +41,8 @@ public final class NodeOptions {
   @Option(
       names = "--cluster-name",
       paramLabel = "NAME",
-      description = "The only cluster that this node joins. The first master gives a cluster its name.")
+      description =
+          "The only cluster that this node joins. The first master gives a cluster its name.")
   String clusterName = ClusterState.DEFAULT_NAME;
 
   @Option(
@@ -146,7 +147,9 @@ public final class NodeOptions {
     }
     if (clusterName.isEmpty() || !clusterName.equals(clusterName.strip())) {
       throw new IllegalArgumentException(
-          "--cluster-name must not be empty, or start or end with a space, but was [" + clusterName + "]");
+          "--cluster-name must not be empty, or start or end with a space, but was ["
+              + clusterName
+              + "]");
     }
     if (getMaxBodyBytes() < 1) {
       throw new IllegalArgumentException(

@@ -172,7 +172,9 @@ final class CheckedCluster {
         checker.abandonHistory(shardId);
         NodeProcess target = cluster.drawElement(cluster.listDataNodes()).getProcess();
         admin.submitRequest(
-            target, new AcceptDataLossRequest(shardId, target.getIdentity().id(), routing.primaryTerm()), _ -> {});
+            target,
+            new AcceptDataLossRequest(shardId, target.getIdentity().id(), routing.primaryTerm()),
+            _ -> {});
       }
     }
   }

@@ -1,36 +1,38 @@
 package wulan.simulator;
-import wulan.simulator.cluster.NodeProcess;
-import org.junit.jupiter.api.AfterEach;
-import wulan.simulator.cluster.ClusterShape;
-import wulan.state.ClusterState;
-import wulan.state.ForgetNodeRequest;
-import wulan.state.IndexMetadata;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import wulan.state.MasterClient;
-import wulan.runtime.Nanos;
-import wulan.runtime.NodeId;
-import wulan.runtime.NodeRuntime;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
-import wulan.master.shard.ShardDescriptions;
-import wulan.runtime.ShardId;
-import wulan.state.ShardRouting;
-import wulan.simulator.cluster.SimulatedCluster;
-import wulan.simulation.SimulatedDisk;
-import wulan.simulator.cluster.SimulatedNode;
-import wulan.simulation.Simulation;
-import org.junit.jupiter.api.Test;
-import wulan.simulator.history.WriteCall;
-import wulan.api.document.WriteOptions;
-import wulan.api.write.WriteResult;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import wulan.api.document.WriteOptions;
+import wulan.api.write.WriteResult;
+import wulan.master.shard.ShardDescriptions;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.ShardId;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.history.WriteCall;
+import wulan.state.ClusterState;
+import wulan.state.ForgetNodeRequest;
+import wulan.state.IndexMetadata;
+import wulan.state.MasterClient;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+
 /**
- * The counterexamples to simpler rules for promoting a restarted copy. Each test ends with all checks
- * of a random run, which find an acknowledged write that is lost.
+ * The counterexamples to simpler rules for promoting a restarted copy. Each test ends with all
+ * checks of a random run, which find an acknowledged write that is lost.
  */
 class OldDiskScenarioTest {
   /** Far longer than any timeout of the cluster. */
@@ -258,7 +260,9 @@ class OldDiskScenarioTest {
   private void recordCleanShutdown(SimulatedNode node) {
     NodeProcess process = node.getProcess();
     simulation.<ClusterState>awaitResult(
-        done -> process.executeTask(() -> process.services().recordCleanShutdown(Nanos.ofSeconds(2), done)),
+        done ->
+            process.executeTask(
+                () -> process.services().recordCleanShutdown(Nanos.ofSeconds(2), done)),
         Nanos.ofSeconds(3));
   }
 
@@ -295,7 +299,7 @@ class OldDiskScenarioTest {
   private void assertShardWaits(String... reasons) {
     simulation.runFor(LONG_WAIT_NANOS);
     assertThat(getRouting().findActivePrimary(getState())).isNull();
-    
+
     assertThat(ShardDescriptions.explainMissingPrimary(getState(), shardId)).contains(reasons);
   }
 

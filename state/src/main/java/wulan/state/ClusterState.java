@@ -1,7 +1,7 @@
 package wulan.state;
-import java.util.stream.IntStream;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
@@ -17,7 +17,8 @@ import wulan.runtime.ShardId;
 /**
  * One immutable version of the cluster state. Versions share their unchanged parts.
  *
- * @param initialName the name that the first master gave the cluster, or an empty string before that
+ * @param initialName the name that the first master gave the cluster, or an empty string before
+ *     that
  * @param deletedIndices the most recently deleted indices, oldest first
  */
 public record ClusterState(
@@ -35,7 +36,10 @@ public record ClusterState(
     MappingPool mappingPool,
     PVector<Long> recentRequestIds,
     Settings persistentSettings,
-    Settings transientSettings, String initialName, StateLineage lineage, PVector<IndexUuid> deletedIndices) {
+    Settings transientSettings,
+    String initialName,
+    StateLineage lineage,
+    PVector<IndexUuid> deletedIndices) {
   public static final String DEFAULT_NAME = "wulan";
   public static final ClusterState EMPTY =
       new ClusterState(
@@ -52,7 +56,11 @@ public record ClusterState(
           TreePMap.empty(),
           MappingPool.EMPTY,
           TreePVector.empty(),
-          Settings.EMPTY, Settings.EMPTY, "", StateLineage.EMPTY, TreePVector.empty());
+          Settings.EMPTY,
+          Settings.EMPTY,
+          "",
+          StateLineage.EMPTY,
+          TreePVector.empty());
 
   /** Returns the name that a node needs to join. */
   public String getClusterName() {

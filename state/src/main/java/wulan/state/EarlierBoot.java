@@ -1,4 +1,5 @@
 package wulan.state;
+
 import wulan.runtime.codec.TypeId;
 
 /**

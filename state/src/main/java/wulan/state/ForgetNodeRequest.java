@@ -1,12 +1,13 @@
 package wulan.state;
+
 import java.util.List;
 import wulan.runtime.NodeId;
 import wulan.runtime.codec.TypeId;
 
 /**
  * Asks the master to remove offline nodes from the state, all or none. The operator thereby asserts
- * that their processes have stopped. An online node gives a 400; an unknown node succeeds, as a retry
- * must.
+ * that their processes have stopped. An online node gives a 400; an unknown node succeeds, as a
+ * retry must.
  *
  * @param acceptDataLoss whether to proceed although a shard then has no in-sync copy online
  */

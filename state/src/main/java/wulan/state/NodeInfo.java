@@ -1,11 +1,11 @@
 package wulan.state;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.codec.Since;
-
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.codec.Since;
 
 /**
  * A registered node. It stays registered while offline, until an operator forgets it.
@@ -30,7 +30,9 @@ public record NodeInfo(
     boolean oldDisk,
     boolean shuttingDown,
     long registeredVersion,
-    long statusVersion, @Since(2) List<EarlierBoot> earlierBoots, @Since(2) @Nullable BootSummary cleanShutdown) {
+    long statusVersion,
+    @Since(2) List<EarlierBoot> earlierBoots,
+    @Since(2) @Nullable BootSummary cleanShutdown) {
 
   /** Describes a node that has not joined yet. */
   public NodeInfo(
@@ -42,7 +44,20 @@ public record NodeInfo(
       boolean dataNode,
       boolean online,
       boolean oldDisk) {
-    this(identity, name, httpAddress, zone, masterEligible, dataNode, online, oldDisk, false, 0, 0, List.of(), null);
+    this(
+        identity,
+        name,
+        httpAddress,
+        zone,
+        masterEligible,
+        dataNode,
+        online,
+        oldDisk,
+        false,
+        0,
+        0,
+        List.of(),
+        null);
   }
 
   public NodeId getId() {
@@ -84,11 +99,14 @@ public record NodeInfo(
         oldDisk,
         shuttingDown,
         registeredVersion,
-        version, earlierBoots, cleanShutdown);
+        version,
+        earlierBoots,
+        cleanShutdown);
   }
 
   /** Returns this node with the outcome of the first join of its process. */
-  public NodeInfo withRegistration(boolean newOldDisk, long newRegisteredVersion, List<EarlierBoot> newEarlierBoots) {
+  public NodeInfo withRegistration(
+      boolean newOldDisk, long newRegisteredVersion, List<EarlierBoot> newEarlierBoots) {
     return new NodeInfo(
         identity,
         name,
@@ -100,7 +118,9 @@ public record NodeInfo(
         newOldDisk,
         shuttingDown,
         newRegisteredVersion,
-        statusVersion, newEarlierBoots, cleanShutdown);
+        statusVersion,
+        newEarlierBoots,
+        cleanShutdown);
   }
 
   public NodeInfo withShuttingDown() {
@@ -108,7 +128,7 @@ public record NodeInfo(
   }
 
   /** Returns this node as stopping; {@code summary} is null until it has stopped writing. */
-public NodeInfo withShuttingDown(@Nullable BootSummary summary) {
+  public NodeInfo withShuttingDown(@Nullable BootSummary summary) {
     return new NodeInfo(
         identity,
         name,
@@ -120,6 +140,8 @@ public NodeInfo withShuttingDown(@Nullable BootSummary summary) {
         oldDisk,
         true,
         registeredVersion,
-        statusVersion, earlierBoots, summary);
+        statusVersion,
+        earlierBoots,
+        summary);
   }
 }

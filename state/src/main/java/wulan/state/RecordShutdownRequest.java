@@ -1,4 +1,5 @@
 package wulan.state;
+
 import wulan.runtime.codec.TypeId;
 
 /** Stores the summary of the sending process, which acknowledges no further write. */

@@ -1,4 +1,5 @@
 package wulan.state;
+
 import wulan.runtime.NodeId;
 
 /**
@@ -11,7 +12,8 @@ import wulan.runtime.NodeId;
  * @param discardBeforeTerm 0, or an operator's permission to discard files whose log ends in an
  *     earlier term than this
  */
-public record RetainedFiles(NodeId nodeId, long bootId, long lastTerm, long lastSeqNo, long discardBeforeTerm) {
+public record RetainedFiles(
+    NodeId nodeId, long bootId, long lastTerm, long lastSeqNo, long discardBeforeTerm) {
   public boolean awaitsOperator() {
     return discardBeforeTerm == 0;
   }

@@ -1,10 +1,11 @@
 package wulan.state;
+
 import java.util.ArrayList;
-import wulan.runtime.codec.Since;
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
+import wulan.runtime.codec.Since;
 
 /**
  * The copies of one shard.
@@ -30,8 +31,8 @@ public record ShardRouting(
   private static final int MAX_HISTORY_COUNT = 8;
 
   /**
-   * An immutable list of two copies takes 16 bytes, and all empty ones are one object, which matters
-   * with a routing for each shard.
+   * An immutable list of two copies takes 16 bytes, and all empty ones are one object, which
+   * matters with a routing for each shard.
    */
   public ShardRouting {
     copies = List.copyOf(copies);
@@ -44,6 +45,7 @@ public record ShardRouting(
       long primaryTerm, long epoch, long primaryAllocationId, List<ShardCopy> copies) {
     this(primaryTerm, epoch, primaryAllocationId, 0, copies, List.of(), List.of());
   }
+
   /** Returns the primary if it is active, and null otherwise. */
   public @Nullable ShardCopy findActivePrimary(ClusterState state) {
     ShardCopy primary = findAllocation(primaryAllocationId);
@@ -71,7 +73,6 @@ public record ShardRouting(
   public List<ShardCopy> listActiveCopies(ClusterState state) {
     return copies.stream().filter(copy -> copy.isActive(state)).toList();
   }
-
 
   /** Returns the first term of the current history, or 0 if it is the original one. */
   public long getHistoryStartTerm() {
@@ -109,7 +110,13 @@ public record ShardRouting(
 
   public ShardRouting withCopies(List<ShardCopy> newCopies) {
     return new ShardRouting(
-        primaryTerm, epoch, primaryAllocationId, historyId, newCopies, historyStartTerms, retainedFiles);
+        primaryTerm,
+        epoch,
+        primaryAllocationId,
+        historyId,
+        newCopies,
+        historyStartTerms,
+        retainedFiles);
   }
 
   /** Returns this routing in its next epoch, with that term and primary. */

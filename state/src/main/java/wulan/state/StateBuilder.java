@@ -1,5 +1,4 @@
 package wulan.state;
-import org.pcollections.TreePVector;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
 import org.pcollections.PVector;
 import org.pcollections.TreePSet;
+import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
@@ -95,7 +95,7 @@ public final class StateBuilder {
       }
       case StateChange.AcceptRollback(long generation) ->
           lineage = lineage.advancePosition(generation, baseState.version() + 1);
-case StateChange.PutNode(NodeInfo node) -> nodes = nodes.plus(node.getId(), node);
+      case StateChange.PutNode(NodeInfo node) -> nodes = nodes.plus(node.getId(), node);
       case StateChange.PutCredential(String name, Credential credential) ->
           credentials =
               credential == null ? credentials.minus(name) : credentials.plus(name, credential);
@@ -124,7 +124,7 @@ case StateChange.PutNode(NodeInfo node) -> nodes = nodes.plus(node.getId(), node
               .set(shardId.number(), routing);
       case StateChange.RecordRequest(long requestId) ->
           recentRequestIds = appendBounded(recentRequestIds, requestId, MAX_RECENT_REQUEST_COUNT);
-case StateChange.PutSettings(Settings persistent, Settings transients) -> {
+      case StateChange.PutSettings(Settings persistent, Settings transients) -> {
         persistentSettings = persistent;
         transientSettings = transients;
       }
@@ -157,7 +157,12 @@ case StateChange.PutSettings(Settings persistent, Settings transients) -> {
         aliasIndices,
         mappingPool,
         recentRequestIds,
-        persistentSettings, transientSettings, initialName, lineage, deletedIndices); }
+        persistentSettings,
+        transientSettings,
+        initialName,
+        lineage,
+        deletedIndices);
+  }
 
   /** Adds or replaces an index without recording a change. */
   void putIndex(IndexMetadata metadata, List<ShardRouting> shards, long createdVersion) {

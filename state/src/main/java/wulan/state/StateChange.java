@@ -19,7 +19,9 @@ public sealed interface StateChange {
    * @param leadershipId see {@link StateLineage.Position}
    */
   @TypeId(41284)
-  record SetMaster(long clusterUuid, NodeId masterId, @Since(2) String clusterName, @Since(2) long leadershipId) implements StateChange {}
+  record SetMaster(
+      long clusterUuid, NodeId masterId, @Since(2) String clusterName, @Since(2) long leadershipId)
+      implements StateChange {}
 
   /** Records that an operator has accepted the loss of any versions that the masters lack. */
   @TypeId(20)

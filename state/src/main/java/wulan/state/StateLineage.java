@@ -1,4 +1,5 @@
 package wulan.state;
+
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,7 +44,7 @@ public record StateLineage(List<Position> earlierPositions, Position position) {
     return applied.generation < position.generation || containsPosition(applied);
   }
 
-StateLineage startLeadership(long leadershipId) {
+  StateLineage startLeadership(long leadershipId) {
     List<Position> positions = new ArrayList<>(earlierPositions);
     positions.add(position);
     if (positions.size() > MAX_LEADERSHIP_COUNT) {

@@ -1,6 +1,4 @@
 package wulan.state;
-import wulan.runtime.IndexUuid;
-import wulan.runtime.codec.Since;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,11 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.mapping.Mapping;
 
@@ -30,7 +30,10 @@ public record StateSnapshot(
     List<Template> templates,
     List<NodeInfo> nodes,
     List<Mapping> mappings,
-    List<IndexEntry> indices, @Since(2) String initialName, @Since(value = 2, defaultValue = "EMPTY") StateLineage lineage, @Since(2) List<IndexUuid> deletedIndices) {
+    List<IndexEntry> indices,
+    @Since(2) String initialName,
+    @Since(value = 2, defaultValue = "EMPTY") StateLineage lineage,
+    @Since(2) List<IndexUuid> deletedIndices) {
   private static final Codec<StateSnapshot> CODEC = RecordCodec.getCodec(StateSnapshot.class);
 
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
@@ -63,7 +66,11 @@ public record StateSnapshot(
         state.credentials(),
         List.copyOf(state.templates().values()),
         List.copyOf(state.nodes().values()),
-        List.copyOf(mappingOrdinals.keySet()), indices, state.initialName(), state.lineage(), state.deletedIndices());
+        List.copyOf(mappingOrdinals.keySet()),
+        indices,
+        state.initialName(),
+        state.lineage(),
+        state.deletedIndices());
   }
 
   public static StateSnapshot decodeSnapshot(byte[] bytes) throws UnsupportedFormatException {

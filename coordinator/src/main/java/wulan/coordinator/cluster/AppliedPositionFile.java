@@ -1,14 +1,15 @@
 package wulan.coordinator.cluster;
+
+import java.io.IOException;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.CorruptDataException;
-import java.io.IOException;
 import wulan.runtime.Lane;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import java.util.Objects;
 import wulan.runtime.RecordFile;
 import wulan.runtime.Scheduler;
 import wulan.state.StateLineage;

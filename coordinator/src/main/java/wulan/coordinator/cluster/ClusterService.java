@@ -1,9 +1,4 @@
 package wulan.coordinator.cluster;
-import wulan.state.BootSummary;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
-import wulan.runtime.Ids;
-import wulan.state.RecordShutdownRequest;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,14 +6,19 @@ import java.util.List;
 import java.util.function.Supplier;
 import wulan.consensus.MarkStore;
 import wulan.master.protocol.Leases;
+import wulan.runtime.Callback;
+import wulan.runtime.Ids;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
+import wulan.state.BootSummary;
+import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
 import wulan.state.NodeReport;
+import wulan.state.RecordShutdownRequest;
 
 /**
  * The part of the control plane that runs on every node, masters included. Heartbeats and leases
@@ -27,9 +27,9 @@ import wulan.state.NodeReport;
  */
 public final class ClusterService {
   private final NodeRuntime runtime;
- private final String clusterName;
- private final MembershipFile membership;
- private final Scheduler controlLoop;
+  private final String clusterName;
+  private final MembershipFile membership;
+  private final Scheduler controlLoop;
   private final Scheduler dataLoop;
   private final LeasedClusterView view;
   private final StateApplier applier;
@@ -37,7 +37,8 @@ public final class ClusterService {
   private final MasterClient masterClient;
 
   /** {@code masters} are the transport addresses of the master-eligible nodes. */
-  public ClusterService(NodeRuntime runtime, NodeInfo localNode, String clusterName, List<NodeAddress> masters) {
+  public ClusterService(
+      NodeRuntime runtime, NodeInfo localNode, String clusterName, List<NodeAddress> masters) {
     this.runtime = runtime;
     this.clusterName = clusterName;
     controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
@@ -50,11 +51,12 @@ public final class ClusterService {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-MasterCaller caller = new MasterCaller(runtime.getLane(Lane.Kind.STATE));
+    MasterCaller caller = new MasterCaller(runtime.getLane(Lane.Kind.STATE));
     WitnessPoller poller = new WitnessPoller(runtime, applier, view);
     masterClient = new RetryingMasterClient(runtime, caller, view);
     heartbeatClient =
-        new HeartbeatClient(runtime, localNode, clusterName, masters, membership, applier, caller, poller);
+        new HeartbeatClient(
+            runtime, localNode, clusterName, masters, membership, applier, caller, poller);
     applier.setProgressListener(
         () ->
             controlLoop.executeTask(
@@ -75,7 +77,7 @@ MasterCaller caller = new MasterCaller(runtime.getLane(Lane.Kind.STATE));
   /**
    * Starts to join. {@code reportSupplier} is called once inline, for the WAL position found on
    * disk, and then on the data loop twice a heartbeat. Blocks.
- */
+   */
   public void startService(Supplier<NodeReport> reportSupplier) {
     NodeReport firstReport = reportSupplier.get();
     try {
@@ -97,14 +99,16 @@ MasterCaller caller = new MasterCaller(runtime.getLane(Lane.Kind.STATE));
   }
 
   /**
-   * Stores a random token on the disk and then with the masters. When both are equal, the next process
-   * has every write that this one acknowledged. Data loop only.
+   * Stores a random token on the disk and then with the masters. When both are equal, the next
+   * process has every write that this one acknowledged. Data loop only.
    *
    * @param walPosition the end of those writes. The caller must never acknowledge another
    */
-  public void recordCleanShutdown(long walPosition, long timeoutNanos, Callback<ClusterState> callback) {
+  public void recordCleanShutdown(
+      long walPosition, long timeoutNanos, Callback<ClusterState> callback) {
     BootSummary summary =
-        new BootSummary(runtime.getIdentity().bootId(), walPosition, Ids.generateId(dataLoop.getRandom()));
+        new BootSummary(
+            runtime.getIdentity().bootId(), walPosition, Ids.generateId(dataLoop.getRandom()));
     Runnable submit =
         () ->
             masterClient.submitRequest(
@@ -126,7 +130,9 @@ MasterCaller caller = new MasterCaller(runtime.getLane(Lane.Kind.STATE));
     HeartbeatClient.Contact contact = heartbeatClient.getContact();
     StateApplier.Counters counters = applier.getCounters();
     long appliedVersion = applier.getVisibleVersion();
-    return new ClusterStats(view.getState().version() == 0 ? clusterName : view.getState().getClusterName(), heartbeatClient.getRefusal(),
+    return new ClusterStats(
+        view.getState().version() == 0 ? clusterName : view.getState().getClusterName(),
+        heartbeatClient.getRefusal(),
         contact == null ? applier.getState().term() : contact.reply().term(),
         contact == null ? null : contact.master(),
         appliedVersion,

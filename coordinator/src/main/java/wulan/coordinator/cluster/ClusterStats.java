@@ -13,7 +13,9 @@ import wulan.runtime.NodeAddress;
  * @param applyNanos the total time spent decoding and applying {@code appliedDeltaCount} deltas
  * @param listenerNanos the total time spent in state listeners on the data loop
  */
-public record ClusterStats(String clusterName, @Nullable String refusal,
+public record ClusterStats(
+    String clusterName,
+    @Nullable String refusal,
     long term,
     @Nullable NodeAddress masterAddress,
     long appliedVersion,

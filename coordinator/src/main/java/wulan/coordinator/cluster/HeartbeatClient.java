@@ -1,4 +1,5 @@
 package wulan.coordinator.cluster;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -61,7 +62,9 @@ final class HeartbeatClient {
 
   HeartbeatClient(
       NodeRuntime runtime,
-      NodeInfo localNode, String clusterName, List<NodeAddress> masters,
+      NodeInfo localNode,
+      String clusterName,
+      List<NodeAddress> masters,
       MembershipFile membership,
       StateApplier applier,
       MasterCaller caller,
@@ -70,7 +73,7 @@ final class HeartbeatClient {
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.localNode = localNode;
     this.clusterName = clusterName;
- this.masters = masters;
+    this.masters = masters;
     this.membership = membership;
     this.applier = applier;
     this.caller = caller;
@@ -93,7 +96,9 @@ final class HeartbeatClient {
     return contact;
   }
 
-  /** Returns why the latest master has not let this node join, or null. Callable from any thread. */
+  /**
+   * Returns why the latest master has not let this node join, or null. Callable from any thread.
+   */
   @Nullable String getRefusal() {
     return refusal;
   }
@@ -104,7 +109,7 @@ final class HeartbeatClient {
   }
 
   void startHeartbeats(NodeReport firstReport) {
-    
+
     nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;
     setReport(firstReport);
     handleTick();
@@ -139,13 +144,16 @@ final class HeartbeatClient {
     NodeInfo registered = state.getNode(localNode.getId());
     if (registered != null && registered.identity().equals(localNode.identity())) {
       joined = true;
- membership.dropOldestBoots(); if (registered.online()) {
- refusal = null;
+      membership.dropOldestBoots();
+      if (registered.online()) {
+        refusal = null;
         return;
       }
     }
     // On a busy cluster the latest version is never reached before the next reply.
-    if (joining || cloned || current == null
+    if (joining
+        || cloned
+        || current == null
         || !current.reply().mayJoin()
         || state.version() < Math.min(previousMasterVersion, current.reply().version())) {
       return;
@@ -175,7 +183,7 @@ final class HeartbeatClient {
             () -> {
               if (failure != null) {
                 cloned = failure.type().equals(JoinRequest.CLONED_DIRECTORY);
- recordRefusal("cannot join: " + failure.reason());
+                recordRefusal("cannot join: " + failure.reason());
               }
               lane.scheduler().scheduleTask(Leases.HEARTBEAT_INTERVAL_NANOS, () -> joining = false);
             });
@@ -194,7 +202,9 @@ final class HeartbeatClient {
                   membership.getClusterUuid(),
                   lane.scheduler().getNanos(),
                   masterTick,
-                  applier.getVisibleVersion(), applier.getMemberPosition(), currentReport));
+                  applier.getVisibleVersion(),
+                  applier.getMemberPosition(),
+                  currentReport));
     }
   }
 
@@ -214,7 +224,8 @@ final class HeartbeatClient {
     } else if (membership.getClusterUuid() == 0) {
       membership.storeClusterUuid(reply.clusterUuid(), () -> sendHeartbeat(sender.address()));
       return;
-    } else if (membership.getClusterUuid() != reply.clusterUuid()) { recordRefusal(
+    } else if (membership.getClusterUuid() != reply.clusterUuid()) {
+      recordRefusal(
           "refusing master "
               + sender.address()
               + " of cluster "

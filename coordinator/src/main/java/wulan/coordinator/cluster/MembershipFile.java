@@ -1,19 +1,20 @@
 package wulan.coordinator.cluster;
-import wulan.state.BootSummary;
-import wulan.runtime.codec.Since;
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
-import java.util.ArrayDeque;
-import java.util.Queue;
+
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.RecordFile;
 import wulan.runtime.Unit;
+import wulan.runtime.codec.Since;
+import wulan.state.BootSummary;
 
 /**
  * The cluster that this data directory belongs to, and how far each recent process has written to
@@ -42,7 +43,8 @@ final class MembershipFile {
 
   MembershipFile(NodeRuntime runtime) throws IOException {
     this.runtime = runtime;
-    file = new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
+    file =
+        new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
     content = Objects.requireNonNullElse(file.readRecord(), new Content(0, List.of(), List.of()));
   }
 
@@ -52,7 +54,8 @@ final class MembershipFile {
     for (BootSummary boot : content.endedBoots()) {
       // A WAL that has lost its end has lost it for every process that wrote there.
       boots.add(
-          new BootSummary(boot.bootId(), Math.min(boot.walPosition(), walPosition), boot.shutdownToken()));
+          new BootSummary(
+              boot.bootId(), Math.min(boot.walPosition(), walPosition), boot.shutdownToken()));
     }
     content.bootIds().forEach(bootId -> boots.add(new BootSummary(bootId, walPosition, 0)));
     if (boots.size() > MAX_BOOT_COUNT) {

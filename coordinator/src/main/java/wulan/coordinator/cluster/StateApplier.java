@@ -1,7 +1,6 @@
 package wulan.coordinator.cluster;
-import java.io.IOException;
-import wulan.state.StateLineage;
 
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.DeltaCodec;
@@ -19,6 +18,7 @@ import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
+import wulan.state.StateLineage;
 
 /**
  * Applies committed deltas in version order, whoever sends them, and hands each state to the data
@@ -49,8 +49,9 @@ final class StateApplier {
   private volatile long visibleVersion;
   private volatile Counters counters = new Counters(0, 0, 0);
 
-  StateApplier(NodeRuntime runtime, MembershipFile membership, LeasedClusterView view) throws IOException {
- appliedPosition = new AppliedPositionFile(runtime);
+  StateApplier(NodeRuntime runtime, MembershipFile membership, LeasedClusterView view)
+      throws IOException {
+    appliedPosition = new AppliedPositionFile(runtime);
     this.runtime = runtime;
     this.membership = membership;
     this.view = view;
@@ -73,7 +74,10 @@ final class StateApplier {
     return state;
   }
 
-  /** Returns the latest position of this process once it has joined, else the stored one. Thread-safe. */
+  /**
+   * Returns the latest position of this process once it has joined, else the stored one.
+   * Thread-safe.
+   */
   StateLineage.Position getMemberPosition() {
     return appliedPosition.getPosition();
   }
@@ -161,7 +165,8 @@ final class StateApplier {
     if (snapshot.version() <= state.version()) {
       return;
     } else if (!snapshot.lineage().containsPosition(state.lineage().position())) {
-      runtime.haltNode("snapshot " + snapshot.version() + " does not continue this node's cluster state");
+      runtime.haltNode(
+          "snapshot " + snapshot.version() + " does not continue this node's cluster state");
     } else {
       setState(snapshot, null);
       Counters previous = counters;

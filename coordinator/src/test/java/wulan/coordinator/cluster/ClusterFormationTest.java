@@ -1,9 +1,9 @@
 package wulan.coordinator.cluster;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.Nanos;

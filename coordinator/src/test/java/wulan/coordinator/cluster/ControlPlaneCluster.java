@@ -84,12 +84,13 @@ final class ControlPlaneCluster {
     ClusterService service;
     MasterService master;
     String name;
- String clusterName = ClusterState.DEFAULT_NAME;
- long walPosition; long pendingSyncNanos;
+    String clusterName = ClusterState.DEFAULT_NAME;
+    long walPosition;
+    long pendingSyncNanos;
 
     Node(String name, boolean masterEligible, boolean dataNode) {
       this.name = name;
- this.machine = simulation.addMachine(name);
+      this.machine = simulation.addMachine(name);
       this.masterEligible = masterEligible;
       this.dataNode = dataNode;
     }
@@ -99,13 +100,17 @@ final class ControlPlaneCluster {
       master =
           masterEligible
               ? new MasterService(
-                  runtime, masterAddresses, clusterName, MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
+                  runtime,
+                  masterAddresses,
+                  clusterName,
+                  MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                   TestComponent::createComponents)
               : null;
       NodeInfo info =
           new NodeInfo(
               runtime.getIdentity(),
-              name, getAddress(),
+              name,
+              getAddress(),
               "",
               masterEligible,
               dataNode,

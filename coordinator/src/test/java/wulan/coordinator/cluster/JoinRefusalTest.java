@@ -1,15 +1,18 @@
 package wulan.coordinator.cluster;
-import wulan.runtime.Disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import wulan.runtime.IndexUuid;
 import java.util.List;
-import wulan.state.MasterClient;
-import wulan.master.service.RollbackConsent;
-import wulan.simulation.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import wulan.consensus.UnsafeRecovery;
-import static org.assertj.core.api.Assertions.assertThat;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.master.service.RollbackConsent;
+import wulan.runtime.Disk;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
+import wulan.simulation.SimulatedDisk;
+import wulan.state.MasterClient;
 
 class JoinRefusalTest {
   private final ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 3);
@@ -80,8 +83,11 @@ class JoinRefusalTest {
     List<SimulatedDisk> currentDisks = restoreMasterBackups();
     // The restored masters pass the lost version, so that only its content tells them apart.
     for (int i = 0; i < 20; i++) {
-      cluster.masters.getFirst().submitRequest(
-          cluster.createAddIndex("other-" + i), MasterClient.Completion.APPLIED_LOCALLY);
+      cluster
+          .masters
+          .getFirst()
+          .submitRequest(
+              cluster.createAddIndex("other-" + i), MasterClient.Completion.APPLIED_LOCALLY);
     }
 
     assertRefused(target, "which the masters have lost");
@@ -114,7 +120,22 @@ class JoinRefusalTest {
     assertThat(target.getState().isIndexDeleted(lostIndex)).isFalse();
   }
 
-  /** Restores all masters to before the index "newer", restarts one node, and returns their disks. */
+  @Test
+  void nodeStaysReplacedAfterItsSuccessorGoesOffline() {
+    NodeId predecessor = target.getId();
+
+    target.restartWithDisk(new SimulatedDisk());
+    cluster.runUntil(() -> observer.seesOnline(target));
+    target.machine.killProcess();
+    cluster.runUntil(() -> !observer.seesOnline(target));
+    assertThat(observer.getState().getNode(predecessor)).isNotNull();
+
+    cluster.runUntil(() -> observer.getState().getNode(predecessor) == null);
+  }
+
+  /**
+   * Restores all masters to before the index "newer", restarts one node, and returns their disks.
+   */
   private List<SimulatedDisk> restoreMasterBackups() {
     List<SimulatedDisk> backups = copyMasterDisks();
     observer.addIndex("newer");

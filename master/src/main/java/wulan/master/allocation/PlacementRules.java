@@ -21,7 +21,8 @@ final class PlacementRules {
   private static final Rejection SAME_SHARD =
       new Rejection("same_shard", "a copy of this shard is already on this node");
   private static final Rejection RETAINED_FILES =
-      new Rejection("retained_files", "the node keeps operations of this shard that the primary lacks");
+      new Rejection(
+          "retained_files", "the node keeps operations of this shard that the primary lacks");
   private static final Rejection UNAVAILABLE =
       new Rejection("node_unavailable", "the node is offline, shutting down or not a data node");
   private static final Rejection EXCLUDED =

@@ -1,9 +1,9 @@
 package wulan.master.protocol;
-import wulan.state.StateLineage;
 
 import wulan.runtime.Message;
 import wulan.runtime.codec.TypeId;
 import wulan.state.NodeReport;
+import wulan.state.StateLineage;
 
 /**
  * From every node to the master, on the control lane. Only the elected master answers.
@@ -14,7 +14,12 @@ import wulan.state.NodeReport;
  */
 @TypeId(505)
 public record Heartbeat(
-    long clusterUuid, long sentNanos, long masterTick, long appliedVersion, StateLineage.Position position, NodeReport report)
+    long clusterUuid,
+    long sentNanos,
+    long masterTick,
+    long appliedVersion,
+    StateLineage.Position position,
+    NodeReport report)
     implements Message {
   /**
    * The master's committed state was current {@code confirmationAgeNanos} before this was sent.
@@ -28,7 +33,10 @@ public record Heartbeat(
       long receiverBootId,
       long sentNanos,
       long tick,
-      long clusterUuid, String clusterName, boolean historyMissing, long term,
+      long clusterUuid,
+      String clusterName,
+      boolean historyMissing,
+      long term,
       long version,
       long hash,
       long confirmationAgeNanos,

@@ -1,5 +1,4 @@
 package wulan.master.protocol;
-import wulan.state.RecordShutdownRequest;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,7 @@ import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterRequest;
 import wulan.state.PutCredentialRequest;
 import wulan.state.PutMappingRequest;
+import wulan.state.RecordShutdownRequest;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.admin.MoveCopyRequest;
 import wulan.state.shard.ShardRequest;
@@ -34,7 +34,8 @@ public final class MasterCalls {
           MetadataRequest.class,
           MoveCopyRequest.class,
           PutCredentialRequest.class,
-          PutMappingRequest.class, RecordShutdownRequest.class,
+          PutMappingRequest.class,
+          RecordShutdownRequest.class,
           ShardRequest.class);
 
   /** Executes a {@link MasterRequest}, at most once a term for a recent {@code requestId}. */

@@ -1,20 +1,21 @@
 package wulan.master.service;
+
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import wulan.master.protocol.JoinRequest;
+import wulan.runtime.NodeId;
 import wulan.state.BootSummary;
 import wulan.state.ClusterState;
 import wulan.state.EarlierBoot;
+import wulan.state.EarlierBoot.DiskStatus;
 import wulan.state.IndexState;
-import wulan.master.protocol.JoinRequest;
-import java.util.List;
-import wulan.runtime.NodeId;
 import wulan.state.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Set;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
-import java.util.TreeSet;
-import wulan.state.EarlierBoot.DiskStatus;
 
 /**
  * How the disk of a joining process compares with what the masters know of its predecessors.
@@ -25,7 +26,8 @@ import wulan.state.EarlierBoot.DiskStatus;
  */
 record DiskAssessment(boolean oldDisk, List<EarlierBoot> earlierBoots, boolean holdsOwnCopies) {
   /**
-   * Compares the disk of {@code join} with the node's {@code registered} process and the earlier ones.
+   * Compares the disk of {@code join} with the node's {@code registered} process and the earlier
+   * ones.
    *
    * @param walPosition the highest position in the heartbeats of the registered process
    */
@@ -33,7 +35,8 @@ record DiskAssessment(boolean oldDisk, List<EarlierBoot> earlierBoots, boolean h
       ClusterState state, NodeInfo registered, long walPosition, JoinRequest join) {
     BootSummary latest =
         Objects.requireNonNullElse(
-            registered.cleanShutdown(), new BootSummary(registered.identity().bootId(), walPosition, 0));
+            registered.cleanShutdown(),
+            new BootSummary(registered.identity().bootId(), walPosition, 0));
     boolean continuesLatest = compareDisk(latest, join).diskStatus() != DiskStatus.OLD;
     Set<Long> bootIds = listInSyncBootIds(state, registered.getId());
     boolean holdsOwnCopies = bootIds.remove(join.node().identity().bootId());

@@ -1,22 +1,22 @@
 package wulan.master.service;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import wulan.runtime.Nanos;
-import wulan.state.NodeInfo;
-import wulan.state.StateLineage;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.consensus.RaftNode;
 import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.state.StateLineage;
 
 /**
  * Answers heartbeats while this node leads, and runs the failure detector. It stays on the control
@@ -36,7 +36,7 @@ final class HeartbeatServer {
     final long term;
     final MasterTerm masterTerm;
     final FailureDetector detector;
- final long previousLeadershipId;
+    final long previousLeadershipId;
     ClusterState state;
 
     /** The latest heartbeat of each process, until the state loop has taken the previous ones. */
@@ -49,10 +49,11 @@ final class HeartbeatServer {
       this.term = state.term();
       this.masterTerm = masterTerm;
       this.state = state;
- this.previousLeadershipId = state.lineage().position().leadershipId();
+      this.previousLeadershipId = state.lineage().position().leadershipId();
       this.detector = detector;
       // A node can apply the first version of the term before the control loop has it.
- this.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS / 10; }
+      this.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS / 10;
+    }
 
     /** A node can be ahead of {@link #state} only with a version that this term is publishing. */
     boolean admitsPosition(StateLineage.Position applied) {
@@ -86,7 +87,10 @@ final class HeartbeatServer {
               if (session == null || session.term != state.term()) {
                 session =
                     new Session(
-                        masterTerm, state, lane.scheduler().getNanos(), new FailureDetector(
+                        masterTerm,
+                        state,
+                        lane.scheduler().getNanos(),
+                        new FailureDetector(
                             lane.network(),
                             state,
                             suspicion ->
@@ -130,11 +134,15 @@ final class HeartbeatServer {
     }
   }
 
-  private void logMissingHistory(Session current, NodeIdentity sender, StateLineage.Position position) {
+  private void logMissingHistory(
+      Session current, NodeIdentity sender, StateLineage.Position position) {
     long nowNanos = lane.scheduler().getNanos();
     if (nowNanos >= current.nextWarningNanos) {
-current.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
-      LOGGER.warn("the node at {} cannot join: {}", sender.address(), Heartbeat.describeMissingHistory(position));
+      current.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOGGER.warn(
+          "the node at {} cannot join: {}",
+          sender.address(),
+          Heartbeat.describeMissingHistory(position));
     }
   }
 
@@ -172,7 +180,10 @@ current.nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
                 sender.bootId(),
                 heartbeat.sentNanos(),
                 current.detector.getTick(),
-                state.clusterUuid(), state.getClusterName(), historyMissing, current.term,
+                state.clusterUuid(),
+                state.getClusterName(),
+                historyMissing,
+                current.term,
                 state.version(),
                 state.hash(),
                 lane.scheduler().getNanos() - confirmedNanos,

@@ -64,7 +64,9 @@ public final class MasterService {
    */
   public MasterService(
       NodeRuntime runtime,
-      List<NodeAddress> masters, String clusterName, int entriesPerSnapshot,
+      List<NodeAddress> masters,
+      String clusterName,
+      int entriesPerSnapshot,
       Function<MasterContext, List<MasterComponent>> componentFactory) {
     Lane stateLane = runtime.getLane(Lane.Kind.STATE);
     this.controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
@@ -77,8 +79,9 @@ public final class MasterService {
             .filter(address -> !address.equals(runtime.getIdentity().address()))
             .toList();
     RollbackConsent rollbackConsent;
- try { rollbackConsent = RollbackConsent.readConsent(runtime.getDisk());
- nodeProgress = new NodeProgressTable(runtime, otherMasters);
+    try {
+      rollbackConsent = RollbackConsent.readConsent(runtime.getDisk());
+      nodeProgress = new NodeProgressTable(runtime, otherMasters);
       raft = new RaftNode(runtime, masters, new StateLoopForwarder());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -90,7 +93,10 @@ public final class MasterService {
             raft,
             new HeartbeatServer(runtime, raft),
             committed,
-            nodeProgress, otherMasters, clusterName, rollbackConsent);
+            nodeProgress,
+            otherMasters,
+            clusterName,
+            rollbackConsent);
     raftStatus = raft.getStatus();
     stats = computeStats();
     registerHandlers(stateLane);

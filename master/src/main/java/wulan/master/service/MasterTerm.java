@@ -53,7 +53,9 @@ final class MasterTerm implements MasterContext {
       HeartbeatServer heartbeatServer,
       CommittedState committed,
       NodeProgressTable nodeProgress,
-      List<NodeAddress> otherMasters, String clusterName, RollbackConsent rollbackConsent) {}
+      List<NodeAddress> otherMasters,
+      String clusterName,
+      RollbackConsent rollbackConsent) {}
 
   private final Dependencies dependencies;
   private final long term;
@@ -177,7 +179,7 @@ final class MasterTerm implements MasterContext {
     }
     if (registered != null && registered.identity().equals(sender)) {
       membership.recordHeartbeat(sender.id());
- dependencies.nodeProgress().recordWalPosition(registered, heartbeat.report().walPosition());
+      dependencies.nodeProgress().recordWalPosition(registered, heartbeat.report().walPosition());
     }
     publisher.handleHeartbeat(sender, heartbeat.appliedVersion());
     acknowledgements.handleProgress(sender.id());
@@ -296,7 +298,7 @@ final class MasterTerm implements MasterContext {
     if (!masterNamed) {
       masterNamed = true;
       startLeadership(builder);
-// The components examine the whole state before they see a request.
+      // The components examine the whole state before they see a request.
       components.reconcileAll(builder);
     }
     membership.reconcileState(builder);

@@ -1,11 +1,8 @@
 package wulan.master.service;
-import wulan.state.BootSummary;
-import java.util.HashMap;
-import java.util.List;
-import wulan.state.RecordShutdownRequest;
-import wulan.master.shard.ShardDescriptions;
+
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,17 +14,20 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import wulan.master.MasterComponent;
 import wulan.master.protocol.JoinRequest;
+import wulan.master.shard.ShardDescriptions;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
+import wulan.state.BootSummary;
 import wulan.state.ClusterState;
 import wulan.state.ForgetNodeRequest;
 import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
+import wulan.state.RecordShutdownRequest;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 
@@ -38,7 +38,9 @@ final class NodeMembership implements MasterComponent {
 
   private static final int MAX_NAMED_SHARD_COUNT = 20;
 
-  /** A heartbeat that arrives this long after another process tried to join was not just delayed. */
+  /**
+   * A heartbeat that arrives this long after another process tried to join was not just delayed.
+   */
   private static final long OVERLAP_NANOS = Nanos.ofSeconds(2);
 
   private static final long CLAIM_RETENTION_NANOS = Nanos.ofSeconds(60);
@@ -46,6 +48,7 @@ final class NodeMembership implements MasterComponent {
   private final Scheduler scheduler;
   private final NodeProgressTable nodeProgress;
   private final Map<NodeId, Suspicion> suspicions = new TreeMap<>();
+
   /** When the registered process of each node last sent a heartbeat. */
   private final Map<NodeId, Long> heartbeatNanos = new HashMap<>();
 
@@ -158,7 +161,8 @@ final class NodeMembership implements MasterComponent {
         checkNameIsFree(state, node);
       }
       DiskAssessment disk =
-          DiskAssessment.assessDisk(state, registered, nodeProgress.getWalPosition(registered), join);
+          DiskAssessment.assessDisk(
+              state, registered, nodeProgress.getWalPosition(registered), join);
       if (!registered.getAddress().equals(node.getAddress())) {
         checkNotCloned(registered, node.identity(), disk);
       }
@@ -168,7 +172,7 @@ final class NodeMembership implements MasterComponent {
               node.dataNode() && !registered.dataNode() ? version : registered.registeredVersion(),
               disk.earlierBoots());
     }
-for (NodeInfo other : state.nodes().values()) {
+    for (NodeInfo other : state.nodes().values()) {
       if (other.online()
           && other.getAddress().equals(node.getAddress())
           && !other.getId().equals(node.getId())) {
@@ -191,7 +195,11 @@ for (NodeInfo other : state.nodes().values()) {
           && other.name().equals(node.name())
           && !other.getAddress().equals(node.getAddress())) {
         throw WulanException.createIllegalArgument(
-            "node name [" + node.name() + "] is in use at " + other.getAddress() + "; change --name");
+            "node name ["
+                + node.name()
+                + "] is in use at "
+                + other.getAddress()
+                + "; change --name");
       }
     }
   }
@@ -199,7 +207,12 @@ for (NodeInfo other : state.nodes().values()) {
   /** Lets a node ID move to another address only with a disk that can be its current one. */
   private void checkNotCloned(NodeInfo registered, NodeIdentity process, DiskAssessment disk) {
     String owner =
-        "node [" + registered.name() + "] (" + registered.getId() + ") at " + registered.getAddress();
+        "node ["
+            + registered.name()
+            + "] ("
+            + registered.getId()
+            + ") at "
+            + registered.getAddress();
     Long firstClaimNanos = claimNanos.get(process);
     if (firstClaimNanos != null
         && !disk.holdsOwnCopies()
@@ -261,11 +274,13 @@ for (NodeInfo other : state.nodes().values()) {
 
   private static void forgetNode(StateBuilder builder, NodeId nodeId) {
     LOGGER.info(
-        "forgetting node {} ({})", requireNonNull(builder.getState().getNode(nodeId)).name(), nodeId);
+        "forgetting node {} ({})",
+        requireNonNull(builder.getState().getNode(nodeId)).name(),
+        nodeId);
     builder.applyChange(new StateChange.RemoveNode(nodeId));
   }
 
-private static boolean holdsCopy(ClusterState state, NodeId nodeId) {
+  private static boolean holdsCopy(ClusterState state, NodeId nodeId) {
     return state.indices().values().stream()
         .flatMap(index -> index.shards().stream())
         .anyMatch(shard -> shard.findCopy(nodeId) != null);

@@ -1,12 +1,13 @@
 package wulan.master.service;
-import wulan.runtime.Disk;
+
 import java.io.IOException;
 import java.util.Objects;
+import wulan.runtime.Disk;
 import wulan.runtime.RecordFile;
 
 /**
- * An operator's consent, on the disk of a stopped master, to the loss of any state versions that the
- * master lacks. The master commits it when it is next elected, and nodes that have applied such
+ * An operator's consent, on the disk of a stopped master, to the loss of any state versions that
+ * the master lacks. The master commits it when it is next elected, and nodes that have applied such
  * versions can then join.
  *
  * @param generation the time of the consent in epoch milliseconds, or 0 if there is none
@@ -22,6 +23,7 @@ public record RollbackConsent(long generation) {
   }
 
   private static RecordFile<RollbackConsent> openFile(Disk dataDirectory) throws IOException {
-    return new RecordFile<>(dataDirectory.openDirectory("master"), "rollback", RollbackConsent.class);
+    return new RecordFile<>(
+        dataDirectory.openDirectory("master"), "rollback", RollbackConsent.class);
   }
 }

@@ -1,19 +1,20 @@
 package wulan.master.shard;
-import wulan.state.shard.AcceptDataLossRequest;
-import wulan.state.ClusterState;
-import wulan.runtime.Ids;
+
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.runtime.Ids;
 import wulan.runtime.NodeId;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
-import java.util.random.RandomGenerator;
 import wulan.state.RetainedFiles;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
-import wulan.runtime.WulanException;
+import wulan.state.shard.AcceptDataLossRequest;
 
 /** Executes the decisions by which an operator gives up acknowledged writes of a shard. */
 final class DataLossOverride {
@@ -47,7 +48,9 @@ final class DataLossOverride {
         return; // A repeated request.
       }
       throw WulanException.createIllegalArgument(
-          "shard " + shard + " has just got a new primary; check whether it still needs this command");
+          "shard "
+              + shard
+              + " has just got a new primary; check whether it still needs this command");
     }
     ShardRouting updated;
     if (primary == null || routing.findRetainedFiles(node.getId()) != null) {
@@ -55,12 +58,13 @@ final class DataLossOverride {
       updated = promoteFiles(state, routing, node, Ids.generateId(random));
     } else if (holdsActiveCopy
         && routing.retainedFiles().stream().anyMatch(RetainedFiles::awaitsOperator)) {
-      LOG.warn("shard {}: an operator discarded the retained files {}", shard, routing.retainedFiles());
+      LOG.warn(
+          "shard {}: an operator discarded the retained files {}", shard, routing.retainedFiles());
       updated = routing;
       for (RetainedFiles files : routing.retainedFiles()) {
         updated = permitDiscard(updated, files.nodeId(), files.bootId(), routing.primaryTerm());
       }
-} else if (holdsActiveCopy && routing.historyId() == routing.primaryTerm()) {
+    } else if (holdsActiveCopy && routing.historyId() == routing.primaryTerm()) {
       return; // The operator has repeated the command.
     } else {
       throw WulanException.createIllegalArgument(
@@ -77,7 +81,8 @@ final class DataLossOverride {
 
   /**
    * Starts a new history after the masters have lost state versions. Its term is above any that the
-   * copies can hold, also after a second rollback to the same version, because it follows the clock.
+   * copies can hold, also after a second rollback to the same version, because it follows the
+   * clock.
    *
    * @param generation the time of the operator's decision in epoch milliseconds
    */
@@ -108,9 +113,11 @@ final class DataLossOverride {
         .withNewHistory(true);
   }
 
-  private static ShardRouting permitDiscard(ShardRouting routing, NodeId nodeId, long bootId, long term) {
+  private static ShardRouting permitDiscard(
+      ShardRouting routing, NodeId nodeId, long bootId, long term) {
     RetainedFiles files = routing.findRetainedFiles(nodeId);
     long discardBeforeTerm = files == null ? term : Math.max(term, files.lastTerm() + 1);
-    return routing.withRetainedFiles(nodeId, new RetainedFiles(nodeId, bootId, 0, -1, discardBeforeTerm));
+    return routing.withRetainedFiles(
+        nodeId, new RetainedFiles(nodeId, bootId, 0, -1, discardBeforeTerm));
   }
 }

@@ -1,9 +1,10 @@
 package wulan.master.shard;
+
 import java.util.ArrayList;
-import wulan.state.ClusterState;
 import java.util.List;
-import wulan.state.NodeInfo;
 import java.util.function.Predicate;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 
@@ -39,7 +40,10 @@ record InSyncCandidates(
     return candidates;
   }
 
-  /** Returns whether another node ID is online with the name and address of the offline {@code node}. */
+  /**
+   * Returns whether another node ID is online with the name and address of the offline {@code
+   * node}.
+   */
   static boolean hasEmptyDisk(ClusterState state, NodeInfo node) {
     return state.nodes().values().stream()
         .anyMatch(

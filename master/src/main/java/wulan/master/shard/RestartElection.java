@@ -1,20 +1,20 @@
 package wulan.master.shard;
-import wulan.state.EarlierBoot;
+
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import wulan.runtime.Nanos;
 import wulan.state.ClusterState;
+import wulan.state.EarlierBoot;
 import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
-import wulan.state.shard.ReportCopiesRequest.Status;
 import wulan.state.shard.ReportCopiesRequest.Report;
+import wulan.state.shard.ReportCopiesRequest.Status;
 
 /**
  * Chooses a primary among restarted copies, for one term of a shard that has no active copy.
@@ -50,10 +50,10 @@ final class RestartElection {
   }
 
   /**
-   * Promotes the intact copy with the highest {@code (last term, seqNo)}, or returns {@code routing}
-   * itself. Two intact copies, or one that is known to be complete, prove that it has every
-   * acknowledged write. A single one starts a new history, and needs to be the only in-sync copy or
-   * to have another that is ruled out.
+   * Promotes the intact copy with the highest {@code (last term, seqNo)}, or returns {@code
+   * routing} itself. Two intact copies, or one that is known to be complete, prove that it has
+   * every acknowledged write. A single one starts a new history, and needs to be the only in-sync
+   * copy or to have another that is ruled out.
    */
   ShardRouting electPrimary(ClusterState state, ShardRouting routing, InSyncCandidates candidates) {
     List<Candidate> reported = listReportedCopies(state, routing, candidates);
@@ -62,7 +62,8 @@ final class RestartElection {
     if (intact.isEmpty()) {
       return routing;
     }
-    Report best = Collections.max(intact, Comparator.comparing(Candidate::report, LOG_ORDER)).report;
+    Report best =
+        Collections.max(intact, Comparator.comparing(Candidate::report, LOG_ORDER)).report;
     boolean proven = intact.size() > 1 || intact.getFirst().isComplete();
     boolean onlyCopy = candidates.present().size() == 1 && candidates.absent().isEmpty();
     if (!proven

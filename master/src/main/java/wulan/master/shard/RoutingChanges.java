@@ -36,7 +36,7 @@ final class RoutingChanges {
     return routing.withPrimary(routing.primaryTerm() + 1, allocationId);
   }
 
-/** Replaces the copies. A primary that is no longer in sync loses its role. */
+  /** Replaces the copies. A primary that is no longer in sync loses its role. */
   static ShardRouting replaceCopies(ShardRouting routing, List<ShardCopy> copies) {
     boolean keepsPrimary =
         copies.stream()

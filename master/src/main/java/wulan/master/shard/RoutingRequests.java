@@ -1,10 +1,7 @@
 package wulan.master.shard;
 
-import java.util.List;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.Ids;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
@@ -15,7 +12,6 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
-import wulan.state.shard.AcceptDataLossRequest;
 import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.HandOverRequest;
 
@@ -67,8 +63,7 @@ final class RoutingRequests {
     }
   }
 
-  
-private static ShardRouting requirePrimary(
+  private static ShardRouting requirePrimary(
       ClusterState state, NodeIdentity sender, ShardId shardId, long primaryTerm) {
     ShardRouting routing = state.getShard(shardId);
     ShardCopy primary = routing == null ? null : routing.findActivePrimary(state);

@@ -1,19 +1,19 @@
 package wulan.master.shard;
-import java.util.stream.Collectors;
-import wulan.state.EarlierBoot;
-import org.jspecify.annotations.Nullable;
-import wulan.state.RetainedFiles;
-import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import wulan.runtime.Nanos;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
+import wulan.state.EarlierBoot;
 import wulan.state.IndexState;
 import wulan.state.NodeInfo;
+import wulan.state.RetainedFiles;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 
@@ -21,7 +21,9 @@ import wulan.state.ShardRouting;
 public final class ShardDescriptions {
   private ShardDescriptions() {}
 
-  /** Returns what a shard without an active primary waits for, and the command that ends the wait. */
+  /**
+   * Returns what a shard without an active primary waits for, and the command that ends the wait.
+   */
   public static String explainMissingPrimary(ClusterState state, ShardId shardId) {
     ShardRouting routing = state.getShard(shardId);
     if (routing == null || routing.primaryTerm() == 0) {
@@ -46,14 +48,17 @@ public final class ShardDescriptions {
     }
     candidates.absent().forEach(copy -> waits.add(describeHolder(state, copy) + " to return"));
     for (ShardCopy copy : candidates.oldDisks()) {
-      waits.add(describeHolder(state, copy) + " to return with its current disk instead of an old one");
+      waits.add(
+          describeHolder(state, copy) + " to return with its current disk instead of an old one");
     }
     for (ShardCopy copy : candidates.emptyDisks()) {
       waits.add(describeHolder(state, copy) + " to return with its disk instead of an empty one");
     }
     return (waits.isEmpty()
             ? "no in-sync copy remains: each was damaged or on a forgotten node. To"
-            : "the shard waits for " + String.join(", or for ", waits) + ". If that cannot happen, to")
+            : "the shard waits for "
+                + String.join(", or for ", waits)
+                + ". If that cannot happen, to")
         + " promote other files, which can lack acknowledged writes, choose a node from"
         + " _cluster/allocation/explain and run "
         + formatOverride(state, shardId, "NODE");
@@ -93,7 +98,7 @@ public final class ShardDescriptions {
     return shards;
   }
 
-/** Returns the name that operators see, and the ID that data nodes log. */
+  /** Returns the name that operators see, and the ID that data nodes log. */
   static String describeShard(ClusterState state, ShardId shardId) {
     IndexState index = state.getIndex(shardId.index());
     return index == null
@@ -130,7 +135,9 @@ public final class ShardDescriptions {
   private static String formatOfflineNode(ClusterState state, NodeInfo node) {
     long nameCount =
         state.nodes().values().stream().filter(other -> other.name().equals(node.name())).count();
-    return nameCount == 1 && node.name().matches("\\w[\\w.-]*") ? node.name() : node.getId().toString();
+    return nameCount == 1 && node.name().matches("\\w[\\w.-]*")
+        ? node.name()
+        : node.getId().toString();
   }
 
   private static String describeHolder(ClusterState state, ShardCopy copy) {

@@ -1,16 +1,16 @@
 package wulan.master.shard;
-import java.util.List;
-import wulan.state.RetainedFiles;
-import java.util.stream.Stream;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
+import wulan.state.RetainedFiles;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 

@@ -1,16 +1,14 @@
 package wulan.master.shard;
-import java.util.HashMap;
-import wulan.state.RetainedFiles;
 
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,15 +16,13 @@ import wulan.master.ChangeCursor;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
-import wulan.state.IndexState;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
+import wulan.state.RetainedFiles;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
@@ -36,14 +32,13 @@ import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.HandOverRequest;
 import wulan.state.shard.ReportCopiesRequest;
 import wulan.state.shard.ReportCopiesRequest.Report;
-import wulan.state.shard.ReportUnreachableRequest;
 import wulan.state.shard.ReportCopiesRequest.Status;
+import wulan.state.shard.ReportUnreachableRequest;
 import wulan.state.shard.ShardRequest;
 
 /** Makes every change of a primary term or an in-sync set, on the elected master (P1, P2). */
 public final class ShardSupervisor implements MasterComponent {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSupervisor.class);
-  
 
   private final MasterContext context;
   private final ShardLocations locations = new ShardLocations();
@@ -52,11 +47,11 @@ public final class ShardSupervisor implements MasterComponent {
   private final ChangeCursor changeCursor = new ChangeCursor();
   private boolean scanned;
   private boolean nodesChanged;
-  
+
   /** Whether an offline node has come back with an empty disk; dropped when a node changes. */
   private final Map<NodeId, Boolean> emptyDisks = new HashMap<>();
 
-public ShardSupervisor(MasterContext context) {
+  public ShardSupervisor(MasterContext context) {
     this.context = context;
   }
 
@@ -124,7 +119,7 @@ public ShardSupervisor(MasterContext context) {
       scanned = true;
       dirtyShards.addAll(state.listShardIds());
     }
-for (StateChange change : changeCursor.readChanges(builder)) {
+    for (StateChange change : changeCursor.readChanges(builder)) {
       switch (change) {
         case StateChange.PutShard putShard -> dirtyShards.add(putShard.shardId());
         case StateChange.PutNode(NodeInfo node) -> markNodeChanged(state, node.getId());
@@ -170,14 +165,16 @@ for (StateChange change : changeCursor.readChanges(builder)) {
     for (RetainedFiles files : routing.retainedFiles()) {
       ShardCopy copy = routing.findCopy(files.nodeId());
       NodeInfo node = state.getNode(files.nodeId());
- if (node == null || node.identity().bootId() != files.bootId() || (copy != null && copy.isActive(state))) {
+      if (node == null
+          || node.identity().bootId() != files.bootId()
+          || (copy != null && copy.isActive(state))) {
         updated = updated.withRetainedFiles(files.nodeId(), null);
       }
     }
     return updated;
   }
 
-private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRouting routing) {
+  private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRouting routing) {
     if (routing.findActivePrimary(state) != null) {
       elections.remove(shardId);
       return routing;
@@ -193,7 +190,9 @@ private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRou
     } else if (election != null && election.getPrimaryTerm() == routing.primaryTerm()) {
       updated =
           election.electPrimary(
-              state, routing, InSyncCandidates.classifyCopies(state, routing, node -> hasEmptyDisk(state, node)));
+              state,
+              routing,
+              InSyncCandidates.classifyCopies(state, routing, node -> hasEmptyDisk(state, node)));
     }
     if (updated != routing) {
       elections.remove(shardId);
@@ -203,7 +202,8 @@ private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRou
           successor != null ? "the in-sync" : "the most recent restarted",
           ShardDescriptions.describeNode(
               state,
-              requireNonNull(updated.findAllocation(updated.primaryAllocationId())).nodeId()), updated.primaryTerm(),
+              requireNonNull(updated.findAllocation(updated.primaryAllocationId())).nodeId()),
+          updated.primaryTerm(),
           updated.getHistoryStartTerm() == updated.primaryTerm()
               ? "; nothing proves that it is complete, so it starts a new history"
               : "");
@@ -246,7 +246,8 @@ private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRou
   }
 
   private boolean hasEmptyDisk(ClusterState state, NodeInfo node) {
-    return emptyDisks.computeIfAbsent(node.getId(), _ -> InSyncCandidates.hasEmptyDisk(state, node));
+    return emptyDisks.computeIfAbsent(
+        node.getId(), _ -> InSyncCandidates.hasEmptyDisk(state, node));
   }
 
   private void handleReport(StateBuilder builder, NodeIdentity sender, Report report) {
@@ -292,7 +293,7 @@ private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRou
   /** Records files that the primary lacks, and frees the copy on that node for another node. */
   private static ShardRouting retainFiles(
       ClusterState state, ShardRouting routing, NodeIdentity sender, Report report) {
- NodeId nodeId = sender.id();
+    NodeId nodeId = sender.id();
     ShardCopy copy = routing.findCopy(nodeId);
     if (routing.findActivePrimary(state) == null
         || (copy != null && copy.isActive(state))
@@ -302,12 +303,14 @@ private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRou
     }
     return (copy == null ? routing : RoutingChanges.dropCopy(routing, copy.allocationId()))
         .withRetainedFiles(
-            nodeId, new RetainedFiles(nodeId, sender.bootId(), report.lastTerm(), report.lastSeqNo(), 0));
+            nodeId,
+            new RetainedFiles(nodeId, sender.bootId(), report.lastTerm(), report.lastSeqNo(), 0));
   }
 
   /**
-   * Takes a damaged copy out of the in-sync set, unless it has been repaired since the report. Damage
-   * on an old disk says nothing about the current disk, which a shard without a primary waits for.
+   * Takes a damaged copy out of the in-sync set, unless it has been repaired since the report.
+   * Damage on an old disk says nothing about the current disk, which a shard without a primary
+   * waits for.
    */
   private static ShardRouting disqualifyCopy(
       ClusterState state, ShardRouting routing, ShardCopy copy) {
@@ -317,7 +320,7 @@ private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRou
         : routing;
   }
 
-/** The last active copy is never dropped. It is inactive until it reports an open store. */
+  /** The last active copy is never dropped. It is inactive until it reports an open store. */
   private static ShardRouting failCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
     if (findSuccessor(state, routing, copy.allocationId()) != null) {
       return RoutingChanges.dropCopy(routing, copy.allocationId());

@@ -254,9 +254,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
     }
     long term = routing.primaryTerm() + (primaryId == routing.primaryAllocationId() ? 0 : 1);
     builder.applyChange(
-        new StateChange.PutShard(
-            shardId,
-            routing.withCopies(copies).withPrimary(term, primaryId)));
+        new StateChange.PutShard(shardId, routing.withCopies(copies).withPrimary(term, primaryId)));
   }
 
   @Override

@@ -40,7 +40,7 @@ public record AdminContext(
     ClusterView clusterView,
     MasterClient masterClient,
     Supplier<ClusterStats> clusterStats) {
-  
+
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
   private static final long MASTER_POLL_NANOS = Nanos.ofMillis(25);
@@ -157,7 +157,8 @@ public record AdminContext(
     String refusal = clusterStats.get().refusal();
     if (refusal != null) {
       return refusal;
-    } else if (hasStateLease()) { return "no master is elected or reachable; this node still serves its healthy shards";
+    } else if (hasStateLease()) {
+      return "no master is elected or reachable; this node still serves its healthy shards";
     }
     return clusterView.getState().version() == 0
         ? "this node has not joined a cluster"

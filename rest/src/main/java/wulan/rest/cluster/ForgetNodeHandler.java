@@ -1,4 +1,5 @@
 package wulan.rest.cluster;
+
 import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.Nodes;

@@ -104,7 +104,8 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
                   + (hasCopy ? "no" : "a")
                   + " copy of the shard");
         }
-        return new AcceptDataLossRequest(shardId, nodeId, index.shards().get(shardId.number()).primaryTerm());
+        return new AcceptDataLossRequest(
+            shardId, nodeId, index.shards().get(shardId.number()).primaryTerm());
       }
       default ->
           throw WulanException.createIllegalArgument(

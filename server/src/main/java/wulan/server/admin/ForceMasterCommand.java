@@ -1,5 +1,4 @@
 package wulan.server.admin;
-import wulan.master.service.RollbackConsent;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import wulan.consensus.UnsafeRecovery;
+import wulan.master.service.RollbackConsent;
 import wulan.server.runtime.DataDirectory;
 
 /** Recovers a cluster whose majority of master disks is destroyed. */
@@ -40,7 +40,8 @@ final class ForceMasterCommand implements Callable<Integer> {
     }
     try (DataDirectory directory = DataDirectory.openDirectory(path)) {
       new RollbackConsent(System.currentTimeMillis()).writeConsent(directory.disk());
- long version = UnsafeRecovery.forceSoleVoter(directory.disk(), directory.bootRecord().nodeId());
+      long version =
+          UnsafeRecovery.forceSoleVoter(directory.disk(), directory.bootRecord().nodeId());
       System.out.println(
           "This master is now the only voter, with state version "
               + version

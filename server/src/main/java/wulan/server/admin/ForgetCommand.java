@@ -1,11 +1,12 @@
 package wulan.server.admin;
+
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine.Option;
-import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Removes offline nodes from the cluster state. */
@@ -21,7 +22,8 @@ final class ForgetCommand implements Callable<Integer> {
 
   @Option(
       names = "--accept-data-loss",
-      description = "Proceeds although a shard has no other in-sync copy online. That shard stays red.")
+      description =
+          "Proceeds although a shard has no other in-sync copy online. That shard stays red.")
   private boolean lossAccepted;
 
   @Override

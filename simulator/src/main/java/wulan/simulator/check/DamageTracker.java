@@ -6,11 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
-import wulan.simulation.Simulation;
 import wulan.state.ClusterState;
 import wulan.state.IndexState;
 import wulan.state.ShardCopy;
@@ -21,16 +19,14 @@ import wulan.state.ShardRouting;
  * promises. It decides from the faults and the committed in-sync sets, never from a result.
  */
 public final class DamageTracker {
-  
-/** For each process whose disk was damaged later: whether the system must notice the damage. */
+
+  /** For each process whose disk was damaged later: whether the system must notice the damage. */
   private final Map<Long, Boolean> detectabilityByBootId = new HashMap<>();
 
-  
   private final Set<ShardId> lostShards = new TreeSet<>();
   private final Set<ShardId> rolledBackShards = new TreeSet<>();
 
-  
-/** Records that what {@code processes} wrote may be gone. */
+  /** Records that what {@code processes} wrote may be gone. */
   public void recordDamage(List<NodeIdentity> processes, boolean detectable, ClusterState state) {
     processes.forEach(
         process -> detectabilityByBootId.merge(process.bootId(), detectable, Boolean::logicalAnd));
@@ -86,7 +82,7 @@ public final class DamageTracker {
     }
   }
 
-boolean isDamaged(long bootId) {
+  boolean isDamaged(long bootId) {
     return detectabilityByBootId.containsKey(bootId);
   }
 

@@ -1,5 +1,4 @@
 package wulan.simulator.check;
-import wulan.runtime.NodeId;
 
 import static java.util.Objects.requireNonNull;
 import static wulan.simulator.check.Checks.checkCondition;
@@ -13,8 +12,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
+import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
-import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterObserver;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.history.ClientCall;
@@ -37,7 +36,8 @@ public final class GuaranteeChecker implements ClusterObserver {
   private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Operation> operationsByToken = new HashMap<>();
 
-  public GuaranteeChecker() { damage = new DamageTracker();
+  public GuaranteeChecker() {
+    damage = new DamageTracker();
     disks = new DiskChecker(damage);
     states = new StateChecker(damage);
   }

@@ -1,5 +1,4 @@
 package wulan.simulator.cluster;
-import wulan.state.ClusterState;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +20,7 @@ import wulan.simulation.SimulatedMachine;
 import wulan.simulator.engine.FlatDocuments;
 import wulan.simulator.engine.MemoryEngine;
 import wulan.simulator.engine.MemorySearcher;
+import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 
 /** A machine with a fixed name, zone and roles, and the process that currently runs on it. */
@@ -139,7 +139,8 @@ public final class SimulatedNode {
                     dataNode,
                     true,
                     false),
-                ClusterState.DEFAULT_NAME, cluster.listMasters().stream().map(SimulatedNode::getAddress).toList(),
+                ClusterState.DEFAULT_NAME,
+                cluster.listMasters().stream().map(SimulatedNode::getAddress).toList(),
                 shape.entriesPerSnapshot(),
                 _ -> {},
                 _ -> Query.MATCH_ALL,

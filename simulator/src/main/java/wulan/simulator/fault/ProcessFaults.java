@@ -114,7 +114,8 @@ final class ProcessFaults {
           () ->
               process
                   .services()
-                  .recordCleanShutdown(Nanos.ofSeconds(2), Callback.createCallback(_ -> {}, _ -> {})));
+                  .recordCleanShutdown(
+                      Nanos.ofSeconds(2), Callback.createCallback(_ -> {}, _ -> {})));
       // The exit can come before, during or after the recording of the token.
       cluster
           .getSimulation()

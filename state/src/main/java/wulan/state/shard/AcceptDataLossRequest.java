@@ -10,6 +10,7 @@ import wulan.runtime.codec.TypeId;
  * they are an active copy already, the retained files of other nodes are discarded.
  *
  * @param primaryTerm the term in which the operator saw the shard, so that a retry has no effect
-*/
+ */
 @TypeId(216)
-public record AcceptDataLossRequest(ShardId shardId, NodeId nodeId, long primaryTerm) implements ShardRequest {}
+public record AcceptDataLossRequest(ShardId shardId, NodeId nodeId, long primaryTerm)
+    implements ShardRequest {}
