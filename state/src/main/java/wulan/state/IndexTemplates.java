@@ -1,5 +1,6 @@
 package wulan.state;
 
+import wulan.state.mapping.MappingLayers;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -32,8 +33,7 @@ public final class IndexTemplates {
         matches.isEmpty()
             ? listMatches(state, Template.Kind.LEGACY, request.name())
             : listLayers(state, matches.getLast());
-    return layers.isEmpty() ? request : applyLayers(layers, request);
-  }
+    return layers.isEmpty() ? request : mergeLayers(layers, request, false); }
 
   /**
    * Returns the components of {@code template}, followed by itself. A missing component is a 400.
@@ -58,15 +58,24 @@ public final class IndexTemplates {
     return layers;
   }
 
-  /** Each of {@code layers} overrides the earlier ones, and {@code request} overrides all. */
+  /** Applies the layers of a template that is about to be stored. Conflicting fields are a 400. */
   public static CreateIndexRequest applyLayers(List<Template> layers, CreateIndexRequest request) {
+    return mergeLayers(layers, request, true);
+  }
+
+  /**
+   * Each of {@code layers} overrides the earlier ones, and {@code request} overrides all. Layers
+   * that are stored already are never refused for a conflict among themselves.
+   */
+  private static CreateIndexRequest mergeLayers(
+      List<Template> layers, CreateIndexRequest request, boolean refusesLayerConflicts) {
     Settings settings = Settings.EMPTY;
-    ObjectNode mapping = Json.createObject();
+    
     Map<String, Alias> aliases = new TreeMap<>();
-    boolean composes = layers.getLast().kind() != Template.Kind.LEGACY;
+    MappingLayers mapping = new MappingLayers(layers.getLast().kind() != Template.Kind.LEGACY);
     for (Template layer : layers) {
       settings = settings.applyChanges(layer.settings());
-      overlayMapping(mapping, layer.mapping(), composes);
+      mapping.addLayer(layer.mapping(), refusesLayerConflicts);
       for (Alias alias : layer.aliases()) {
         String name = alias.name().replace("{index}", request.name());
         aliases.put(
@@ -80,56 +89,13 @@ public final class IndexTemplates {
                 alias.hidden()));
       }
     }
-    overlayMapping(mapping, request.mapping(), composes);
+    mapping.addLayer(request.mapping(), true);
     request.aliases().forEach(alias -> aliases.put(alias.name(), alias));
     return new CreateIndexRequest(
         request.uuid(),
         request.name(),
         settings.applyChanges(request.settings()),
-        mapping,
-        List.copyOf(aliases.values()));
-  }
-
-  /**
-   * Objects are merged, and a leaf field or a parameter is replaced. With {@code composes}, dynamic
-   * templates are merged by name.
-   */
-  private static void overlayMapping(ObjectNode target, JsonNode overlay, boolean composes) {
-    overlay.forEachEntry(
-        (key, value) -> {
-          if (key.equals("properties")
-              && value.isObject()
-              && target.get(key) instanceof ObjectNode fields) {
-            value.forEachEntry(
-                (name, field) -> {
-                  if (field.has("properties")
-                      && fields.get(name) instanceof ObjectNode existing
-                      && existing.path("type").asText("object").matches("object|nested")) {
-                    overlayMapping(existing, field, composes);
-                  } else {
-                    fields.set(name, field.deepCopy());
-                  }
-                });
-          } else if (composes
-              && key.equals("dynamic_templates")
-              && value instanceof ArrayNode added
-              && target.get(key) instanceof ArrayNode existing) {
-            Map<String, JsonNode> templatesByName = new LinkedHashMap<>();
-            existing
-                .addAll(added)
-                .forEach(
-                    named ->
-                        templatesByName.put(
-                            named
-                                .propertyStream()
-                                .map(Map.Entry::getKey)
-                                .collect(Collectors.joining()),
-                            named));
-            existing.removeAll().addAll(templatesByName.values());
-          } else {
-            target.set(key, value.deepCopy());
-          }
-        });
+        mapping.getMapping(), List.copyOf(aliases.values()));
   }
 
   private static List<Template> listMatches(

@@ -34,6 +34,13 @@ public final class FieldNames {
     return parentPath.isEmpty() ? name : parentPath + "." + name;
   }
 
+  static void checkDepth(String path) {
+    if (path.chars().filter(character -> character == '.').count() >= MAX_DEPTH) {
+      throw WulanException.createIllegalArgument(
+          "field [" + path + "] is nested deeper than " + MAX_DEPTH + " levels");
+    }
+  }
+
   /** Returns a key of a source without the trailing dots that {@link #splitName} drops. */
   public static String stripTrailingDots(String name) {
     int end = name.length();

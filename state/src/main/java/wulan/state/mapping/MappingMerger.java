@@ -95,10 +95,7 @@ final class MappingMerger {
       throw createParsingError(
           "Field [" + path + "] is a metadata field and cannot be defined in [properties]");
     }
-    if (path.chars().filter(character -> character == '.').count() >= FieldNames.MAX_DEPTH) {
-      throw WulanException.createIllegalArgument(
-          "field [" + path + "] is nested deeper than " + FieldNames.MAX_DEPTH + " levels");
-    }
+    FieldNames.checkDepth(path);
     FieldMapping existing = fields.get(path);
     FieldType type = parseType(path, definition, existing);
     if (multiField && (type.isContainer() || type == FieldType.ALIAS)) {
