@@ -1,19 +1,13 @@
 package wulan.state;
 
-import wulan.state.mapping.MappingLayers;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.state.mapping.MappingLayers;
 
 /**
  * Applies the templates that match a new index: the index template of the highest priority, or else
@@ -33,7 +27,8 @@ public final class IndexTemplates {
         matches.isEmpty()
             ? listMatches(state, Template.Kind.LEGACY, request.name())
             : listLayers(state, matches.getLast());
-    return layers.isEmpty() ? request : mergeLayers(layers, request, false); }
+    return layers.isEmpty() ? request : mergeLayers(layers, request, false);
+  }
 
   /**
    * Returns the components of {@code template}, followed by itself. A missing component is a 400.
@@ -70,7 +65,7 @@ public final class IndexTemplates {
   private static CreateIndexRequest mergeLayers(
       List<Template> layers, CreateIndexRequest request, boolean refusesLayerConflicts) {
     Settings settings = Settings.EMPTY;
-    
+
     Map<String, Alias> aliases = new TreeMap<>();
     MappingLayers mapping = new MappingLayers(layers.getLast().kind() != Template.Kind.LEGACY);
     for (Template layer : layers) {
@@ -95,7 +90,8 @@ public final class IndexTemplates {
         request.uuid(),
         request.name(),
         settings.applyChanges(request.settings()),
-        mapping.getMapping(), List.copyOf(aliases.values()));
+        mapping.getMapping(),
+        List.copyOf(aliases.values()));
   }
 
   private static List<Template> listMatches(

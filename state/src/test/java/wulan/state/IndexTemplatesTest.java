@@ -2,14 +2,12 @@ package wulan.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.fasterxml.jackson.databind.JsonNode;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.state.mapping.Mapping;
@@ -23,11 +21,20 @@ class IndexTemplatesTest {
   private static Template createTemplate(
       Template.Kind kind, String mapping, String... componentNames) {
     return new Template(
-        kind, "t", List.of("a"), null, List.of(componentNames), Settings.EMPTY, toJson(mapping), List.of(), Json.createObject());
+        kind,
+        "t",
+        List.of("a"),
+        null,
+        List.of(componentNames),
+        Settings.EMPTY,
+        toJson(mapping),
+        List.of(),
+        Json.createObject());
   }
 
   private static CreateIndexRequest createRequest(String mapping) {
-    return new CreateIndexRequest(new IndexUuid(1), "a", Settings.EMPTY, toJson(mapping), List.of());
+    return new CreateIndexRequest(
+        new IndexUuid(1), "a", Settings.EMPTY, toJson(mapping), List.of());
   }
 
   private static JsonNode createMapping(String requestMapping, Template... templates) {
@@ -37,7 +44,8 @@ class IndexTemplatesTest {
     }
     return Mapping.EMPTY
         .mergePatch(
-            IndexTemplates.applyTemplates(builder.getState(), createRequest(requestMapping)).mapping())
+            IndexTemplates.applyTemplates(builder.getState(), createRequest(requestMapping))
+                .mapping())
         .toJson();
   }
 
@@ -53,7 +61,11 @@ class IndexTemplatesTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiterString = " | ",
+      quoteCharacter = '`',
+      textBlock =
+          """
       {'o':{'properties':{'x':{'type':'double'}}}} | {'o':{'type':'object'}} | {'o.x':{'type':'double'}}
       {'o':{'properties':{'x':{'type':'double'}}}} | {'o':{'dynamic':false}} | {'o':{'dynamic':false},'o.x':{'type':'double'}}
       {'o':{'properties':{'x':{'type':'double'}}}} | {'o':{'properties':[]}} | {'o.x':{'type':'double'}}
@@ -86,20 +98,26 @@ class IndexTemplatesTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiterString = " | ",
+      quoteCharacter = '`',
+      textBlock =
+          """
       {'o.x':{'type':'double'}} | {'o':{'type':'keyword'}} | keyword
       {'o':{'type':'keyword'}} | {'o.x':{'type':'double'}} | ``
       {'o.x':{'type':'double'}} | {'o':{'type':'nested'}} | nested
       """)
   void refusesANewConflictButAppliesAStoredOne(String earlier, String later, String expectedType) {
     Template template = createTemplate(Template.Kind.INDEX, toMapping(earlier));
-    List<Template> layers = List.of(template, createTemplate(Template.Kind.INDEX, toMapping(later)));
+    List<Template> layers =
+        List.of(template, createTemplate(Template.Kind.INDEX, toMapping(later)));
 
     assertThatThrownBy(() -> createMapping(toMapping(later), template))
         .hasMessageContaining("field [o] has type");
     assertThatThrownBy(() -> IndexTemplates.applyLayers(layers, createRequest("{}")))
         .hasMessageContaining("field [o] has type");
-    assertThat(composeMapping(toMapping(earlier), toMapping(later)).at("/properties/o/type").asText())
+    assertThat(
+            composeMapping(toMapping(earlier), toMapping(later)).at("/properties/o/type").asText())
         .isEqualTo(expectedType);
   }
 }

@@ -31,7 +31,7 @@ record GetHandler(DocumentReader reader, boolean sourceOnly) implements RestHand
             request.getString("routing"),
             sourceFilter,
             sourceOnly ? List.of() : request.getList("stored_fields"),
-            request.getLong("version", -1));
+            request.getLong("version", WriteSpec.UNSET_VERSION));
     return reader.prepareReads(
         request, List.of(get), outcomes -> createResponse(get, outcomes.getFirst()));
   }

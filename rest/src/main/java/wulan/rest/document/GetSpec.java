@@ -21,7 +21,7 @@ import wulan.state.mapping.StoredFields;
  * One get with the options that shape its response.
  *
  * @param storedFields the paths or patterns of fields with {@code store: true} to return
- * @param version the version that the document must have, or -1
+ * @param version the version that the document must have, or a negative number
  */
 record GetSpec(
     DocumentRead read, SourceFilter sourceFilter, List<String> storedFields, long version) {

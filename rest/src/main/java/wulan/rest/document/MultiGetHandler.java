@@ -86,7 +86,7 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
     String routing = defaults.routing();
     SourceFilter sourceFilter = defaults.sourceFilter();
     List<String> storedFields = defaults.storedFields();
-    long version = -1;
+    long version = WriteSpec.UNSET_VERSION;
     for (Map.Entry<String, JsonNode> entry : element.properties()) {
       String name = entry.getKey();
       JsonNode value = entry.getValue();
@@ -95,8 +95,8 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
       }
       switch (name) {
         case "_index" -> index = getScalar(name, value);
-        case "_id" -> id = getScalar(name, value);
-        case "routing" -> routing = getScalar(name, value);
+        case "_id" -> id = getIdentifier(name, value);
+        case "routing" -> routing = getIdentifier(name, value);
         case "_source" -> sourceFilter = SourceFilter.parseFilter(value);
         case "stored_fields" ->
             storedFields =
@@ -117,6 +117,15 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
           (id == null ? "id" : "index") + " is missing for doc " + elementIndex);
     }
     return GetSpec.createSpec(index, id, routing, sourceFilter, storedFields, version);
+  }
+
+  /** A parsed decimal has lost its spelling, and {@code 1.10} is another ID than {@code 1.1}. */
+  private static String getIdentifier(String name, JsonNode value) {
+    if (value.isFloatingPointNumber()) {
+      throw WulanException.createIllegalArgument(
+          "[" + name + "] must be a string or an integer, but was the decimal [" + value + "]");
+    }
+    return WriteSpec.checkEncodable(name, getScalar(name, value));
   }
 
   private static String getScalar(String name, JsonNode value) {

@@ -2,6 +2,7 @@ package wulan.rest.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -20,7 +21,16 @@ import wulan.runtime.WulanException;
  */
 final class WriteSpec {
 
-  private static final long UNSET = Long.MIN_VALUE;
+  // OpenSearch's request classes have these values for "not set", and some clients send them.
+  static final long UNSET_VERSION = -3;
+  private static final long UNSET_SEQ_NO = -2;
+  private static final long UNSET_PRIMARY_TERM = 0;
+
+  /** The version that those classes give a create: the document must not exist. */
+  private static final long ABSENT_VERSION = -4;
+
+  /** Bounds the time that parsing a number takes. */
+  private static final int MAX_NUMBER_LENGTH = 100;
 
   /** {@code index}, {@code create}, {@code update} or {@code delete}. */
   String operation;
@@ -36,9 +46,9 @@ final class WriteSpec {
 
   private String versionType = "internal";
   private boolean retriesOnConflict;
-  private long version = UNSET;
-  private long ifSeqNo = UNSET;
-  private long ifPrimaryTerm = UNSET;
+  private long version = UNSET_VERSION;
+  private long ifSeqNo = UNSET_SEQ_NO;
+  private long ifPrimaryTerm = UNSET_PRIMARY_TERM;
 
   WriteSpec(String operation) {
     this.operation = operation;
@@ -49,7 +59,7 @@ final class WriteSpec {
    */
   boolean setParameter(String name, String value) {
     switch (name) {
-      case "routing" -> routing = value.isEmpty() ? null : value;
+      case "routing" -> routing = value.isEmpty() ? null : checkEncodable(name, value);
       case "version" -> version = parseLong(name, value);
       case "version_type" ->
           versionType =
@@ -95,12 +105,16 @@ final class WriteSpec {
 
   /** Returns the write, or throws a 400. {@code body} is the source or the update body. */
   DocumentWrite toWrite(byte[] body) {
+    boolean requiresAbsence = version == ABSENT_VERSION && versionType.equals("internal");
+    if (requiresAbsence && (operation.equals("index") || operation.equals("create"))) {
+      version = UNSET_VERSION;
+    }
     WriteItem.Action action =
         switch (operation) {
           case "delete" -> new WriteItem.Delete();
           case "update" -> UpdateParser.parseUpdate(body, this);
           case "create" -> new WriteItem.Create(body);
-          default -> new WriteItem.Index(body);
+          default -> requiresAbsence ? new WriteItem.Create(body) : new WriteItem.Index(body);
         };
     if (index == null) {
       throw WulanException.createValidationError("index is missing");
@@ -143,17 +157,24 @@ final class WriteSpec {
               + "; the limit is "
               + Limit.ID_BYTES);
     }
-    // An unpaired surrogate would not survive encoding, and the document would be routed by another
-    // ID than it is stored under.
-    if (!new String(encodedId, UTF_8).equals(id)) {
-      throw WulanException.createIllegalArgument("_id must not contain an unpaired surrogate");
+    checkEncodable("_id", id);
+  }
+
+  /**
+   * Returns an ID or a routing value, or throws a 400 if it has an unpaired surrogate. UTF-8 would
+   * replace that, so the value would be routed as one string and stored as another.
+   */
+  static String checkEncodable(String name, String value) {
+    if (!new String(value.getBytes(UTF_8), UTF_8).equals(value)) {
+      throw WulanException.createIllegalArgument(name + " must not contain an unpaired surrogate");
     }
+    return value;
   }
 
   private Condition toCondition() {
     boolean external = !versionType.equals("internal");
-    boolean compareAndSet = ifSeqNo != UNSET || ifPrimaryTerm != UNSET;
-    if (!external && !compareAndSet && version == UNSET) {
+    boolean compareAndSet = ifSeqNo != UNSET_SEQ_NO || ifPrimaryTerm != UNSET_PRIMARY_TERM;
+    if (!external && !compareAndSet && version == UNSET_VERSION) {
       return Condition.NONE;
     }
     String problem = null;
@@ -164,7 +185,7 @@ final class WriteSpec {
               : compareAndSet
                   ? "create operations do not support compare and set. use index instead"
                   : "create operations do not support explicit versions. use index instead";
-    } else if (version != UNSET && !external) {
+    } else if (version != UNSET_VERSION && !external) {
       problem =
           "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead";
     } else if (external && compareAndSet) {
@@ -172,7 +193,7 @@ final class WriteSpec {
     } else if (external && version < 0) {
       problem =
           "illegal version value ["
-              + (version == UNSET ? "none" : version)
+              + (version == UNSET_VERSION ? "none" : version)
               + "] for version type ["
               + versionType
               + "]";
@@ -187,13 +208,19 @@ final class WriteSpec {
         : new WriteItem.IfSeqNo(ifSeqNo, ifPrimaryTerm);
   }
 
+  /**
+   * Also accepts an integer in the notation of a decimal, such as {@code 5.0} or {@code 1.7e12}.
+   */
   static long parseLong(String name, String value) {
     try {
-      return Long.parseLong(value);
-    } catch (NumberFormatException _) {
-      throw WulanException.createIllegalArgument(
-          "Failed to parse integer parameter [" + name + "] with value [" + value + "]");
+      if (value.length() <= MAX_NUMBER_LENGTH) {
+        return new BigDecimal(value).longValueExact();
+      }
+    } catch (NumberFormatException | ArithmeticException _) {
+      // Reported below.
     }
+    throw WulanException.createIllegalArgument(
+        "Failed to parse integer parameter [" + name + "] with value [" + value + "]");
   }
 
   static String parseChoice(String name, String value, String... choices) {

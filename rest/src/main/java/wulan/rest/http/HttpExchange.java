@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -149,10 +148,9 @@ final class HttpExchange {
           "malformed request: " + request.decoderResult().cause().getMessage());
     }
     authorizer = server.guard().admitRequest(request);
-    QueryStringDecoder uri =
-        QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
-    path = uri.rawPath();
-    uri.parameters().forEach((name, values) -> parameters.put(name, values.getLast()));
+    RequestTarget target = RequestTarget.parseTarget(request.uri());
+    path = target.rawPath();
+    parameters.putAll(target.parameters());
     String queryIndex = parameters.remove("index");
     route = server.router().findRoute(request.method().name(), path, parameters);
     if (route.access() != null) {

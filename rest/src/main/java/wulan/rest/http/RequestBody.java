@@ -2,18 +2,12 @@ package wulan.rest.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Locale;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
 
@@ -29,7 +23,7 @@ final class RequestBody {
   private int length;
   private long declaredLength = -1;
   private long reservedBytes;
-  private String encoding = "identity";
+  private BodyCoding coding = BodyCoding.IDENTITY;
   private @Nullable InputStream inflater;
 
   RequestBody(BodyBudget budget) {
@@ -40,13 +34,8 @@ final class RequestBody {
   void readHeaders(HttpRequest request) {
     declaredLength = HttpUtil.getContentLength(request, -1L);
     budget.checkBodySize(declaredLength);
-    encoding =
-        request.headers().get(HttpHeaderNames.CONTENT_ENCODING, encoding).toLowerCase(Locale.ROOT);
-    if (!List.of("identity", "gzip", "x-gzip", "deflate").contains(encoding)) {
-      throw new WulanException(
-          415,
-          "media_type_header_exception",
-          "Content-Encoding header [" + encoding + "] is not supported; send gzip or deflate");
+    if (declaredLength > 0 || HttpUtil.isTransferEncodingChunked(request)) {
+      coding = BodyCoding.parseHeaders(request.headers());
     }
   }
 
@@ -80,13 +69,9 @@ final class RequestBody {
    */
   boolean inflateUpTo(int maxLength) {
     try {
-      if (length > 0 && length <= maxLength && !encoding.equals("identity")) {
-        InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
-        inflater =
-            encoding.equals("deflate")
-                ? new InflaterInputStream(compressed)
-                : new GZIPInputStream(compressed, 8192);
-        encoding = "identity";
+      if (length > 0 && length <= maxLength && coding != BodyCoding.IDENTITY) {
+        inflater = coding.openContent(bytes, length);
+        coding = BodyCoding.IDENTITY;
         bytes = EMPTY;
         length = 0;
       }

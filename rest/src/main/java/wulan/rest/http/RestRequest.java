@@ -1,5 +1,6 @@
 package wulan.rest.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.Units;
@@ -17,6 +19,9 @@ import wulan.runtime.WulanException;
 
 /** One HTTP request. Path variables and query parameters share one namespace, percent-decoded. */
 public final class RestRequest {
+  private static final Pattern EMPTY_BODY =
+      Pattern.compile("\\s*+(?:\\{\\s*+}|\\[\\s*+]|null|\"\")?\\s*+");
+
   private final String method;
   private final String path;
   private final Map<String, String> parameters;
@@ -167,7 +172,7 @@ public final class RestRequest {
         "request body must be a JSON object, but was [" + json.getNodeType() + "]");
   }
 
-  /** Throws a 400 if the handler has ignored a parameter or the body. */
+  /** Throws a 400 if the handler has ignored a parameter or a body with content. */
   void checkFullyRead() {
     if (!unreadParameters.isEmpty()) {
       throw WulanException.createIllegalArgument(
@@ -179,9 +184,14 @@ public final class RestRequest {
               + String.join("], [", unreadParameters)
               + "]");
     }
-    if (!bodyRead && body.length > 0) {
+    if (!bodyRead && hasContent()) {
       throw WulanException.createIllegalArgument(
           "request [" + method + " " + path + "] does not support having a body");
     }
+  }
+
+  /** Some clients always send a body: blank, {@code null}, or an empty object or array. */
+  private boolean hasContent() {
+    return body.length > 0 && !EMPTY_BODY.matcher(new String(body, ISO_8859_1)).matches();
   }
 }

@@ -1,6 +1,5 @@
 package wulan.rest.http;
 
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -72,13 +71,26 @@ public final class RestRouter {
     for (int i = 0; i < segments.size(); i++) {
       String variable = route.template().get(i);
       if (variable.startsWith("{")) {
-        // In a path, '+' is a literal and not an encoded space.
+        if (variable.equals("{id}")) {
+          checkIdSegment(method, rawPath, segments.get(i));
+        }
         parameters.put(
             variable.substring(1, variable.length() - 1),
-            QueryStringDecoder.decodeComponent(segments.get(i).replace("+", "%2B")));
+            RequestTarget.decodeSegment(segments.get(i)));
       }
     }
     return route;
+  }
+
+  /** Empty segments are ignored, so an ID that starts or ends with a slash would name another. */
+  private static void checkIdSegment(String method, String rawPath, String id) {
+    boolean read = method.equals("GET") || method.equals("HEAD");
+    if (!read && (rawPath.endsWith("/") || rawPath.endsWith("//" + id))) {
+      throw WulanException.createIllegalArgument(
+          "the ID in uri ["
+              + rawPath
+              + "] starts or ends with [/]; remove the slash, or encode it as [%2F]");
+    }
   }
 
   private static @Nullable Route searchRoute(

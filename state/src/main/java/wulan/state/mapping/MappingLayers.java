@@ -14,8 +14,8 @@ import wulan.runtime.WulanException;
 /**
  * Combines the mappings of templates and of a create request into one, in OpenSearch's JSON form.
  * Fields are matched by path, whether their names are dotted or nested. Objects and {@code _meta}
- * are merged, and a later leaf field or parameter replaces an earlier one. A malformed part is kept,
- * so that {@link Mapping#mergePatch} reports it. Single use.
+ * are merged, and a later leaf field or parameter replaces an earlier one. A malformed part is
+ * kept, so that {@link Mapping#mergePatch} reports it. Single use.
  */
 public final class MappingLayers {
   private static final String PROPERTIES = "properties";
@@ -69,10 +69,13 @@ public final class MappingLayers {
       path = FieldNames.joinPath(path, segment);
       parent = openObject(parent, path, segment, Json.createObject(), strict);
     }
-    
+
     if (isContainer(definition)) {
       mergeObject(
-          openObject(parent, fullPath, segments.getLast(), definition, strict), fullPath, definition, strict);
+          openObject(parent, fullPath, segments.getLast(), definition, strict),
+          fullPath,
+          definition,
+          strict);
     } else {
       JsonNode replaced = getProperties(parent).replace(segments.getLast(), definition.deepCopy());
       checkConflict(fullPath, replaced, definition, strict);
