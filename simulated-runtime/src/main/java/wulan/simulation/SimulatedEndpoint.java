@@ -24,8 +24,13 @@ final class SimulatedEndpoint implements Network {
   /** What this endpoint knows of one peer. */
   static final class Link {
     long lastArrivalNanos;
-    int unreadCount;
+    int inFlightCount;
     @Nullable SimulatedProcess peer;
+
+    /** The process that received the latest message, and how many of them it has not read. */
+    @Nullable SimulatedProcess reader;
+
+    int unreadCount;
   }
 
   final SimulatedProcess process;
@@ -66,7 +71,10 @@ final class SimulatedEndpoint implements Network {
 
   @Override
   public boolean isWritable(NodeAddress destination) {
-    return getLink(destination).unreadCount < MAX_UNREAD_MESSAGES;
+    Link link = getLink(destination);
+    // The messages that a dead process had not read are gone with its connection.
+    int unreadCount = link.reader != null && link.reader.isAlive() ? link.unreadCount : 0;
+    return link.inFlightCount + unreadCount < MAX_UNREAD_MESSAGES;
   }
 
   @Override

@@ -121,7 +121,7 @@ public final class SimulatedNetwork {
       for (int i = 0; i < delayRules.size(); i++) {
         heldNanos += delayRules.get(i).computeDelayNanos(sourceAddress, destination, message);
       }
-      link.unreadCount++;
+      link.inFlightCount++;
       lastArrivalNanos = Math.max(lastArrivalNanos, link.lastArrivalNanos + heldNanos);
       simulation.scheduleEvent(
           link.lastArrivalNanos + heldNanos - simulation.getNanos(),
@@ -154,8 +154,8 @@ public final class SimulatedNetwork {
     NodeIdentity sender = source.process.getIdentity();
     SimulatedMachine machine = simulation.findMachine(destination);
     SimulatedProcess receiver = machine == null ? null : machine.getProcess();
-    if (receiver == null) {
-      link.unreadCount--;
+    link.inFlightCount--;
+ if (receiver == null) {
       if (machine == null || !machine.isPoweredOff()) {
         sendReset(destination, source);
       }
@@ -166,6 +166,8 @@ public final class SimulatedNetwork {
       sendReset(destination, source);
     }
     link.peer = receiver;
+ link.unreadCount = link.reader == receiver ? link.unreadCount + 1 : 1;
+ link.reader = receiver;
     endpoint.getLink(sender.address()).peer = source.process;
     endpoint.loop.runTask(
         () -> {
