@@ -1,5 +1,6 @@
 # A data node of a secured cluster: bin/wulan node --config config/wulan.yml
 # The keys are the options of `bin/wulan node --help`.
+cluster-name: production
 name: data-0
 roles: [data]
 zone: zone-a

@@ -155,7 +155,7 @@ public final class SimulatedNetwork {
     SimulatedMachine machine = simulation.findMachine(destination);
     SimulatedProcess receiver = machine == null ? null : machine.getProcess();
     link.inFlightCount--;
- if (receiver == null) {
+    if (receiver == null) {
       if (machine == null || !machine.isPoweredOff()) {
         sendReset(destination, source);
       }
@@ -166,8 +166,8 @@ public final class SimulatedNetwork {
       sendReset(destination, source);
     }
     link.peer = receiver;
- link.unreadCount = link.reader == receiver ? link.unreadCount + 1 : 1;
- link.reader = receiver;
+    link.unreadCount = link.reader == receiver ? link.unreadCount + 1 : 1;
+    link.reader = receiver;
     endpoint.getLink(sender.address()).peer = source.process;
     endpoint.loop.runTask(
         () -> {
