@@ -118,7 +118,7 @@ final class WriteResolver {
     private final SortedMap<Integer, JsonNode> patches = new TreeMap<>();
     private long responseBytes;
 
-    /** Set once the response is full. */
+    /** Set once an item has a retryable failure, as when the response is full. */
     private @Nullable Failure rejection;
 
     /** The index with {@link #patches} applied, which later items are validated against. */
@@ -161,7 +161,7 @@ final class WriteResolver {
       try {
         return resolveItem(item, itemIndex);
       } catch (WulanException failure) {
-        if (failure.getFailure().status() == 429 || failure.getFailure().status() >= 502) {
+        if (failure.getFailure().isRetryable()) {
           rejection = failure.getFailure();
         }
         return new WriteResult.Failed(failure.getFailure());

@@ -27,6 +27,11 @@ public record Failure(
     return new Failure(status, type, reason, details, newCause);
   }
 
+  /** Returns whether clients send a request or a bulk item with this failure again. */
+  public boolean isRetryable() {
+    return status == 429 || (status >= 502 && status <= 504);
+  }
+
   public WulanException toException() {
     return new WulanException(this);
   }

@@ -11,6 +11,7 @@ import wulan.replication.ReplicationOptions;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.Nanos;
 import wulan.simulation.Simulation;
+import wulan.simulator.client.BlockClient;
 import wulan.simulator.client.RandomWorkload;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedCluster;
@@ -81,6 +82,11 @@ final class RandomRun {
             cluster, checked.supervisor, checked.checker, workload, checked.history::countEvent);
     checked.supervisor.superviseNodes();
     workload.startClients();
+    BlockClient blocks =
+        new BlockClient(cluster, checked.history, checked.checker, workload::listIndices);
+    if (random.nextInt(4) == 0) {
+      blocks.runStep();
+    }
     if (random.nextInt(8) > 0) {
       checked.waitUntilSolved(
           () -> workload.listIndices().isEmpty() ? "no index was created" : null);
@@ -90,6 +96,8 @@ final class RandomRun {
     faults.stopFaults();
     simulation.runFor(random.nextLong(Nanos.ofSeconds(2)));
     workload.stopClients();
+    blocks.stopClient();
+    checked.waitUntilSolved(blocks::findRemainingBlock);
     checked.verifyGuarantees(workload::listIndices);
     SimulatedNode lostNode = cluster.drawElement(cluster.listNodes());
     if (random.nextInt(4) == 0

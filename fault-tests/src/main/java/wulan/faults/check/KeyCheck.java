@@ -135,6 +135,10 @@ final class KeyCheck {
                 case INDEX, DELETE -> false;
                 case CREATE -> exists;
                 case UPDATE -> !exists && write.outcome() == Outcome.MISSING;
+                case NO_OP_UPDATE ->
+                    exists
+                        ? write.outcome() == Outcome.UNCHANGED && version == write.expectedVersion()
+                        : write.outcome() == Outcome.MISSING;
                 case COMPARE_AND_SET -> version != write.expectedVersion();
                 case PUBLISH, REPUBLISH -> version >= 1;
                 case SELL -> version >= 2;

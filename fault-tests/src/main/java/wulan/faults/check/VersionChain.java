@@ -53,10 +53,12 @@ final class VersionChain {
             .filter(
                 write ->
                     write.outcome() == Outcome.UNKNOWN
+                        && write.kind() != WriteKind.NO_OP_UPDATE
                         && !revisionsByWriteId.containsKey(write.writeId()))
             .toList();
     checkGaps();
     checkBulkOrder();
+    checkRetryableItems(writes);
     entries.values().forEach(this::checkPrecondition);
     observations.forEach(this::checkMergedContent);
   }
@@ -183,6 +185,24 @@ final class VersionChain {
     }
   }
 
+  private void checkRetryableItems(List<Write> writes) {
+    for (Write retryable : writes.stream().filter(write -> write.call().isRetryable()).toList()) {
+      Call request = retryable.call().withStatus(200, "");
+      for (Write later : writes) {
+        if (later.revision() != null
+            && later.writeId() > retryable.writeId()
+            && later.call().withStatus(200, "").equals(request)) {
+          violations.add(
+              Violation.createViolation(
+                  Rule.RETRY_UNDOES_WRITE,
+                  "an item has a retryable status, but a later one succeeded",
+                  retryable,
+                  later));
+        }
+      }
+    }
+  }
+
   private void checkPrecondition(Entry entry) {
     Write write = entry.write;
     StateCondition condition =
@@ -192,6 +212,7 @@ final class VersionChain {
                   case INDEX, DELETE -> true;
                   case CREATE -> !exists;
                   case UPDATE -> exists;
+                  case NO_OP_UPDATE -> false;
                   case COMPARE_AND_SET -> version == write.expectedVersion();
                   case PUBLISH, REPUBLISH -> version == 0;
                   case SELL -> version == 1;

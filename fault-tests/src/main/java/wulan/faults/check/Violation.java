@@ -14,6 +14,8 @@ public record Violation(Rule rule, String evidence) {
     FAILED_WRITE_APPLIED,
     /** Two items of one document in a bulk request were applied in reverse order. */
     BULK_ORDER,
+    /** A bulk item is to be sent again, which would undo a later item of its document. */
+    RETRY_UNDOES_WRITE,
     STALE_GET,
     /** A conflict, a missing document or a result that no possible previous version explains. */
     WRONG_WRITE_RESULT,

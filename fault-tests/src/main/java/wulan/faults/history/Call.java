@@ -27,6 +27,12 @@ public record Call(
     return endMicros - scheduledMicros;
   }
 
+  /** Returns whether the status tells a client to send the request or the item again. */
+  @JsonIgnore
+  public boolean isRetryable() {
+    return status == 429 || (status >= 502 && status <= 504);
+  }
+
   /** Returns the call of one item of a bulk or multi-get request. */
   public Call withStatus(int itemStatus, String itemError) {
     return new Call(node, scheduledMicros, startMicros, endMicros, itemStatus, itemError);

@@ -30,6 +30,8 @@ public sealed interface Event {
     INDEX,
     CREATE,
     UPDATE,
+    /** A partial update with values that every version of the document has. */
+    NO_OP_UPDATE,
     DELETE,
     COMPARE_AND_SET,
     /** An index operation at external version 1. */
@@ -50,6 +52,8 @@ public sealed interface Event {
     APPLIED_TO_ABSENT,
     /** Applied to an existing document: {@code updated} or {@code deleted}. */
     APPLIED_TO_EXISTING,
+    /** An update changed nothing: {@code noop}. */
+    UNCHANGED,
     CONFLICT,
     /** An update found no document. */
     MISSING,
@@ -61,9 +65,10 @@ public sealed interface Event {
   /**
    * A write of one document.
    *
-   * @param expectedVersion the version whose sequence number a compare-and-set names, otherwise 0
+   * @param expectedVersion the version whose sequence number a compare-and-set names, or that a
+   *     no-op reported; otherwise 0
    * @param refreshed whether the request had {@code refresh} and no copy was reported as failed
-   * @param revision non-null if the write was acknowledged
+   * @param revision non-null if the write was acknowledged and applied
    */
   record Write(
       Call call,

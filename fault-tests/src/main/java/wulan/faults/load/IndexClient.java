@@ -57,7 +57,7 @@ final class IndexClient {
     String endpoint =
         switch (edit.kind) {
           case CREATE -> "/_create/";
-          case UPDATE -> "/_update/";
+          case UPDATE, NO_OP_UPDATE -> "/_update/";
           default -> "/_doc/";
         };
     StringBuilder path =
@@ -244,7 +244,7 @@ final class IndexClient {
   private static String getBulkAction(Edit edit) {
     return switch (edit.kind) {
       case CREATE -> "create";
-      case UPDATE -> "update";
+      case UPDATE, NO_OP_UPDATE -> "update";
       default -> edit.kind.isDelete() ? "delete" : "index";
     };
   }
@@ -266,6 +266,8 @@ final class IndexClient {
   private String createBody(Edit edit) {
     if (edit.kind.isDelete()) {
       return "";
+    } else if (edit.kind == WriteKind.NO_OP_UPDATE) {
+      return "{\"doc\": {\"key\": \"" + edit.key + "\"}}\n";
     } else if (edit.kind == WriteKind.UPDATE) {
       return "{\"doc\": {\"write_id\": " + edit.writeId + "}}\n";
     }
@@ -277,16 +279,19 @@ final class IndexClient {
         switch (json.path("result").asText()) {
           case "created", "not_found" -> Outcome.APPLIED_TO_ABSENT;
           case "updated", "deleted" -> Outcome.APPLIED_TO_EXISTING;
+          case "noop" -> Outcome.UNCHANGED;
           default -> classifyError(call);
         };
-    Revision revision = json.has("result") ? parseRevision(json) : null;
+    boolean unchanged = outcome == Outcome.UNCHANGED;
+    Revision revision = json.has("result") && !unchanged ? parseRevision(json) : null;
+    long expectedVersion = edit.expected == null ? 0 : edit.expected.version();
     return session.recording.addEvent(
         new Write(
             call,
             edit.key,
             edit.writeId,
             edit.kind,
-            edit.expected == null ? 0 : edit.expected.version(),
+            unchanged ? parseRevision(json).version() : expectedVersion,
             outcome,
             !refresh.equals("false") && hasNoShardFailure(json),
             revision));

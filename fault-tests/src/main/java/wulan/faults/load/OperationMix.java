@@ -33,6 +33,7 @@ final class OperationMix {
           WriteKind.UPDATE,
           WriteKind.UPDATE,
           WriteKind.UPDATE,
+          WriteKind.NO_OP_UPDATE,
           WriteKind.CREATE,
           WriteKind.DELETE);
 
@@ -53,7 +54,7 @@ final class OperationMix {
       // A deposed primary can only answer this get with an older version.
       otherClient.sendGet(client.sendWrite(chooseEdit(random), "false").key());
     } else if (percentile < 31) {
-      client.sendBulk(Stream.generate(() -> chooseEdit(random)).limit(BULK_SIZE).toList(), "false");
+      sendBulkAndRetry(random, client, otherClient);
     } else if (percentile < 43) {
       Document document = client.sendGet(chooseContendedKey(random)).document();
       if (document != null) {
@@ -110,6 +111,31 @@ final class OperationMix {
     return createEdit(createKey(0, keyCount.getAndIncrement()), WriteKind.CREATE);
   }
 
+  /**
+   * Sends a bulk request in which one key has several events, and then its retryable items again,
+   * as a feed's connector does.
+   */
+  private void sendBulkAndRetry(
+      RandomGenerator random, IndexClient client, IndexClient otherClient) {
+    Key repeatedKey = chooseContendedKey(random);
+    List<Edit> edits =
+        Stream.generate(
+                () ->
+                    random.nextBoolean()
+                        ? chooseEdit(random)
+                        : createEdit(repeatedKey, chooseContendedKind(random)))
+            .limit(BULK_SIZE)
+            .toList();
+    List<Edit> retries =
+        client.sendBulk(edits, "false").stream()
+            .filter(write -> write.call().isRetryable())
+            .map(write -> createEdit(write.key(), write.kind()))
+            .toList();
+    if (!retries.isEmpty()) {
+      otherClient.sendBulk(retries, "false");
+    }
+  }
+
   private void sellListing(RandomGenerator random, IndexClient client, IndexClient otherClient) {
     Key key = createKey(FIRST_LISTING_GROUP, listingCount.getAndIncrement());
     if (client.sendWrite(createEdit(key, WriteKind.PUBLISH), "false").succeeded()
@@ -130,9 +156,11 @@ final class OperationMix {
   private Edit chooseEdit(RandomGenerator random) {
     return random.nextInt(3) == 0
         ? createNewKeyEdit()
-        : createEdit(
-            chooseContendedKey(random),
-            CONTENDED_KINDS.get(random.nextInt(CONTENDED_KINDS.size())));
+        : createEdit(chooseContendedKey(random), chooseContendedKind(random));
+  }
+
+  private static WriteKind chooseContendedKind(RandomGenerator random) {
+    return CONTENDED_KINDS.get(random.nextInt(CONTENDED_KINDS.size()));
   }
 
   private Key chooseReadKey(RandomGenerator random) {

@@ -345,6 +345,27 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsARetryableItemBeforeAnAppliedItemOfItsDocument() {
+    Write sale = createWrite(2, 103, DELETE, APPLIED_TO_EXISTING, 2);
+    assertValid(FIRST, sale, createWrite(2, 104, INDEX, UNKNOWN, 0));
+    assertViolates(
+        Rule.RETRY_UNDOES_WRITE,
+        FIRST,
+        createWrite(2, 102, WriteKind.NO_OP_UPDATE, UNKNOWN, 0),
+        sale);
+  }
+
+  @Test
+  void detectsANoOpOfAStaleVersionAndOneThatWrites() {
+    assertValid(FIRST, SECOND, createNoOp(3, 2));
+    assertViolates(Rule.WRONG_WRITE_RESULT, FIRST, SECOND, createNoOp(3, 1));
+    assertViolates(
+        Rule.WRONG_WRITE_RESULT,
+        FIRST,
+        createWrite(2, 102, WriteKind.NO_OP_UPDATE, APPLIED_TO_EXISTING, 2));
+  }
+
+  @Test
   void detectsASoldListingInASearchAfterARefresh() {
     Write publish = createWrite(1, 101, PUBLISH, APPLIED_TO_ABSENT, 1);
     Write sell = createWrite(2, 102, SELL, APPLIED_TO_EXISTING, 2);
@@ -429,6 +450,18 @@ class HistoryCheckerTest {
         outcome,
         false,
         createRevision(version));
+  }
+
+  private static Write createNoOp(long time, long version) {
+    return new Write(
+        createCall(time, 200),
+        KEY,
+        200,
+        WriteKind.NO_OP_UPDATE,
+        version,
+        Outcome.UNCHANGED,
+        false,
+        null);
   }
 
   private static Get createGet(long time, long writeId, long version) {

@@ -76,14 +76,22 @@ public final class DocumentClient {
         process,
         index,
         ids.stream().map(id -> generator.createIndexItem(index, id)).toList(),
-        options);
+        options,
+        false);
   }
 
-  /** Sends one request with a random kind of write for each of {@code ids}. */
+  /**
+   * Sends one request with a random kind of write for each of {@code ids}. Like a feed's connector,
+   * it then often sends the retryable items again, in order.
+   */
   public List<WriteCall> writeDocuments(
       NodeProcess process, IndexMetadata index, List<String> ids, WriteOptions options) {
     return sendWrites(
-        process, index, ids.stream().map(id -> generator.drawItem(index, id)).toList(), options);
+        process,
+        index,
+        ids.stream().map(id -> generator.drawItem(index, id)).toList(),
+        options,
+        random.nextBoolean());
   }
 
   public void getDocuments(NodeProcess process, IndexMetadata index, List<String> ids) {
@@ -173,8 +181,18 @@ public final class DocumentClient {
             failure -> recordFailure(failure.getFailure())));
   }
 
-  private List<WriteCall> sendWrites(
+  /** Sends {@code items} without their routing values, and the retryable ones once more. */
+  public List<WriteCall> sendItems(
       NodeProcess process, IndexMetadata index, List<WriteItem> items, WriteOptions options) {
+    return sendWrites(process, index, generator.renewTokens(index, items), options, true);
+  }
+
+  private List<WriteCall> sendWrites(
+      NodeProcess process,
+      IndexMetadata index,
+      List<WriteItem> items,
+      WriteOptions options,
+      boolean retries) {
     long startTick = history.advanceTick();
     Map<String, WriteCall> predecessors = new HashMap<>();
     List<WriteCall> calls = new ArrayList<>();
@@ -205,20 +223,45 @@ public final class DocumentClient {
         Callback.<List<WriteOutcome>>createCallback(
             outcomes -> {
               for (int i = 0; i < calls.size(); i++) {
-                recordWrite(calls.get(i), outcomes.get(i).result(), options.refresh());
+                recordWrite(calls.get(i), outcomes.get(i).result(), options);
+              }
+              List<WriteItem> retryable = listRetryableItems(calls, outcomes);
+              if (retries && !retryable.isEmpty()) {
+                history.countEvent("write sent again");
+                sendWrites(process, index, generator.renewTokens(index, retryable), options, false);
               }
             },
             failure ->
                 calls.forEach(
                     call ->
-                        recordWrite(
-                            call,
-                            new WriteResult.Failed(failure.getFailure()),
-                            options.refresh()))));
+                        recordWrite(call, new WriteResult.Failed(failure.getFailure()), options))));
     return calls;
   }
 
-  private void recordWrite(WriteCall call, WriteResult result, RefreshPolicy refresh) {
+  /** Checks that sending the retryable items again would undo no later item of their documents. */
+  private static List<WriteItem> listRetryableItems(
+      List<WriteCall> calls, List<WriteOutcome> outcomes) {
+    List<WriteItem> retryable = new ArrayList<>();
+    for (int i = 0; i < calls.size(); i++) {
+      WriteItem item = calls.get(i).getItem();
+      switch (outcomes.get(i).result()) {
+        case WriteResult.Failed(Failure failure) -> {
+          if (failure.isRetryable()) {
+            retryable.add(item);
+          }
+        }
+        case WriteResult.Success _ ->
+            Checks.checkCondition(
+                retryable.stream().noneMatch(earlier -> earlier.id().equals(item.id())),
+                () ->
+                    "an item is retryable although a later one of its document succeeded: "
+                        + outcomes);
+      }
+    }
+    return retryable;
+  }
+
+  private void recordWrite(WriteCall call, WriteResult result, WriteOptions options) {
     call.completeCall(history.advanceTick(), result);
     LOG.info("completed {}", call);
     String id = call.getItem().id();
@@ -228,7 +271,11 @@ public final class DocumentClient {
         checker.checkDurability(call.computeShardId(id), success.seqNo());
         generator.observeDocument(
             call.getIndex(), id, success.seqNo(), success.primaryTerm(), success.version());
-        if (refresh != RefreshPolicy.NONE) {
+        Checks.checkCondition(
+            success.kind() == WriteResult.Kind.NOOP
+                || success.successfulCopyCount() >= options.requiredCopyCount(),
+            () -> "fewer copies than required hold " + call);
+        if (options.refresh() != RefreshPolicy.NONE) {
           history.addCall(
               new RefreshCall(
                   call.getIndex(), call.getStartTick(), call.getEndTick(), id, success.seqNo()));

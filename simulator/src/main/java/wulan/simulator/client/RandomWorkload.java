@@ -266,7 +266,7 @@ public final class RandomWorkload {
         random.nextInt(8) == 0
             ? cluster.drawElement(List.of(RefreshPolicy.values()))
             : RefreshPolicy.NONE;
-    return new WriteOptions(drawTimeoutNanos(), refresh, 1);
+    return new WriteOptions(drawTimeoutNanos(), refresh, random.nextInt(8) == 0 ? 2 : 1);
   }
 
   private long drawTimeoutNanos() {

@@ -2,6 +2,7 @@ package wulan.simulator.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import wulan.api.write.WriteItem;
@@ -36,6 +37,16 @@ final class WriteGenerator {
         createToken(index, id),
         new WriteItem.Index(Json.toBytes(Json.createObject().put("write", writeCount))),
         WriteItem.Condition.NONE);
+  }
+
+  /** Returns {@code items} with new tokens, because each is a write of its own. */
+  List<WriteItem> renewTokens(IndexMetadata index, List<WriteItem> items) {
+    return items.stream()
+        .map(
+            item ->
+                new WriteItem(
+                    item.id(), createToken(index, item.id()), item.action(), item.condition()))
+        .toList();
   }
 
   WriteItem drawItem(IndexMetadata index, String id) {

@@ -1,0 +1,179 @@
+package wulan.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.document.WriteOptions;
+import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.replication.protocol.WriteRequest;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.runtime.Rpc;
+import wulan.runtime.ShardId;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.history.WriteCall;
+import wulan.state.ClusterState;
+import wulan.state.IndexBlock;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexSettings;
+import wulan.state.Settings;
+import wulan.state.admin.MetadataRequest;
+
+/** Blocks and retried bulk items in a whole cluster. Each test ends with all checks of a run. */
+class WriteScenarioTest {
+  private final CheckedCluster checked =
+      new CheckedCluster(new Simulation(1), ClusterShape.createShape(3, 1));
+  private final Simulation simulation = checked.simulation;
+  private final List<IndexMetadata> indices = new ArrayList<>();
+  private boolean blockAcknowledged;
+  private long lastRequestId;
+
+  @BeforeEach
+  void createIndex() {
+    checked.supervisor.superviseNodes();
+    checked.waitUntilGreen(_ -> true);
+    Settings settings = Settings.EMPTY.withSetting(IndexSettings.REFRESH_INTERVAL.key(), "20s");
+    checked.admin.createIndex(
+        getClient(), checked.admin.describeIndex("listings", 1, 1, settings), indices::add);
+    checked.waitUntilGreen(_ -> true);
+    sendItems(RefreshPolicy.NONE, new WriteItem.Index(createSource(0)));
+    checked.waitUntilAnswered();
+  }
+
+  @AfterEach
+  void verifyGuarantees() {
+    setBlock(false);
+    checked.waitUntilAnswered();
+    checked.verifyGuarantees(() -> indices);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noOpIsNotSentAgainAfterFailover(boolean deletes) {
+    List<WriteCall> calls =
+        sendItems(
+            RefreshPolicy.WAIT_FOR,
+            new WriteItem.Update(createSource(0), createSource(0), true, false),
+            deletes
+                ? new WriteItem.Delete()
+                : new WriteItem.Update(createSource(1), null, true, false));
+    simulation.runFor(Nanos.ofMillis(200));
+    assertThat(calls.getFirst().getResult()).isNull();
+
+    getPrimary().getMachine().losePower();
+    checked.waitUntilAnswered();
+
+    assertThat(calls)
+        .extracting(call -> ((WriteResult.Success) call.getResult()).kind())
+        .containsExactly(
+            WriteResult.Kind.NOOP, deletes ? WriteResult.Kind.DELETED : WriteResult.Kind.UPDATED);
+  }
+
+  @Test
+  void writeThatIsDelayedPastAcknowledgedBlockIsRefused() {
+    Cancellable delay =
+        simulation
+            .getNetwork()
+            .addDelayRule(
+                (_, _, message) ->
+                    message instanceof Rpc.Call call && call.request() instanceof WriteRequest
+                        ? Nanos.ofSeconds(1)
+                        : 0);
+    WriteCall write = sendItems(RefreshPolicy.NONE, new WriteItem.Delete()).getFirst();
+    simulation.runFor(Nanos.ofMillis(10));
+    delay.cancelTask();
+
+    setBlock(true);
+    checked.waitUntilAnswered();
+
+    assertThat(blockAcknowledged).isTrue();
+    assertThat(((WriteResult.Failed) write.getResult()).failure().status()).isEqualTo(403);
+  }
+
+  @Test
+  void blockIsAcknowledgedOnlyAfterWriteInFlightIsCommitted() {
+    SimulatedNode primary = getPrimary();
+    primary.getMachine().setDiskStalled(true);
+    WriteCall write = sendItems(RefreshPolicy.NONE, new WriteItem.Delete()).getFirst();
+    simulation.runFor(Nanos.ofMillis(50));
+
+    setBlock(true);
+    simulation.runFor(Nanos.ofMillis(500));
+
+    assertThat(IndexBlock.WRITE.isSet(getState().getIndex("listings").metadata())).isTrue();
+    assertThat(blockAcknowledged).isFalse();
+    primary.getMachine().setDiskStalled(false);
+    checked.waitUntilAnswered();
+    assertThat(blockAcknowledged).isTrue();
+    assertThat(write.getResult()).isInstanceOf(WriteResult.Success.class);
+  }
+
+  @Test
+  void drainFollowsFailover() {
+    getPrimary().getMachine().setDiskStalled(true);
+    WriteCall write = sendItems(RefreshPolicy.NONE, new WriteItem.Delete()).getFirst();
+    simulation.runFor(Nanos.ofMillis(50));
+    setBlock(true);
+    simulation.runFor(Nanos.ofMillis(500));
+
+    SimulatedNode primary = getPrimary();
+    primary.getMachine().losePower();
+    primary.getMachine().setDiskStalled(false);
+    checked.waitUntilAnswered();
+
+    assertThat(blockAcknowledged).isTrue();
+    assertThat(((WriteResult.Failed) write.getResult()).failure().status()).isEqualTo(403);
+  }
+
+  private List<WriteCall> sendItems(RefreshPolicy refresh, WriteItem.Action... actions) {
+    return checked.documents.sendItems(
+        getClient(),
+        indices.getFirst(),
+        List.of(actions).stream()
+            .map(action -> new WriteItem("listing", null, action, WriteItem.Condition.NONE))
+            .toList(),
+        new WriteOptions(Nanos.ofSeconds(60), refresh, 1));
+  }
+
+  private void setBlock(boolean blocked) {
+    checked.admin.submitRequest(
+        getClient(),
+        new MetadataRequest.UpdateIndexSettings(
+            ++lastRequestId,
+            List.of(indices.getFirst().uuid()),
+            Settings.EMPTY.withSetting(IndexBlock.WRITE.getKey(), blocked),
+            false),
+        _ -> blockAcknowledged = blocked);
+  }
+
+  private NodeProcess getClient() {
+    return checked.cluster.listMasters().getFirst().getProcess();
+  }
+
+  private ClusterState getState() {
+    return checked.checker.getLatestState();
+  }
+
+  private SimulatedNode getPrimary() {
+    ClusterState state = getState();
+    ShardId shardId = new ShardId(indices.getFirst().uuid(), 0);
+    return checked.cluster.getNode(
+        state.getNode(state.getShard(shardId).findActivePrimary(state).nodeId()).getAddress());
+  }
+
+  private static byte[] createSource(int flag) {
+    return Json.toBytes(Json.createObject().put("flag", flag));
+  }
+}
