@@ -33,7 +33,7 @@ final class DemandAssessor {
     }
     IndexMetadata index = tracker.getMetadata(shard.id.index());
     List<TrackedShard.Copy> copies = shard.listStayingCopies();
-    TrackedShard.Copy uselessCopy = shard.findCopy(copy -> isUseless(shard, copy));
+    TrackedShard.Copy uselessCopy = shard.findCopy(copy -> isUseless(shard, copy) || isObsoleteRebuild(shard, copy));
     if (uselessCopy != null) {
       return new ShardDemand.RetireCopy(uselessCopy);
     }
@@ -92,6 +92,21 @@ final class DemandAssessor {
     return !copy.routing().isInSync()
         && (!copy.node().info.online() || !copy.node().info.dataNode())
         && (shard.isNew() || replacesCopy);
+  }
+
+  /**
+   * Returns whether {@code copy} is the unfinished rebuild of a copy whose node has returned. That
+   * node only has to catch up, which costs far less than the rest of a file copy.
+   */
+  private boolean isObsoleteRebuild(TrackedShard shard, TrackedShard.Copy copy) {
+    long replacedId = copy.routing().replacedAllocationId();
+    TrackedShard.Copy replaced =
+        shard.findCopy(other -> other.routing().allocationId() == replacedId);
+    return !copy.routing().isInSync()
+        && replaced != null
+        && replaced.rebuilt()
+        && replaced.node().isAvailable()
+        && rules.findEvictionReason(shard, replaced) == null;
   }
 
   private TrackedShard.Copy selectSurplusCopy(TrackedShard shard, List<TrackedShard.Copy> copies) {

@@ -243,13 +243,18 @@ final class PlacementTracker {
       if (node != null) {
         long id = copy.allocationId();
         boolean active = copy.isActive(state);
+        boolean leaving =
+            routing.copies().stream().anyMatch(other -> other.replacedAllocationId() == id);
+        boolean wasRebuilt =
+            shard.findCopy(old -> old.rebuilt() && old.routing().allocationId() == id) != null;
         copies.add(
             new TrackedShard.Copy(
                 copy,
                 node,
                 shard.isNew() ? copies.isEmpty() : id == routing.primaryAllocationId(),
                 active,
-                routing.copies().stream().anyMatch(other -> other.replacedAllocationId() == id),
+                leaving,
+                leaving && (wasRebuilt || !node.info.online()),
                 !active && node.info.online() ? primaryNode : null));
       }
     }

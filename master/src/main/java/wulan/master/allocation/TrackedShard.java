@@ -14,6 +14,7 @@ final class TrackedShard {
    * A copy with its node.
    *
    * @param leaving whether another copy of the shard replaces this one
+   * @param rebuilt whether it is leaving, and its node has been offline since it began to
    * @param recoverySource the primary's node while this copy recovers from it, or null
    */
   record Copy(
@@ -22,6 +23,7 @@ final class TrackedShard {
       boolean primary,
       boolean active,
       boolean leaving,
+      boolean rebuilt,
       @Nullable TrackedNode recoverySource) {}
 
   final ShardId id;
