@@ -1,141 +1,87 @@
 package wulan.replication;
 
-import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import wulan.replication.FileCopyMessages.Chunk;
-import wulan.replication.FileCopyMessages.FileList;
-import wulan.replication.protocol.ShardFailures;
+import java.util.function.Consumer;
+import wulan.replication.RecoveryMessages.Chunk;
+import wulan.replication.RecoveryMessages.FileList;
+import wulan.replication.ShardStore.PinnedCommit;
 import wulan.runtime.Callback;
-import wulan.runtime.Nanos;
-import wulan.runtime.Unit;
-import wulan.runtime.WulanException;
+import wulan.runtime.Cancellable;
+import wulan.runtime.ShardId;
 
-/** Serves pinned commits of a primary to the copies that recover from its files. Data loop only. */
-final class FileCopySource {
-  private static final Logger LOG = LoggerFactory.getLogger(FileCopySource.class);
-  private static final long IDLE_TIMEOUT_NANOS = Nanos.ofSeconds(120);
-
-  private static final class Pin {
-    final StreamMessage.Header header;
-    final ShardStore.PinnedCommit commit;
-    long expiryNanos;
-
-    Pin(StreamMessage.Header header, ShardStore.PinnedCommit commit, long expiryNanos) {
-      this.header = header;
-      this.commit = commit;
-      this.expiryNanos = expiryNanos;
-    }
-  }
-
-  private record PinnedFiles(ShardStore.PinnedCommit commit, List<ShardStore.StoreFile> files) {}
-
+/** Serves one pinned commit of a primary to one copy, once it is admitted. Data loop only. */
+final class FileCopySource implements RecoverySource.Transfer {
   private final ReplicationContext context;
-  private final ReplicationGroup group;
   private final StoreDriver store;
-  private final Map<Long, Pin> pinsByCommitId = new TreeMap<>();
-  private final Set<String> verifyingFiles = new TreeSet<>();
+  private final TransferResource<PinnedCommit> pin;
+  private final Cancellable slot;
+  private final Consumer<String> onUnreadableFile;
 
-  FileCopySource(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
+  /**
+   * @param beforeCommit runs after the admission, before the store is committed and pinned
+   * @param onUnreadableFile receives the name of a file that could not be read
+   */
+  FileCopySource(
+      ReplicationContext context,
+      ShardId shardId,
+      StoreDriver store,
+      Runnable beforeCommit,
+      Consumer<String> onUnreadableFile) {
     this.context = context;
-    this.group = group;
     this.store = store;
+    this.onUnreadableFile = onUnreadableFile;
+    this.pin = new TransferResource<>(context, shardId);
+    this.slot =
+        context.fileCopies.outgoing.requestSlot(
+            () -> {
+              beforeCommit.run();
+              store.awaitFlush(pin.onResult(_ -> pinCommit()));
+            });
   }
 
-  void listFiles(FileCopyMessages.ListFiles request, Callback<FileList> reply) {
-    if (!group.isCopyingFiles(request.header())) {
-      throw createEndedFailure();
-    }
-    store.awaitFlush(
-        reply.onResult(
-            _ ->
-                store.runTask(
-                    context.backgroundExecutor,
-                    shardStore -> {
-                      ShardStore.PinnedCommit commit = shardStore.pinLastCommit();
-                      return new PinnedFiles(commit, commit.listFiles());
-                    },
-                    reply.onResult(pinned -> registerPin(request.header(), pinned, reply)))));
+  void listFiles(Callback<FileList> reply) {
+    context.fileCopies.admitWaiting();
+    pin.awaitResource(
+        () -> true, reply.onResult(commit -> reply.onSuccess(new FileList(commit.listFiles()))));
   }
 
-  void readChunk(FileCopyMessages.ReadChunk request, Callback<Chunk> reply) {
-    Pin pin = pinsByCommitId.get(request.commitId());
-    if (pin == null) {
-      throw createEndedFailure();
-    }
-    pin.expiryNanos = context.scheduler.getNanos() + IDLE_TIMEOUT_NANOS;
+  void readChunk(RecoveryMessages.ReadChunk request, Callback<Chunk> reply) {
     context.throttle.awaitSendPermit(
         request.length(),
         () ->
-            context.copyExecutor.submitTask(
-                () ->
-                    new Chunk(
-                        pin.commit.readFile(request.name(), request.offset(), request.length())),
-                reply));
+            pin.awaitResource(
+                () -> true, reply.onResult(commit -> readFile(commit, request, reply))));
   }
 
-  /** Finds out whether a file that a target refused is corrupt here, rather than in transit. */
-  void verifyFile(String name) {
-    if (verifyingFiles.add(name)) {
-      store.runTask(
-          context.copyExecutor,
-          shardStore -> {
-            shardStore.verifyFile(name);
-            return Unit.INSTANCE;
-          },
-          Callback.createCallback(
-              _ -> verifyingFiles.remove(name), _ -> verifyingFiles.remove(name)));
+  @Override
+  public void handleTick() {
+    pin.handleTick();
+    if (pin.isEnded()) {
+      slot.cancelTask();
     }
   }
 
-  /** Unpins the commits whose session has ended, or that have been idle until {@code nowNanos}. */
-  void releaseIdle(long nowNanos) {
-    if (!pinsByCommitId.isEmpty()) {
-      releaseMatching(pin -> pin.expiryNanos <= nowNanos || !group.isCopyingFiles(pin.header));
-    }
+  @Override
+  public void close() {
+    slot.cancelTask();
+    pin.close();
   }
 
-  private void registerPin(
-      StreamMessage.Header header, PinnedFiles pinned, Callback<FileList> reply) {
-    long commitId = group.createUniqueId();
-    long nowNanos = context.scheduler.getNanos();
-    pinsByCommitId.put(commitId, new Pin(header, pinned.commit, nowNanos + IDLE_TIMEOUT_NANOS));
-    releaseIdle(nowNanos);
-    if (pinsByCommitId.containsKey(commitId)) {
-      reply.onSuccess(new FileList(commitId, pinned.files));
-    } else {
-      reply.onFailure(createEndedFailure());
-    }
+  private void pinCommit() {
+    store.runTask(context.backgroundExecutor, ShardStore::pinLastCommit, pin);
   }
 
-  private void releaseMatching(Predicate<Pin> predicate) {
-    for (Iterator<Pin> pins = pinsByCommitId.values().iterator(); pins.hasNext(); ) {
-      Pin pin = pins.next();
-      if (predicate.test(pin)) {
-        pins.remove();
-        context.backgroundExecutor.submitTask(
-            () -> {
-              pin.commit.close();
-              return Unit.INSTANCE;
-            },
+  /** A failed read does not fail the primary. The store decides that when it verifies the file. */
+  private void readFile(
+      PinnedCommit commit, RecoveryMessages.ReadChunk request, Callback<Chunk> reply) {
+    context.copyExecutor.submitTask(
+        StoreFailures.classifyFailures(
+            () -> new Chunk(commit.readFile(request.name(), request.offset(), request.length()))),
+        pin.trackTask(
             Callback.createCallback(
-                _ -> {},
-                failure ->
-                    LOG.debug(
-                        "shard {}: cannot unpin a commit: {}",
-                        group.shardId,
-                        failure.getMessage())));
-      }
-    }
-  }
-
-  private WulanException createEndedFailure() {
-    return ShardFailures.createNotPrimary(group.shardId, "the file copy has ended").toException();
+                reply::onSuccess,
+                failure -> {
+                  onUnreadableFile.accept(request.name());
+                  reply.onFailure(failure);
+                })));
   }
 }

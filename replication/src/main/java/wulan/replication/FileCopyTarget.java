@@ -10,38 +10,32 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.ShardStore.StoreFile;
+import wulan.replication.ShardStoreProvider.FileReceiver;
+import wulan.replication.ShardStoreProvider.StoreSummary;
 import wulan.replication.log.ShardLog;
-import wulan.replication.protocol.CopyStats;
-import wulan.runtime.BlockingExecutor;
-import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.CorruptDataException;
-import wulan.runtime.Nanos;
+import wulan.runtime.Disk;
 import wulan.runtime.NodeIdentity;
-import wulan.runtime.Rpc;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 
 /**
- * Replaces a closed store by a commit of the primary. Files that are already present, whole or in
- * part, are not sent again. One instance makes one attempt. Data loop only.
+ * Replaces a closed store by a commit of the primary, once it has a slot and the disk space. Files
+ * that are already present, whole or in part, are not sent again. The caller has the evidence that
+ * the old store may be discarded. Data loop only.
  */
-final class FileCopyTarget {
+final class FileCopyTarget extends RecoveryTarget {
   static final int CHUNK_BYTES = 256 << 10;
 
   /** Chunks are requested ahead, so that the source's reads overlap the local writes. */
   private static final int WINDOW_CHUNKS = 8;
-
-  private static final int MAX_CHUNK_ATTEMPTS = 3;
-  private static final long LIST_TIMEOUT_NANOS = Nanos.ofSeconds(20);
-  private static final long CHUNK_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   private static final class Transfer {
     final StoreFile file;
     final long offset;
     final int length;
     byte @Nullable [] bytes;
-    Cancellable call = () -> {};
 
     Transfer(StoreFile file, long offset, int length) {
       this.file = file;
@@ -52,113 +46,120 @@ final class FileCopyTarget {
 
   private record Remainder(StoreFile file, long offset) {}
 
-  private final ReplicationContext context;
+  /** What must be received, and the space that the disk has for it. */
+  private record Plan(List<Remainder> remainders, long oldStoreBytes, Disk.Usage usage) {}
+
   private final ShardLog log;
-  private final NodeIdentity source;
-  private final StreamMessage.Header header;
-  private final Callback<Unit> callback;
-  private final long startNanos;
   private final Deque<Remainder> remainders = new ArrayDeque<>();
   private final Deque<Transfer> transfers = new ArrayDeque<>();
-  private FileCopyMessages.FileList fileList = new FileCopyMessages.FileList(0, List.of());
-  private ShardStoreProvider.@Nullable FileReceiver receiver;
-  private long totalBytes;
-  private long copiedBytes;
-  private long endNanos;
+  private Cancellable slot = () -> {};
+  private List<StoreFile> files = List.of();
 
-  /** Whether a disk task or the WAL is in use, which must end before the attempt does. */
-  private boolean diskBusy;
+  /** Assigned by a disk task. Those run one at a time, and the loop reads it between them. */
+  private @Nullable FileReceiver receiver;
 
-  private @Nullable WulanException failure;
-  private boolean installed;
+  /** Whether the disk space for the remainders is reserved. */
+  private boolean reserved;
 
   FileCopyTarget(
       ReplicationContext context,
       ShardLog log,
       NodeIdentity source,
       StreamMessage.Header header,
-      Callback<Unit> callback) {
-    this.context = context;
+      Consumer<Outcome> onEnd) {
+    super(context, source, header, onEnd);
     this.log = log;
-    this.source = source;
-    this.header = header;
-    this.callback = callback;
-    this.startNanos = context.scheduler.getNanos();
   }
 
-  CopyStats.Recovery getProgress() {
-    long elapsedNanos = (endNanos != 0 ? endNanos : context.scheduler.getNanos()) - startNanos;
-    return new CopyStats.Recovery(source.id(), totalBytes, copiedBytes, elapsedNanos);
+  @Override
+  void startRecovery() {
+    slot =
+        context.fileCopies.incoming.requestSlot(
+            () -> callSourceOrAbort(new RecoveryMessages.ListFiles(header), this::planTransfers));
+    context.fileCopies.admitWaiting();
   }
 
-  void startCopy() {
-    context
-        .recoveryLane
-        .rpc()
-        .callNode(
-            source.address(),
-            new FileCopyMessages.ListFiles(header),
-            LIST_TIMEOUT_NANOS,
-            Callback.createCallback(this::planTransfers, this::abortCopy));
-  }
-
-  /** Ends the attempt; the callback runs once the disk is no longer in use. */
-  void abortCopy(WulanException cause) {
-    if (failure == null) {
-      failure = cause;
-      advanceCopy();
-    }
-  }
-
-  private void planTransfers(FileCopyMessages.FileList list) {
-    if (failure != null) {
+  @Override
+  void startNextTask() {
+    if (!reserved) {
       return;
     }
-    fileList = list;
-    totalBytes = list.files().stream().mapToLong(StoreFile::length).sum();
-    runOnDisk(
-        () -> context.stores.openFileReceiver(header.shardId()),
-        opened -> {
-          receiver = opened;
-          runOnDisk(
-              () -> findRemainders(opened, list.files()),
-              found -> {
-                remainders.addAll(found);
-                copiedBytes =
-                    totalBytes
-                        - remainders.stream()
-                            .mapToLong(rest -> rest.file.length() - rest.offset)
-                            .sum();
-              });
-        });
-  }
-
-  private static List<Remainder> findRemainders(
-      ShardStoreProvider.FileReceiver receiver, List<StoreFile> files) throws IOException {
-    List<Remainder> remainders = new ArrayList<>();
-    for (StoreFile file : files) {
-      long receivedLength = receiver.getReceivedLength(file);
-      if (receivedLength < file.length()) {
-        remainders.add(new Remainder(file, receivedLength));
-      }
-    }
-    return remainders;
-  }
-
-  private void advanceCopy() {
-    if (failure == null) {
-      requestChunks();
-    }
-    if (diskBusy || endNanos != 0) {
-      return;
-    }
-    if (failure != null || installed) {
-      finishCopy();
-    } else if (transfers.isEmpty()) {
+    if (transfers.isEmpty()) {
       installCommit(requireNonNull(receiver));
     } else if (transfers.getFirst().bytes != null) {
       writeChunk(requireNonNull(receiver), transfers.removeFirst());
+      requestChunks();
     }
+  }
+
+  @Override
+  void releaseReservations() {
+    slot.cancelTask();
+    context.fileCopies.addReservedBytes(reserved ? copiedBytes - totalBytes : 0);
+    transfers.clear();
+  }
+
+  @Override
+  void closeResources(Outcome ended) throws IOException {
+    closeReceiver();
+  }
+
+  private void planTransfers(RecoveryMessages.FileList list) {
+    files = list.files();
+    totalBytes = files.stream().mapToLong(StoreFile::length).sum();
+    runOnDisk(this::createPlan, this::reserveSpace);
+  }
+
+  /** Runs in a pool. */
+  private Plan createPlan() throws IOException {
+    context.stores.deleteReceivedFiles(header.shardId(), files);
+    StoreSummary oldStore = context.stores.describeStore(header.shardId());
+    receiver = context.stores.openFileReceiver(header.shardId());
+    List<Remainder> missing = new ArrayList<>();
+    for (StoreFile file : files) {
+      long receivedLength = receiver.getReceivedLength(file);
+      if (receivedLength < file.length()) {
+        missing.add(new Remainder(file, receivedLength));
+      }
+    }
+    return new Plan(missing, oldStore == null ? 0 : oldStore.sizeBytes(), context.disk.getUsage());
+  }
+
+  private void reserveSpace(Plan plan) {
+    long missingBytes =
+        plan.remainders.stream().mapToLong(rest -> rest.file.length() - rest.offset).sum();
+    long availableBytes = context.fileCopies.computeAvailableBytes(plan.usage);
+    copiedBytes = totalBytes - missingBytes;
+    if (missingBytes <= availableBytes) {
+      reserved = true;
+      context.fileCopies.addReservedBytes(missingBytes);
+      remainders.addAll(plan.remainders);
+      requestChunks();
+    } else if (plan.oldStoreBytes > 0 && totalBytes <= availableBytes + plan.oldStoreBytes) {
+      discardOldStore();
+    } else {
+      WulanException refusal =
+          StoreFailures.createRefusal(
+              "the file copy needs %d bytes, but %d are available below the flood-stage watermark"
+                  .formatted(missingBytes, Math.max(0, availableBytes)));
+      // Another file copy frees its old store when it ends. Otherwise the master must choose again.
+      endRecovery(
+          context.fileCopies.getReservedBytes() > 0
+              ? new Interrupted(refusal)
+              : new StoreFailed(refusal));
+    }
+  }
+
+  /** Makes room for the new files, which do not fit beside the old ones. */
+  private void discardOldStore() {
+    runOnDiskAfter(
+        log::resetLog,
+        () -> {
+          closeReceiver();
+          context.stores.deleteStore(header.shardId());
+          return createPlan();
+        },
+        this::reserveSpace);
   }
 
   private void requestChunks() {
@@ -170,42 +171,21 @@ final class FileCopyTarget {
       }
       Transfer transfer = new Transfer(rest.file, rest.offset, length);
       transfers.add(transfer);
-      context.throttle.awaitReceivePermit(length, () -> requestChunk(transfer, 1));
+      context.throttle.awaitReceivePermit(length, () -> requestChunk(transfer));
     }
   }
 
-  private void requestChunk(Transfer transfer, int attempt) {
-    if (failure != null) {
-      return;
-    }
-    transfer.call =
-        context
-            .recoveryLane
-            .rpc()
-            .callNode(
-                source.address(),
-                new FileCopyMessages.ReadChunk(
-                    header,
-                    fileList.commitId(),
-                    transfer.file.name(),
-                    transfer.offset,
-                    transfer.length),
-                CHUNK_TIMEOUT_NANOS * attempt * attempt,
-                Callback.createCallback(
-                    chunk -> {
-                      transfer.bytes = chunk.bytes();
-                      advanceCopy();
-                    },
-                    cause -> {
-                      if (cause.hasType(Rpc.TIMEOUT) && attempt < MAX_CHUNK_ATTEMPTS) {
-                        requestChunk(transfer, attempt + 1);
-                      } else {
-                        abortCopy(cause);
-                      }
-                    }));
+  private void requestChunk(Transfer transfer) {
+    callSourceOrAbort(
+        new RecoveryMessages.ReadChunk(
+            header, transfer.file.name(), transfer.offset, transfer.length),
+        chunk -> {
+          transfer.bytes = chunk.bytes();
+          advanceRecovery();
+        });
   }
 
-  private void writeChunk(ShardStoreProvider.FileReceiver target, Transfer transfer) {
+  private void writeChunk(FileReceiver target, Transfer transfer) {
     byte[] bytes = requireNonNull(transfer.bytes);
     runOnDisk(
         () -> {
@@ -219,6 +199,7 @@ final class FileCopyTarget {
         intact -> {
           if (intact) {
             copiedBytes += bytes.length;
+            context.fileCopies.addReservedBytes(-bytes.length);
           } else {
             reportCorruptFile(transfer.file);
           }
@@ -229,63 +210,28 @@ final class FileCopyTarget {
     context
         .recoveryLane
         .network()
-        .sendMessage(source.address(), new FileCopyMessages.VerifyFile(header, file.name()));
-    abortCopy(
+        .sendMessage(source.address(), new RecoveryMessages.VerifyFile(header, file.name()));
+    abortRecovery(
         new WulanException(
-            500, StoreDriver.CORRUPT_STORE, "the received bytes fail the checksum of " + file));
+            500, StoreFailures.CORRUPT_STORE, "the received bytes fail the checksum of " + file));
   }
 
   /** The old log is durably discarded first, so that it is never replayed onto the new files. */
-  private void installCommit(ShardStoreProvider.FileReceiver target) {
-    diskBusy = true;
-    List<StoreFile> files = fileList.files();
-    log.resetLog(
-        () ->
-            runOnDisk(
-                () -> {
-                  target.installCommit(files);
-                  return Unit.INSTANCE;
-                },
-                _ -> installed = true));
-  }
-
-  private <T> void runOnDisk(BlockingExecutor.Task<T> task, Consumer<T> onSuccess) {
-    diskBusy = true;
-    context.copyExecutor.submitTask(
-        task,
-        Callback.createCallback(
-            result -> {
-              diskBusy = false;
-              onSuccess.accept(result);
-              advanceCopy();
-            },
-            cause -> {
-              diskBusy = false;
-              failure = failure != null ? failure : cause;
-              advanceCopy();
-            }));
-  }
-
-  private void finishCopy() {
-    endNanos = context.scheduler.getNanos();
-    transfers.forEach(transfer -> transfer.call.cancelTask());
-    transfers.clear();
-    ShardStoreProvider.FileReceiver opened = receiver;
-    WulanException cause = installed ? null : failure;
-    context.copyExecutor.submitTask(
+  private void installCommit(FileReceiver target) {
+    runOnDiskAfter(
+        log::resetLog,
         () -> {
-          if (opened != null) {
-            opened.close();
-          }
+          target.installCommit(files);
           return Unit.INSTANCE;
         },
-        callback.onResult(
-            _ -> {
-              if (cause == null) {
-                callback.onSuccess(Unit.INSTANCE);
-              } else {
-                callback.onFailure(cause);
-              }
-            }));
+        _ -> endRecovery(new Installed()));
+  }
+
+  private void closeReceiver() throws IOException {
+    FileReceiver opened = receiver;
+    receiver = null;
+    if (opened != null) {
+      opened.close();
+    }
   }
 }

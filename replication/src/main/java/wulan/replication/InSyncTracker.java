@@ -174,7 +174,7 @@ final class InSyncTracker {
         case EXCLUDED -> {}
         case JOINING, ADDITION_REQUESTED -> advanceJoin(replica, additions, removals);
         case IN_SYNC -> {
-          if (!hasBlockedRequests && !replica.needsFiles()) {
+          if (!hasBlockedRequests && !replica.needsRecovery()) {
             continue;
           }
           if (replica.isRemovalDue(context.scheduler.getNanos())) {
@@ -186,7 +186,7 @@ final class InSyncTracker {
       }
     }
     for (ShardCopy copy : unverifiedCopies) {
-      if (hasBlockedRequests || needsFiles(copy)) {
+      if (hasBlockedRequests || needsRecovery(copy)) {
         removals.add(copy.allocationId());
       }
     }
@@ -223,9 +223,10 @@ final class InSyncTracker {
     return unverifiedCopies.isEmpty() && routing.primaryTerm() != 0;
   }
 
-  private boolean needsFiles(ShardCopy copy) {
+  private boolean needsRecovery(ShardCopy copy) {
     return replicas.stream()
-        .anyMatch(replica -> replica.allocationId == copy.allocationId() && replica.needsFiles());
+        .anyMatch(
+            replica -> replica.allocationId == copy.allocationId() && replica.needsRecovery());
   }
 
   private @Nullable ReplicaProgress findReplica(long allocationId, long bootId) {

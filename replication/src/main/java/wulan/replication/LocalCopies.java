@@ -25,6 +25,9 @@ import wulan.wal.WriteAheadLog;
 
 /** The shard copies of this node, kept in line with the cluster state. Data loop only. */
 final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
+  /** Recoveries can make the WAL this many times as long as it otherwise is. */
+  private static final int MAX_LEASED_WAL_FACTOR = 4;
+
   private static final int REPORT_TICKS = 10;
   private static final long REPORT_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
@@ -54,7 +57,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   void applyState(ClusterState state, @Nullable List<StateChange> changes) {
     NodeInfo localNode = state.getNode(context.identity.id());
     boolean wasJoined = joined;
-    // An earlier state could lack an index that this disk holds, and its files would be deleted.
+    // An earlier state can lack indices and assignments that this disk holds.
     joined |= localNode != null && localNode.identity().bootId() == context.identity.bootId();
     if (!joined) {
       return;
@@ -88,6 +91,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     }
     trimWal();
     context.throttle.handleTick();
+    context.fileCopies.admitWaiting();
   }
 
   @Override
@@ -155,10 +159,17 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     }
     // Flushing all copies at once would delay requests, so they take turns while the WAL allows.
     int flushQuota = excessSegmentCount * excessSegmentCount;
+    boolean leasesApply =
+        wal.getSegmentCount() <= MAX_LEASED_WAL_FACTOR * context.options.retainedSegmentCount();
+    long position = wal.getOldestSegmentEnd();
     boolean pinned = false;
     for (LocalCopy copy : copies.values()) {
       ShardLog log = copy.log;
-      if (copy.getAssignment() == null || !log.isUnflushedBefore(wal.getOldestSegmentEnd())) {
+      Primary primary = copy.getPrimary();
+      pinned |= leasesApply && primary != null && primary.recoveries.retainsLogBefore(position);
+      // Files that are not assigned keep their log too, which can hold acknowledged writes.
+      if (!log.isUnflushedBefore(position)
+          || (copy.getAssignment() == null && !log.isRewritable())) {
         continue;
       }
       pinned = true;

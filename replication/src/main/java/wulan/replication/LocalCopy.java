@@ -2,22 +2,21 @@ package wulan.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.replication.StoreLifecycle.Closed;
+import wulan.replication.StoreLifecycle.Open;
+import wulan.replication.StoreLifecycle.Recovering;
 import wulan.replication.StreamMessage.Header;
+import wulan.replication.StreamMessage.Reason;
 import wulan.replication.log.ShardLog;
-import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.ShardFailures;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
-import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
@@ -29,11 +28,11 @@ import wulan.state.shard.ReportCopiesRequest.Report;
 import wulan.state.shard.ReportCopiesRequest.Status;
 
 /**
- * The life cycle of one shard on this node: opens, closes, replaces and deletes its store, and
- * gives it the role that the cluster state assigns. It also stands for files that are no longer
- * assigned. Data loop only.
+ * One shard on this node. It follows the cluster state: it decides when the {@link StoreLifecycle}
+ * opens, closes, recovers or deletes the store, and gives an open store the role of the primary or
+ * of a replica. It also stands for files that are not assigned. Data loop only.
  */
-final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
+final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
 
   /** What a copy needs of the node's other copies. */
@@ -44,8 +43,6 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
     void removeCopy(ShardId shardId);
   }
 
-  private record OpenedStore(ShardStore store, long seqNo, TermHistory terms) {}
-
   final ShardId shardId;
   final ShardLog log;
   final SearchGate searchGate;
@@ -53,20 +50,14 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
   private final ReplicationContext context;
   private final Owner owner;
   private final StoreFailureState failures;
+  private final StoreLifecycle lifecycle;
+  private final FileRetention retention;
   private final Waiters waiters = new Waiters();
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private @Nullable ShardCopy assignment;
-  private @Nullable StoreDriver store;
   private @Nullable Primary primary;
   private @Nullable Replica replica;
-  private @Nullable FileCopyTarget fileCopy;
-  private CopyStats.@Nullable Recovery lastRecovery;
-
-  /** Whether the store is being opened, closed, replaced or deleted. */
-  private boolean busy;
-
-  /** Whether the store failed on a corrupt WAL record, and has not been opened since. */
-  private boolean logCorrupt;
+  private boolean removed;
 
   LocalCopy(ReplicationContext context, Owner owner, ShardId shardId) {
     this.context = context;
@@ -75,6 +66,8 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
     this.shardId = shardId;
     this.log = context.nodeLog.getLog(shardId);
     this.searchGate = new SearchGate(shardId, this, waiters);
+    this.lifecycle = new StoreLifecycle(context, shardId, log, failures, this);
+    this.retention = new FileRetention(context, shardId, log, this::reconcileState);
   }
 
   @Nullable ShardCopy getAssignment() {
@@ -82,7 +75,7 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
   }
 
   @Nullable StoreDriver getStore() {
-    return store;
+    return lifecycle.findDriver();
   }
 
   @Nullable Primary getPrimary() {
@@ -91,29 +84,23 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
 
   /** Takes the next step toward what the applied cluster state asks for. */
   void reconcileState() {
+    if (removed) {
+      return;
+    }
     ClusterState state = context.clusterView.getState();
     IndexState index = state.getIndex(shardId.index());
     applyRouting(index == null ? ShardRouting.UNASSIGNED : index.shards().get(shardId.number()));
     ShardCopy copy = assignment;
-    if (busy || failures.isRetryDelayed(context.scheduler.getNanos())) {
-      waiters.completeSatisfied();
-      return;
-    }
-    if (index == null || copy == null) {
-      if (store != null) {
-        closeStore(this::reconcileState);
-      } else if (index == null
-          || routing.listActiveCopies(state).size() > index.metadata().replicaCount()) {
-        deleteStore(this::removeIfUnassigned);
+    if (lifecycle.getState() instanceof Open(StoreDriver driver)) {
+      if (index == null || copy == null) {
+        closeStore();
+      } else {
+        driver.applier.setIndex(index.metadata());
+        assumeRole(state, copy, driver);
       }
-    } else if (store != null) {
-      store.applier.setIndex(index.metadata());
-      assumeRole(state, copy, store);
-    } else if (failures.isReplaceable(state, routing, copy)) {
-      failures.recordReplacement();
-      deleteStore(this::reconcileState);
-    } else if (!failures.mustStayClosed(state, routing, copy)) {
-      openStore(index.metadata());
+    } else if (lifecycle.getState() instanceof Closed closed
+        && !failures.isRetryDelayed(context.scheduler.getNanos())) {
+      reconcileClosedStore(state, index == null ? null : index.metadata(), closed.files());
     }
     waiters.completeSatisfied();
   }
@@ -126,9 +113,8 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
     if (primary != null) {
       primary.handleTick();
     }
-    if (store != null) {
-      store.flushIfOld(nowNanos);
-      store.checkFaults();
+    if (lifecycle.getState() instanceof Open(StoreDriver driver)) {
+      driver.handleTick(nowNanos);
     }
     waiters.failExpired(
         nowNanos,
@@ -142,11 +128,8 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
   void handleMessage(NodeIdentity sender, StreamMessage.ToReplica message) {
     Header header = message.header();
     Replica current = replica;
-    if (current == null
-        || current.getPrimaryTerm() != header.primaryTerm()
-        || requireNonNull(assignment).allocationId() != header.allocationId()) {
-      context.network.sendMessage(
-          sender.address(), new StreamMessage.Unmatched(header, StreamMessage.Reason.NOT_READY));
+    if (current == null || !isCurrent(header)) {
+      sendUnmatched(sender, header, Reason.NOT_READY);
       return;
     }
     switch (message) {
@@ -155,13 +138,7 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
         current.handleAppend(append);
         waiters.completeSatisfied();
       }
-      case StreamMessage.StartFileCopy _ -> {
-        if (!current.isStaleSession(header.session())
-            && !current.isDiverged()
-            && !requireNonNull(assignment).isInSync()) {
-          startFileCopy(sender, header);
-        }
-      }
+      case StreamMessage.StartRecovery _ -> startRecovery(sender, header, current);
     }
   }
 
@@ -185,10 +162,11 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
   /** Calls back once the store is open; fails if the copy is no longer assigned. */
   void awaitStore(long deadlineNanos, Callback<StoreDriver> callback) {
     waiters.awaitCondition(
-        () -> store != null || assignment == null,
+        () -> getStore() != null || assignment == null,
         deadlineNanos,
         callback.onResult(
             _ -> {
+              StoreDriver store = getStore();
               if (store != null) {
                 callback.onSuccess(store);
               } else {
@@ -204,6 +182,7 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
 
   @Override
   public @Nullable StoreApplier findApplier() {
+    StoreDriver store = getStore();
     return store == null ? null : store.applier;
   }
 
@@ -218,42 +197,33 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
 
   /** Returns what the master must know about this copy, or null. */
   @Nullable Report createReport() {
-    ShardCopy copy = assignment;
-    if (copy == null) {
-      return null;
-    }
-    boolean unverified = copy.isInSync() && !isVerified(copy);
-    Status status;
-    if (failures.isFailingAs(copy)) {
-      status = failures.getReportStatus();
-    } else if (unverified && store != null && log.isDamaged()) {
-      status = Status.DAMAGED;
-    } else if (unverified
-        && store != null
-        && routing.findActivePrimary(context.clusterView.getState()) == null) {
-      status = Status.INTACT;
-    } else {
-      return null;
-    }
-    return new Report(
-        shardId,
-        copy.allocationId(),
-        routing.primaryTerm(),
-        status,
-        log.getTerms().getTerm(log.getLastSeqNo()),
-        log.getLastSeqNo());
+    Status status = findReportStatus();
+    return status == null
+        ? null
+        : new Report(
+            shardId,
+            assignment == null ? 0 : assignment.allocationId(),
+            routing.primaryTerm(),
+            status,
+            log.getLastTerm(),
+            log.getLastSeqNo());
   }
 
-  CopyStats createStats(ShardStore.Stats storeStats) {
+  /** {@code storeStats} is null if the store is not open. */
+  CopyStats createStats(ShardStore.@Nullable Stats storeStats) {
+    StoreApplier applier = findApplier();
+    long closedBytes =
+        lifecycle.getState() instanceof Closed(var files) && files != null ? files.sizeBytes() : 0;
     return new CopyStats(
         shardId,
         assignment == null ? 0 : assignment.allocationId(),
         getPhase(),
+        log.getLastTerm(),
         log.getLastSeqNo(),
         log.getCommitPoint(),
-        store == null ? -1 : store.applier.getRefreshedSeqNo(),
-        storeStats,
-        fileCopy != null ? fileCopy.getProgress() : lastRecovery);
+        applier == null ? -1 : applier.getRefreshedSeqNo(),
+        storeStats != null ? storeStats : new ShardStore.Stats(0, 0, closedBytes),
+        lifecycle.findRecovery());
   }
 
   @Override
@@ -268,9 +238,22 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
 
   @Override
   public void onStoreFailure(WulanException failure) {
-    logCorrupt |= failure.hasType(StoreDriver.CORRUPT_LOG);
-    recordFailure(failure);
-    closeStore(this::reconcileState);
+    onTransitionFailure(failure);
+    closeStore();
+  }
+
+  @Override
+  public void onTransitionFailure(WulanException failure) {
+    LOG.error("shard {}: the store failed: {}", shardId, failure.getMessage());
+    failures.recordFailure(
+        failure, assignment == null ? 0 : assignment.allocationId(), context.scheduler.getNanos());
+    owner.scheduleReports();
+  }
+
+  @Override
+  public void onStableState() {
+    retention.resetEvidence();
+    reconcileState();
   }
 
   @Override
@@ -279,21 +262,34 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
         .anyMatch(copy -> !copy.nodeId().equals(context.identity.id()));
   }
 
+  @Override
+  public @Nullable IndexMetadata findIndex() {
+    IndexState index = context.clusterView.getState().getIndex(shardId.index());
+    return index == null ? null : index.metadata();
+  }
+
+  @Override
+  public boolean isCurrent(Header header) {
+    return assignment != null
+        && assignment.allocationId() == header.allocationId()
+        && routing.primaryTerm() == header.primaryTerm();
+  }
+
   CopyStats.Phase getPhase() {
-    if (fileCopy != null) {
-      return CopyStats.Phase.COPYING_FILES;
-    } else if (failures.isFailing()
-        || (store != null && log.isDamaged())
-        || (replica != null && replica.isDiverged())) {
+    if (lifecycle.getState() instanceof Recovering(RecoveryTarget target)) {
+      return target instanceof FileCopyTarget
+          ? CopyStats.Phase.COPYING_FILES
+          : CopyStats.Phase.CATCHING_UP;
+    } else if (assignment == null || retention.isRetained(routing)) {
+      return CopyStats.Phase.RETAINED;
+    } else if (failures.isFailing() || (getStore() != null && log.isDamaged())) {
       return CopyStats.Phase.FAILED;
-    } else if (store == null) {
+    } else if (getStore() == null) {
       return CopyStats.Phase.OPENING;
     } else if (primary != null) {
       return CopyStats.Phase.PRIMARY;
     }
-    return assignment != null && isVerified(assignment)
-        ? CopyStats.Phase.REPLICA
-        : CopyStats.Phase.CATCHING_UP;
+    return isInSync() ? CopyStats.Phase.REPLICA : CopyStats.Phase.CATCHING_UP;
   }
 
   /** Ends whatever the new routing has ended. */
@@ -305,15 +301,95 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
     boolean termEnded = reallocated || newRouting.primaryTerm() != routing.primaryTerm();
     routing = newRouting;
     assignment = copy;
-    if (reallocated && store != null) {
-      store.applier.stopServing();
+    if (reallocated && lifecycle.getState() instanceof Open(StoreDriver driver)) {
+      driver.applier.stopServing();
     }
     if (termEnded || (primary != null && !isAssignedPrimary())) {
       endRole();
     }
-    if (termEnded && fileCopy != null) {
-      fileCopy.abortCopy(
-          ShardFailures.createNotPrimary(shardId, "the source's term has ended").toException());
+    lifecycle.abortObsoleteRecovery();
+  }
+
+  /** Opens a closed store, deletes it on evidence, or keeps it. */
+  private void reconcileClosedStore(
+      ClusterState state, @Nullable IndexMetadata index, StoreLifecycle.@Nullable Files files) {
+    ShardCopy copy = assignment;
+    if (index == null && state.isIndexDeleted(shardId.index())) {
+      lifecycle.deleteStore(true, this::removeIfUnassigned);
+    } else if (index != null && copy != null && !failures.needsReplacement(copy)) {
+      if (failures.isAbandonedByOperator(routing, copy)) {
+        deleteStore("they are corrupt, and an operator has accepted their loss");
+      } else if (!failures.mustStayClosed(state, routing, copy)) {
+        // No request waits for a copy that is still recovering, so it opens at low priority.
+        lifecycle.openStore(
+            index, copy.isInSync() ? context.backgroundExecutor : context.copyExecutor);
+      }
+    } else if (files == null) {
+      lifecycle.inspectStore();
+    } else if (index == null) {
+      retention.reportUnknownIndex();
+    } else if (retention.mayDiscardFiles(files.commitReadable())) {
+      if (copy != null) {
+        deleteStore("they are corrupt, and are rebuilt from the primary");
+      } else if (routing.listActiveCopies(state).size() > index.replicaCount()) {
+        deleteStore("other nodes hold all copies of the shard");
+      }
+    }
+  }
+
+  private void deleteStore(String reason) {
+    LOG.info("shard {}: deleting its files on this node, because {}", shardId, reason);
+    lifecycle.deleteStore(false, this::removeIfUnassigned);
+  }
+
+  private void removeIfUnassigned() {
+    if (assignment == null) {
+      removed = true;
+      owner.removeCopy(shardId);
+    } else {
+      onStableState();
+    }
+  }
+
+  private void closeStore() {
+    StoreDriver driver = lifecycle.beginClosing();
+    endRole();
+    lifecycle.closeStore(driver);
+  }
+
+  /**
+   * Starts a catch-up if the log is a prefix of the primary's, and otherwise a file copy. Only the
+   * probe of the same session is evidence for either.
+   */
+  private void startRecovery(NodeIdentity source, Header header, Replica current) {
+    if (current.isStaleSession(header.session()) || requireNonNull(assignment).isInSync()) {
+      return;
+    }
+    if (!current.matcher.isReplaceableIn(header.session())) {
+      sendUnmatched(source, header, Reason.READY);
+      return;
+    }
+    boolean catchesUp = current.matcher.isPrefix() && log.getCommitPoint() >= 0;
+    if (catchesUp && log.getFlushedSeqNo() < log.getCommitPoint()) {
+      // The catch-up starts from the store's commit, so the store first takes what the log has.
+      sendUnmatched(source, header, Reason.NOT_READY);
+      requireNonNull(getStore())
+          .awaitFlush(
+              Callback.createCallback(
+                  _ -> {
+                    if (replica == current) {
+                      startRecovery(source, header, current);
+                    }
+                  },
+                  _ -> {}));
+      return;
+    }
+    StoreDriver driver = lifecycle.beginClosing();
+    endRole();
+    if (catchesUp) {
+      lifecycle.startCatchUp(driver, source, header);
+    } else {
+      lifecycle.startFileCopy(driver, source, header);
     }
   }
 
@@ -321,11 +397,15 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
     if (log.isDamaged()) {
       if (copy.isInSync()
           && !isVerified(copy)
-          && !context.nodeLog.isUnwrittenSince(shardId, Math.abs(copy.inSyncBootId()))) {
+          && !context.nodeLog.isUnwrittenSince(shardId, copy.getInSyncBootId())) {
         owner.scheduleReports();
         return;
       }
       log.repairLog();
+    }
+    if (isVerified(copy)) {
+      failures.resetRetryDelay();
+      lifecycle.deleteReceivedFiles();
     }
     if (primary == null && isAssignedPrimary()) {
       failures.recordPrimaryRole(copy);
@@ -347,9 +427,15 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
           new Header(
               shardId, routing.primaryTerm(), copy.allocationId(), context.identity.bootId(), 0);
       replica =
-          new Replica(context, log, driver, primaryNode.getAddress(), header, routing.historyId());
+          new Replica(
+              context,
+              log,
+              driver,
+              primaryNode.getAddress(),
+              header,
+              new LogMatcher(log, retention));
     }
-    if (primary == null && createReport() != null) {
+    if (primary == null && findReportStatus() != null) {
       owner.scheduleReports();
     }
   }
@@ -366,8 +452,22 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
     }
   }
 
+  private @Nullable Status findReportStatus() {
+    ShardCopy copy = assignment;
+    if (retention.isRetained(routing)) {
+      return routing.findRetainedFiles(context.identity.id()) == null ? Status.RETAINED : null;
+    } else if (copy != null && failures.isFailingAs(copy)) {
+      return failures.isUnopenable() ? Status.CORRUPT : Status.FAILED;
+    } else if (copy == null || !copy.isInSync() || isVerified(copy) || getStore() == null) {
+      return null;
+    } else if (log.isDamaged()) {
+      return Status.DAMAGED;
+    }
+    return routing.findActivePrimary(context.clusterView.getState()) == null ? Status.INTACT : null;
+  }
+
   private boolean isVerified(ShardCopy copy) {
-    return copy.inSyncBootId() == context.identity.bootId();
+    return copy.isVerifiedIn(context.identity.bootId());
   }
 
   private boolean isAssignedPrimary() {
@@ -376,135 +476,7 @@ final class LocalCopy implements StoreDriver.Listener, SearchGate.Copy {
         && isVerified(assignment);
   }
 
-  private void openStore(IndexMetadata index) {
-    busy = true;
-    // No request waits for a copy that is still recovering.
-    BlockingExecutor executor =
-        requireNonNull(assignment).isInSync() ? context.backgroundExecutor : context.copyExecutor;
-    executor.submitTask(
-        () -> {
-          try {
-            return readCommit(context.stores.openStore(shardId, index));
-          } catch (CorruptDataException exception) {
-            throw new WulanException(500, StoreDriver.CORRUPT_STORE, exception.toString());
-          }
-        },
-        Callback.createCallback(
-            opened -> {
-              busy = false;
-              failures.recordSuccess();
-              failures.setCorrupt(false);
-              if (logCorrupt) {
-                logCorrupt = false;
-                log.markDamaged();
-              }
-              log.attachCommit(opened.seqNo, opened.terms);
-              store = new StoreDriver(context, log, opened.store, index, this);
-              store.advanceStore();
-              reconcileState();
-            },
-            failure -> {
-              busy = false;
-              failures.setCorrupt(failure.hasType(StoreDriver.CORRUPT_STORE));
-              recordFailure(failure);
-            }));
-  }
-
-  private static OpenedStore readCommit(ShardStore opened) throws IOException {
-    try {
-      ShardStore.Commit commit = opened.getLastCommit();
-      return new OpenedStore(opened, commit.seqNo(), TermHistory.fromMetadata(commit.metadata()));
-    } catch (IOException | RuntimeException exception) {
-      opened.close();
-      throw exception;
-    }
-  }
-
-  private void closeStore(Runnable onClosed) {
-    StoreDriver closed = requireNonNull(store);
-    busy = true;
-    store = null;
-    endRole();
-    closed.close(
-        () -> {
-          busy = false;
-          log.evictThrough(log.getDurableSeqNo());
-          onClosed.run();
-        });
-  }
-
-  private void deleteStore(Runnable onDeleted) {
-    busy = true;
-    log.resetLog(
-        () ->
-            context.backgroundExecutor.submitTask(
-                () -> {
-                  context.stores.deleteStore(shardId);
-                  return Unit.INSTANCE;
-                },
-                Callback.createCallback(
-                    _ -> {
-                      busy = false;
-                      failures.recordSuccess();
-                      onDeleted.run();
-                    },
-                    failure -> {
-                      busy = false;
-                      recordFailure(failure);
-                    })));
-  }
-
-  private void removeIfUnassigned() {
-    if (assignment == null) {
-      owner.removeCopy(shardId);
-    } else {
-      reconcileState();
-    }
-  }
-
-  private void startFileCopy(NodeIdentity source, Header header) {
-    FileCopyTarget target =
-        new FileCopyTarget(
-            context,
-            log,
-            source,
-            header,
-            Callback.createCallback(
-                _ -> finishFileCopy(),
-                failure -> {
-                  LOG.warn(
-                      "shard {}: the file copy from node {} failed: {}",
-                      shardId,
-                      source.id(),
-                      failure.getMessage());
-                  failures.delayRetry(context.scheduler.getNanos());
-                  finishFileCopy();
-                }));
-    closeStore(
-        () -> {
-          if (assignment == null
-              || assignment.allocationId() != header.allocationId()
-              || routing.primaryTerm() != header.primaryTerm()) {
-            reconcileState();
-            return;
-          }
-          busy = true;
-          fileCopy = target;
-          target.startCopy();
-        });
-  }
-
-  private void finishFileCopy() {
-    lastRecovery = requireNonNull(fileCopy).getProgress();
-    fileCopy = null;
-    busy = false;
-    reconcileState();
-  }
-
-  private void recordFailure(WulanException failure) {
-    LOG.error("shard {}: the store failed: {}", shardId, failure.getMessage());
-    failures.recordFailure(
-        assignment == null ? 0 : assignment.allocationId(), context.scheduler.getNanos());
-    owner.scheduleReports();
+  private void sendUnmatched(NodeIdentity receiver, Header header, Reason reason) {
+    context.network.sendMessage(receiver.address(), new StreamMessage.Unmatched(header, reason));
   }
 }

@@ -1,30 +1,25 @@
 package wulan.replication;
 
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import wulan.replication.StreamMessage.Reason;
 import wulan.replication.log.ShardLog;
 
 /**
- * A copy's side of the start of a session: decides whether its log may be truncated to a prefix of
- * the primary's. {@link ReplicaRecovery} is the primary's side. Data loop only.
+ * A copy's side of the start of a session: truncates its log to a prefix of the primary's if {@link
+ * FileRetention} allows it. {@link ReplicaRecovery} is the primary's side. Data loop only.
  */
 final class LogMatcher {
-  private static final Logger LOG = LoggerFactory.getLogger(LogMatcher.class);
-
   private final ShardLog log;
-  private final long historyId;
-  private boolean diverged;
+  private final FileRetention retention;
 
-  LogMatcher(ShardLog log, long historyId) {
+  /** The session of the last probe, or 0, and the reason for which it was refused. */
+  private long session;
+
+  private @Nullable Reason refusal;
+
+  LogMatcher(ShardLog log, FileRetention retention) {
     this.log = log;
-    this.historyId = historyId;
-  }
-
-  /** Returns whether the copy has refused a probe because it has data that the primary lacks. */
-  boolean isDiverged() {
-    return diverged;
+    this.retention = retention;
   }
 
   /**
@@ -32,24 +27,26 @@ final class LogMatcher {
    * truncation is not yet durable. Or leaves the log unchanged, and returns the reason.
    */
   @Nullable Reason matchLog(StreamMessage.Probe probe) {
+    session = probe.header().session();
     long matchPoint = log.getTerms().findMatchPoint(probe.terms(), log.getLastSeqNo());
-    if (matchPoint >= log.getCommitPoint()) {
+    if (!retention.mayDiscardAfter(matchPoint, probe.terms())) {
+      refusal = Reason.DIVERGED;
+    } else if (matchPoint < log.getCommitPoint()) {
+      refusal = Reason.NEEDS_FILES; // The store cannot be rolled back.
+    } else {
+      refusal = null;
       log.truncateAfter(matchPoint);
-      return null;
     }
-    // The store cannot be rolled back, and only an operator discards acknowledged operations.
-    if (log.getTerms().getTerm(log.getCommitPoint()) < historyId) {
-      return Reason.NEEDS_FILES;
-    }
-    if (!diverged) {
-      LOG.error(
-          "shard {}: this copy has committed operations up to seqNo {}, but the primary has lost those"
-              + " after {}; the copy is kept and stays out of sync",
-          probe.header().shardId(),
-          log.getCommitPoint(),
-          matchPoint);
-    }
-    diverged = true;
-    return Reason.DIVERGED;
+    return refusal;
+  }
+
+  /** Returns whether the probe of {@code probedSession} has shown that the copy may be replaced. */
+  boolean isReplaceableIn(long probedSession) {
+    return session == probedSession && refusal != Reason.DIVERGED;
+  }
+
+  /** Returns whether the last probe has left the log as a prefix of the primary's. */
+  boolean isPrefix() {
+    return session != 0 && refusal == null;
   }
 }

@@ -25,7 +25,7 @@ final class Primary {
 
   final ReplicationGroup group;
   final WritePipeline writes;
-  final FileCopySource fileCopies;
+  final RecoverySource recoveries;
 
   private final ReplicationContext context;
   private final StoreDriver store;
@@ -40,7 +40,7 @@ final class Primary {
     this.group = group;
     this.store = store;
     this.writes = new WritePipeline(context, group, store);
-    this.fileCopies = new FileCopySource(context, group, store);
+    this.recoveries = new RecoverySource(context, group, store);
   }
 
   void applyRouting(ClusterState state, ShardRouting routing) {
@@ -58,7 +58,7 @@ final class Primary {
     long nowNanos = context.scheduler.getNanos();
     group.handleTick();
     writes.refuseExpired(nowNanos, "timed out waiting for the in-sync copies or the store");
-    fileCopies.releaseIdle(nowNanos);
+    recoveries.handleTick();
     handOverIfDue();
   }
 
@@ -66,7 +66,7 @@ final class Primary {
     group.close();
     writes.releaseRewrittenBatches(Long.MAX_VALUE);
     writes.refuseExpired(Long.MAX_VALUE, "the term has ended on this node");
-    fileCopies.releaseIdle(Long.MAX_VALUE);
+    recoveries.close();
   }
 
   /**

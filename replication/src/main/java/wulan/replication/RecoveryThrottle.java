@@ -10,7 +10,10 @@ import wulan.runtime.Scheduler;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 
-/** Limits the bytes per second of all file copies from and to this node. Data loop only. */
+/**
+ * Limits the bytes per second of all file copies and catch-ups from and to this node. Data loop
+ * only.
+ */
 final class RecoveryThrottle {
   private static final long WINDOW_NANOS = Nanos.ofMillis(500);
   private static final long MAX_WINDOW_NANOS = Nanos.ofSeconds(2);
@@ -130,6 +133,10 @@ final class RecoveryThrottle {
   }
 
   private void awaitPermit(int bytes, Runnable action) {
+    if (bytes == 0) {
+      action.run();
+      return;
+    }
     waitingPermits.add(new Permit(bytes, action));
     scheduleGrants();
   }

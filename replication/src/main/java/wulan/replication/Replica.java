@@ -10,11 +10,12 @@ import wulan.runtime.NodeAddress;
 
 /** A copy's side of the stream from the primary of one term. Data loop only. */
 final class Replica {
+  final LogMatcher matcher;
+
   private final ReplicationContext context;
   private final ShardLog log;
   private final StoreDriver store;
   private final NodeAddress primaryAddress;
-  private final LogMatcher matcher;
   private Header header;
 
   /** Whether the log is durably a prefix of the primary's. */
@@ -37,22 +38,14 @@ final class Replica {
       StoreDriver store,
       NodeAddress primaryAddress,
       Header header,
-      long historyId) {
+      LogMatcher matcher) {
     this.context = context;
     this.log = log;
     this.store = store;
     this.primaryAddress = primaryAddress;
     this.header = header;
-    this.matcher = new LogMatcher(log, historyId);
+    this.matcher = matcher;
     sendUnmatched(header, Reason.READY);
-  }
-
-  long getPrimaryTerm() {
-    return header.primaryTerm();
-  }
-
-  boolean isDiverged() {
-    return matcher.isDiverged();
   }
 
   /** Returns whether {@code session} is older than the current one. */

@@ -33,8 +33,8 @@ final class ReplicaProgress {
     PROBING,
     /** The copy's log is a prefix of the primary's, and the primary sends what follows it. */
     STREAMING,
-    /** The log cannot catch the copy up. Files are sent once the copy is replaceable. */
-    FILES,
+    /** The log cannot catch the copy up. Once it is replaceable, it recovers from the store. */
+    RECOVERY,
     /** The copy has operations that the primary lacks, and keeps them. */
     DIVERGED
   }
@@ -208,8 +208,13 @@ final class ReplicaProgress {
     return mode == Mode.STREAMING;
   }
 
-  boolean needsFiles() {
-    return mode == Mode.FILES;
+  /** Returns whether the copy may read the primary's store in {@code recoverySession}. */
+  boolean isRecoveringIn(long recoverySession) {
+    return needsRecovery() && isReplaceable() && session == recoverySession;
+  }
+
+  boolean needsRecovery() {
+    return mode == Mode.RECOVERY;
   }
 
   /**
@@ -236,8 +241,8 @@ final class ReplicaProgress {
     rewindTo(lastSeqNo + 1);
   }
 
-  void switchToFiles() {
-    mode = Mode.FILES;
+  void switchToRecovery() {
+    mode = Mode.RECOVERY;
   }
 
   void markDiverged() {
@@ -371,7 +376,7 @@ final class ReplicaProgress {
 
   /** Returns whether requests that wait for this copy would wait indefinitely. */
   boolean isFailing() {
-    return mode == Mode.FILES
+    return mode == Mode.RECOVERY
         || mode == Mode.DIVERGED
         || isSilent()
         || stalledLogTicks >= STALLED_LOG_TICKS

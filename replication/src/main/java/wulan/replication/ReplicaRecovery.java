@@ -8,8 +8,9 @@ import wulan.runtime.Callback;
 
 /**
  * The primary's side of bringing one other copy to the point from which it can be streamed to. It
- * starts each session with a probe, and decides whether the copy catches up from the log or copies
- * files. {@link LogMatcher} is the copy's side. Data loop only.
+ * starts each session with a probe, and decides whether the copy catches up from the log or from
+ * the store, which {@link RecoverySource} serves. {@link LogMatcher} is the copy's side. Data loop
+ * only.
  */
 final class ReplicaRecovery {
   /** A new copy of a longer history copies files, which is cheaper than indexing again. */
@@ -42,13 +43,13 @@ final class ReplicaRecovery {
     sendProbe();
   }
 
-  /** Chooses the log or the files for a copy whose matched log ends at {@code lastSeqNo}. */
+  /** Chooses the log or the store for a copy whose matched log ends at {@code lastSeqNo}. */
   void handleMatch(long lastSeqNo) {
     progress.startStreaming(lastSeqNo);
     if (lastSeqNo < 0
         && !progress.isRequiredForCommit()
         && term.log.getCommitPoint() > MAX_REPLAYED_HISTORY) {
-      switchToFiles();
+      switchToRecovery();
     }
   }
 
@@ -61,23 +62,18 @@ final class ReplicaRecovery {
     switch (message.reason()) {
       case NOT_READY -> {}
       case READY -> startSession();
-      case NEEDS_FILES -> switchToFiles();
+      case NEEDS_FILES -> switchToRecovery();
       case DIVERGED -> progress.markDiverged();
     }
   }
 
-  /** Sends the probe or the start of the file copy again, for a copy that is not streaming. */
+  /** Sends the probe or the start of the recovery again, for a copy that is not streaming. */
   void resendRequest() {
-    if (progress.needsFiles()) {
-      sendStartFileCopy();
+    if (progress.needsRecovery()) {
+      sendStartRecovery();
     } else {
       sendProbe();
     }
-  }
-
-  /** Returns whether the copy may read the primary's files under {@code session}. */
-  boolean isCopyingFiles(long session) {
-    return progress.needsFiles() && progress.isReplaceable() && progress.getSession() == session;
   }
 
   /** Returns whether a call of {@link #readEntries} has not yet completed. */
@@ -87,11 +83,11 @@ final class ReplicaRecovery {
 
   /**
    * Reads one batch of entries that are no longer in memory, and passes it to {@code onEntries} if
-   * the copy is still streaming. If the WAL cannot supply them, the copy switches to files.
+   * the copy is still streaming. If the WAL cannot supply them, the copy recovers from the store.
    */
   void readEntries(long firstSeqNo, long lastSeqNo, Consumer<List<LogEntry>> onEntries) {
     if (firstSeqNo < term.log.getFirstSeqNo()) {
-      switchToFiles();
+      switchToRecovery();
       return;
     }
     readingLog = true;
@@ -100,7 +96,7 @@ final class ReplicaRecovery {
         Callback.createCallback(
             entries -> finishRead(() -> onEntries.accept(entries)),
             // The record is corrupt, or its segment was released during the read.
-            _ -> finishRead(this::switchToFiles)));
+            _ -> finishRead(this::switchToRecovery)));
   }
 
   private void finishRead(Runnable action) {
@@ -110,17 +106,17 @@ final class ReplicaRecovery {
     }
   }
 
-  private void switchToFiles() {
-    progress.switchToFiles();
-    sendStartFileCopy();
+  private void switchToRecovery() {
+    progress.switchToRecovery();
+    sendStartRecovery();
   }
 
-  /** A file copy discards the copy's log, so it waits until the copy is replaceable. */
-  private void sendStartFileCopy() {
-    if (isCopyingFiles(progress.getSession()) && term.isEstablished()) {
+  /** A recovery can discard the copy's log, so it waits until the copy is replaceable. */
+  private void sendStartRecovery() {
+    if (progress.isRecoveringIn(progress.getSession()) && term.isEstablished()) {
       progress.restartResendTimer();
       context.network.sendMessage(
-          progress.node.address(), new StreamMessage.StartFileCopy(createHeader()));
+          progress.node.address(), new StreamMessage.StartRecovery(createHeader()));
     }
   }
 

@@ -35,7 +35,7 @@ final class ReplicaStream {
   }
 
   void handleAck(StreamMessage.Ack ack) {
-    if (ack.header().session() != progress.getSession() || progress.needsFiles()) {
+    if (ack.header().session() != progress.getSession() || progress.needsRecovery()) {
       return;
     }
     if (progress.isStreaming()) {

@@ -3,6 +3,7 @@ package wulan.replication;
 import java.io.IOException;
 import wulan.replication.log.NodeLog;
 import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Disk;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.Network;
@@ -26,6 +27,7 @@ final class ReplicationContext {
   final Lane recoveryLane;
   final ClusterView clusterView;
   final MasterClient masterClient;
+  final Disk disk;
   final ShardStoreProvider stores;
   final DocumentProcessor documents;
   final ReplicationOptions options;
@@ -44,6 +46,7 @@ final class ReplicationContext {
   final AcknowledgedVersion acknowledgedVersion;
   final AlignedTimer refreshTimer;
   final RecoveryThrottle throttle;
+  final FileCopyAdmission fileCopies;
 
   long inFlightWriteBytes;
   long writtenOperationCount;
@@ -64,6 +67,7 @@ final class ReplicationContext {
     this.recoveryLane = runtime.getLane(Lane.Kind.RECOVERY);
     this.clusterView = clusterView;
     this.masterClient = masterClient;
+    this.disk = runtime.getDisk();
     this.stores = stores;
     this.documents = documents;
     this.options = options;
@@ -77,6 +81,7 @@ final class ReplicationContext {
     this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient);
     this.refreshTimer = new AlignedTimer(scheduler);
     this.throttle = new RecoveryThrottle(scheduler);
+    this.fileCopies = new FileCopyAdmission(clusterView);
   }
 
   boolean isBacklogFull() {

@@ -59,11 +59,6 @@ final class ReplicationGroup {
     log.awaitDurable(this::updateProgress);
   }
 
-  /** Returns a number that no earlier call in this term has returned. */
-  long createUniqueId() {
-    return term.createSendTime();
-  }
-
   /** Returns whether the primary can serve writes and gets: its store has the inherited log. */
   boolean isActive() {
     return term.isEstablished() && !closed && store.getAppliedSeqNo() >= term.inheritedSeqNo;
@@ -90,15 +85,6 @@ final class ReplicationGroup {
       }
     }
     return false;
-  }
-
-  /** Returns whether the copy that {@code header} names may read this primary's files. */
-  boolean isCopyingFiles(StreamMessage.Header header) {
-    ReplicaStream stream = findStream(header.allocationId(), header.bootId());
-    return !closed
-        && header.primaryTerm() == primaryTerm
-        && stream != null
-        && stream.recovery.isCopyingFiles(header.session());
   }
 
   void applyRouting(ClusterState state, ShardRouting routing) {
@@ -246,14 +232,14 @@ final class ReplicationGroup {
     }
   }
 
-  /** Returns whether a request, a search, a file copy or an addition waits for a required copy. */
+  /** Returns whether a request, a search, a recovery or an addition waits for a required copy. */
   private boolean hasBlockedRequests() {
     if (!waiters.isEmpty() || store.applier.isSearchBlocked()) {
       return true;
     }
     for (ReplicaProgress replica : inSync.getReplicas()) {
       if (replica.isJoinBlocked(log.getCommitPoint())
-          || (!term.isEstablished() && (replica.needsFiles() || replica.isSearchBlocked()))) {
+          || (!term.isEstablished() && (replica.needsRecovery() || replica.isSearchBlocked()))) {
         return true;
       }
     }

@@ -23,6 +23,7 @@ import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Lane;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.Rpc;
@@ -35,7 +36,6 @@ import wulan.state.NodeInfo;
 /** Serves the requests of coordinators and recovering copies. Data loop only. */
 final class ShardRequestHandlers {
   private static final int MAX_QUEUED_MERGES = 10_000;
-  private static final ShardStore.Stats NO_STATS = new ShardStore.Stats(0, 0, 0);
 
   private final ReplicationContext context;
   private final LocalCopies copies;
@@ -54,18 +54,29 @@ final class ShardRequestHandlers {
     dataRpc.registerHandler(MaintenanceRequest.class, this::handleMaintenance);
     dataRpc.registerHandler(CopyStatsRequest.class, this::handleStats);
     context.network.registerHandler(StreamMessage.class, this::handleStreamMessage);
-    context
-        .recoveryLane
-        .rpc()
-        .registerHandler(FileCopyMessages.ListFiles.class, this::handleListFiles);
-    context
-        .recoveryLane
-        .rpc()
-        .registerHandler(FileCopyMessages.ReadChunk.class, this::handleReadChunk);
-    context
-        .recoveryLane
-        .network()
-        .registerHandler(FileCopyMessages.VerifyFile.class, this::handleVerifyFile);
+    registerRecoveryHandlers(context.recoveryLane);
+  }
+
+  private void registerRecoveryHandlers(Lane lane) {
+    Rpc rpc = lane.rpc();
+    rpc.registerHandler(
+        RecoveryMessages.OpenChanges.class,
+        (_, request, reply) -> requireSource(request.header()).openChanges(request, reply));
+    rpc.registerHandler(
+        RecoveryMessages.ReadChanges.class,
+        (_, request, reply) -> requireSource(request.header()).readChanges(request, reply));
+    rpc.registerHandler(
+        RecoveryMessages.ListFiles.class,
+        (_, request, reply) -> requireSource(request.header()).listFiles(request, reply));
+    rpc.registerHandler(
+        RecoveryMessages.ReadChunk.class,
+        (_, request, reply) -> requireSource(request.header()).readChunk(request, reply));
+    rpc.registerHandler(
+        RecoveryMessages.FetchHistory.class,
+        (_, request, reply) ->
+            reply.onSuccess(
+                requireSource(request.shardId(), request.primaryTerm()).describeHistory()));
+    lane.network().registerHandler(RecoveryMessages.VerifyFile.class, this::handleVerifyFile);
   }
 
   private void handleStreamMessage(NodeIdentity sender, StreamMessage message) {
@@ -243,13 +254,13 @@ final class ShardRequestHandlers {
     Set<IndexUuid> indices = new HashSet<>(request.indices());
     gatherOutcomes(
         copies.listCopies().stream()
-            .filter(copy -> copy.getAssignment() != null)
+            .filter(copy -> request.includeUnassigned() || copy.getAssignment() != null)
             .filter(copy -> indices.isEmpty() || indices.contains(copy.shardId.index()))
             .toList(),
         (LocalCopy copy, Consumer<CopyStats> done) -> {
           StoreDriver store = copy.getStore();
           if (store == null) {
-            done.accept(copy.createStats(NO_STATS));
+            done.accept(copy.createStats(null));
             return;
           }
           store.runTask(
@@ -257,42 +268,31 @@ final class ShardRequestHandlers {
               ShardStore::getStats,
               Callback.createCallback(
                   stats -> done.accept(copy.createStats(stats)),
-                  _ -> done.accept(copy.createStats(NO_STATS))));
+                  _ -> done.accept(copy.createStats(null))));
         },
         stats -> reply.onSuccess(new CopyStatsResponse(stats)));
   }
 
-  private void handleListFiles(
-      NodeIdentity sender,
-      FileCopyMessages.ListFiles request,
-      Callback<FileCopyMessages.FileList> reply) {
-    requirePrimary(request.header()).fileCopies.listFiles(request, reply);
-  }
-
-  private void handleReadChunk(
-      NodeIdentity sender,
-      FileCopyMessages.ReadChunk request,
-      Callback<FileCopyMessages.Chunk> reply) {
-    requirePrimary(request.header()).fileCopies.readChunk(request, reply);
-  }
-
-  private void handleVerifyFile(NodeIdentity sender, FileCopyMessages.VerifyFile request) {
+  private void handleVerifyFile(NodeIdentity sender, RecoveryMessages.VerifyFile request) {
     LocalCopy copy = copies.findCopy(request.header().shardId());
     Primary primary = copy == null ? null : copy.getPrimary();
     if (primary != null) {
-      primary.fileCopies.verifyFile(request.name());
+      primary.recoveries.verifyFile(request.name());
     }
   }
 
-  private Primary requirePrimary(StreamMessage.Header header) {
-    LocalCopy copy = copies.findCopy(header.shardId());
+  private RecoverySource requireSource(StreamMessage.Header header) {
+    return requireSource(header.shardId(), header.primaryTerm());
+  }
+
+  private RecoverySource requireSource(ShardId shardId, long primaryTerm) {
+    LocalCopy copy = copies.findCopy(shardId);
     Primary primary = copy == null ? null : copy.getPrimary();
-    if (primary == null || primary.group.primaryTerm != header.primaryTerm()) {
-      throw ShardFailures.createNotPrimary(
-              header.shardId(), "term " + header.primaryTerm() + " has ended")
+    if (primary == null || primary.group.primaryTerm != primaryTerm) {
+      throw ShardFailures.createNotPrimary(shardId, "term " + primaryTerm + " has ended")
           .toException();
     }
-    return primary;
+    return primary.recoveries;
   }
 
   private void awaitPrimary(

@@ -92,7 +92,16 @@ public interface ShardStore extends Closeable {
   /** Makes every applied operation visible to searches that start after this returns. */
   void refreshReader() throws IOException;
 
-  /** Makes durable at least every operation applied before this call, without refreshing. */
+  /**
+   * Returns whether a commit would delete many bytes that merges have replaced, even if no
+   * operation has been applied since the last one. Never blocks.
+   */
+  boolean isCommitDue();
+
+  /**
+   * Makes durable at least every operation applied before this call, without refreshing. After a
+   * {@link StoreRefusedException}, as on a full disk, the commit is tried again later.
+   */
   Commit commitStore(byte[] metadata) throws IOException;
 
   Commit getLastCommit();

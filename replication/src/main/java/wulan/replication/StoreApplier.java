@@ -9,7 +9,6 @@ import wulan.replication.log.ShardLog;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
@@ -281,7 +280,7 @@ final class StoreApplier {
             && lastSeqNo - firstSeqNo < MAX_SHARED_TASK_OPERATIONS;
     owner.runTask(
         shared ? context.batchingExecutor : context.writeExecutor,
-        store -> applyEntries(store, batchIndex, firstSeqNo, readEntries(reader), refreshes),
+        store -> applyEntries(store, batchIndex, firstSeqNo, reader.runTask(), refreshes),
         Callback.createCallback(this::finishBatch, owner::reportFailure));
   }
 
@@ -292,15 +291,6 @@ final class StoreApplier {
     long lastSeqNo = owner.findApplicableEnd(firstSeqNo);
     // Searches wait for the visible operations, so a long backlog does not join their batch.
     return visibleSeqNo >= firstSeqNo ? Math.min(lastSeqNo, visibleSeqNo) : lastSeqNo;
-  }
-
-  private static List<LogEntry> readEntries(BlockingExecutor.Task<List<LogEntry>> reader)
-      throws IOException {
-    try {
-      return reader.runTask();
-    } catch (CorruptDataException exception) {
-      throw new WulanException(500, StoreDriver.CORRUPT_LOG, exception.toString());
-    }
   }
 
   private static Progress applyEntries(

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.log.ShardLog;
 import wulan.replication.log.TermHistory;
@@ -21,14 +22,10 @@ import wulan.state.IndexMetadata;
  * StoreApplier} applies and refreshes the operations of the log. Data loop only.
  */
 final class StoreDriver implements StoreApplier.Owner {
-  /** The failure type of an operation that the store needs but the WAL cannot supply. */
-  static final String CORRUPT_LOG = "translog_corrupted_exception";
-
-  /** The failure type of store files that fail their checksums. */
-  static final String CORRUPT_STORE = "corrupt_index_exception";
-
   private static final long MIN_UNFLUSHED_NANOS = Nanos.ofSeconds(180);
   private static final long MAX_UNFLUSHED_NANOS = Nanos.ofSeconds(600);
+
+  private static final long COMMIT_RETRY_NANOS = Nanos.ofSeconds(1);
 
   /** Observes the store. */
   interface Listener {
@@ -59,6 +56,10 @@ final class StoreDriver implements StoreApplier.Owner {
   private long unflushedBytes;
   private long unflushedSinceNanos;
   private boolean maintaining;
+  private boolean commitDue;
+
+  /** No commit starts before this time, after the store has refused one. */
+  private long nextCommitNanos;
 
   /** The last term in the metadata of the running commit, or -1. */
   private long committingTerm = -1;
@@ -96,6 +97,10 @@ final class StoreDriver implements StoreApplier.Owner {
     advanceStore();
   }
 
+  ShardStore.RetentionLease acquireRetentionLease(long afterSeqNo) {
+    return store.acquireRetentionLease(afterSeqNo);
+  }
+
   /** Commits the store with everything up to the current commit point. */
   void requestFlush() {
     flushTarget = Math.max(flushTarget, log.getCommitPoint());
@@ -117,16 +122,24 @@ final class StoreDriver implements StoreApplier.Owner {
     awaitFlush(
         callback.onResult(
             _ -> {
-              queuedMerges.add(() -> commitStore(maxSegmentCount, callback));
+              if (closing) {
+                callback.onFailure(createClosedFailure());
+                return;
+              }
+              queuedMerges.add(() -> mergeStore(maxSegmentCount, callback));
               advanceStore();
             }));
   }
 
-  /** Bounds the time that a restart spends applying the log. */
-  void flushIfOld(long nowNanos) {
+  /** Starts the commits that are due by time or for the store's own reasons, and checks faults. */
+  void handleTick(long nowNanos) {
+    // This bounds the time that a restart spends applying the log.
     if (unflushedBytes > 0 && nowNanos - unflushedSinceNanos > maxUnflushedNanos) {
       requestFlush();
     }
+    commitDue = !maintaining && store.isCommitDue();
+    startMaintenance();
+    checkFaults();
   }
 
   /** Starts or schedules whatever work is due. Call it when the commit point has risen. */
@@ -138,7 +151,7 @@ final class StoreDriver implements StoreApplier.Owner {
     startMaintenance();
   }
 
-  /** Runs a task on the store, which stays open until it ends. An I/O failure fails the copy. */
+  /** Runs a task on the store, which stays open until it ends. A fatal failure fails the copy. */
   @Override
   public <T> void runTask(BlockingExecutor executor, StoreTask<T> task, Callback<T> callback) {
     if (closing) {
@@ -147,22 +160,16 @@ final class StoreDriver implements StoreApplier.Owner {
     }
     taskCount++;
     executor.submitTask(
-        () -> {
-          try {
-            return task.runTask(store);
-          } catch (CorruptRecordException exception) {
-            throw new WulanException(500, CORRUPT_STORE, String.valueOf(exception.getMessage()));
-          }
-        },
+        StoreFailures.classifyFailures(() -> task.runTask(store)),
         Callback.createCallback(
             result -> finishTask(() -> callback.onSuccess(result)),
             failure ->
                 finishTask(
                     () -> {
-                      if (failure.hasType(WulanException.IO_FAILURE)) {
+                      checkFaults();
+                      if (StoreFailures.isFatal(failure)) {
                         reportFailure(failure);
                       }
-                      checkFaults();
                       // The coordinator retries a request to a closed store on the next primary.
                       callback.onFailure(
                           closing
@@ -178,11 +185,11 @@ final class StoreDriver implements StoreApplier.Owner {
    * Fails the copy if the store has a fault. The last copy serves on with a fault that is not
    * fatal.
    */
-  void checkFaults() {
+  private void checkFaults() {
     ShardStore.Fault fault = store.findFault();
     if (fault != null
         && (fault.kind() != ShardStore.Fault.Kind.CORRUPT_RECORDS || listener.hasActivePeer())) {
-      reportFailure(new WulanException(500, WulanException.IO_FAILURE, fault.description()));
+      reportFailure(StoreFailures.convertFault(fault));
     }
   }
 
@@ -192,23 +199,15 @@ final class StoreDriver implements StoreApplier.Owner {
     T runTask(ShardStore store) throws IOException;
   }
 
-  /** Closes the store after the running tasks. The result of closing is of no consequence. */
-  void close(Runnable onClosed) {
+  /** Ends this driver, and passes on the store, still open, after the running tasks. */
+  void detachStore(Consumer<ShardStore> onDetached) {
     closing = true;
     applier.close();
-    List.copyOf(flushWaiters).forEach(waiter -> waiter.callback.onFailure(createClosedFailure()));
-    flushWaiters.clear();
+    failFlushWaiters(createClosedFailure());
     while (!queuedMerges.isEmpty()) {
       queuedMerges.remove().run();
     }
-    onIdle =
-        () ->
-            context.backgroundExecutor.submitTask(
-                () -> {
-                  store.close();
-                  return Unit.INSTANCE;
-                },
-                Callback.createCallback(_ -> onClosed.run(), _ -> onClosed.run()));
+    onIdle = () -> onDetached.accept(store);
     runIfIdle();
   }
 
@@ -257,54 +256,77 @@ final class StoreDriver implements StoreApplier.Owner {
   }
 
   private void startMaintenance() {
-    if (maintaining) {
+    if (maintaining || closing) {
       return;
     }
+    boolean flushDue = flushTarget > log.getFlushedSeqNo() && getAppliedSeqNo() >= flushTarget;
     if (!queuedMerges.isEmpty()) {
       queuedMerges.remove().run();
-    } else if (flushTarget > log.getFlushedSeqNo() && getAppliedSeqNo() >= flushTarget) {
-      commitStore(0, Callback.createCallback(_ -> {}, _ -> {}));
+    } else if ((flushDue || commitDue) && context.scheduler.getNanos() >= nextCommitNanos) {
+      commitStore(Callback.createCallback(_ -> {}, _ -> {}));
     }
   }
 
-  /** Commits the store, after merging it if {@code maxSegmentCount} is not 0. */
-  private void commitStore(int maxSegmentCount, Callback<Unit> callback) {
+  /** A merge that fails without a fatal failure leaves the store as it was. */
+  private void mergeStore(int maxSegmentCount, Callback<Unit> callback) {
     maintaining = true;
-    Callback<Unit> failOnError =
+    runTask(
+        context.backgroundExecutor,
+        store -> {
+          store.forceMerge(maxSegmentCount);
+          return Unit.INSTANCE;
+        },
         Callback.createCallback(
-            callback::onSuccess,
+            _ -> commitStore(callback),
             failure -> {
-              reportFailure(failure);
+              maintaining = false;
               callback.onFailure(failure);
-            });
-    if (maxSegmentCount > 0) {
-      runTask(
-          context.backgroundExecutor,
-          store -> {
-            store.forceMerge(maxSegmentCount);
-            return Unit.INSTANCE;
-          },
-          failOnError.onResult(_ -> commitStore(0, callback)));
-      return;
-    }
+              advanceStore();
+            }));
+  }
+
+  private void commitStore(Callback<Unit> callback) {
     TermHistory terms = log.getTerms().truncateAfter(log.getCommitPoint());
+    maintaining = true;
+    commitDue = false;
     committingTerm = terms.getTerm(log.getCommitPoint());
     unflushedBytes = 0;
     runTask(
         context.backgroundExecutor,
         store -> store.commitStore(terms.toMetadata()),
-        failOnError.onResult(
+        Callback.createCallback(
             commit -> {
-              maintaining = false;
-              committingTerm = -1;
               log.recordFlush(commit.seqNo());
               List<FlushWaiter> flushed =
                   flushWaiters.stream().filter(waiter -> waiter.seqNo <= commit.seqNo()).toList();
               flushWaiters.removeIf(waiter -> waiter.seqNo <= commit.seqNo());
+              finishCommit();
               flushed.forEach(waiter -> waiter.callback.onSuccess(Unit.INSTANCE));
               callback.onSuccess(Unit.INSTANCE);
-              advanceStore();
+            },
+            failure -> {
+              if (failure.hasType(StoreFailures.REFUSED)) {
+                // The WAL keeps the operations, and the copy keeps serving.
+                nextCommitNanos = context.scheduler.getNanos() + COMMIT_RETRY_NANOS;
+                finishCommit();
+                failFlushWaiters(failure);
+              } else {
+                reportFailure(failure);
+              }
+              callback.onFailure(failure);
             }));
+  }
+
+  private void finishCommit() {
+    maintaining = false;
+    committingTerm = -1;
+    advanceStore();
+  }
+
+  private void failFlushWaiters(WulanException failure) {
+    List<FlushWaiter> failed = List.copyOf(flushWaiters);
+    flushWaiters.clear();
+    failed.forEach(waiter -> waiter.callback.onFailure(failure));
   }
 
   @Override

@@ -1,10 +1,11 @@
 package wulan.replication;
 
+import wulan.replication.log.ShardLog;
 import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
-import wulan.state.shard.ReportCopiesRequest;
 
 /**
  * The failures of one copy's store, and the rules for when it is opened again or discarded. Data
@@ -24,8 +25,14 @@ final class StoreFailureState {
 
   private boolean failing;
 
-  /** Whether the last attempt to open the store found its files corrupt. */
+  /** Whether the last failure found the store's files damaged. */
   private boolean corrupt;
+
+  /** Whether the last attempt to open the store found its files corrupt. */
+  private boolean unopenable;
+
+  /** Whether the store failed on a corrupt WAL record, and has not been opened since. */
+  private boolean logCorrupt;
 
   private long retryDelayNanos = MIN_RETRY_NANOS;
   private long retryNanos;
@@ -42,34 +49,44 @@ final class StoreFailureState {
     return failing && failedAllocationId == copy.allocationId();
   }
 
-  /** Returns how a failing store is reported to the master. */
-  ReportCopiesRequest.Status getReportStatus() {
-    return corrupt ? ReportCopiesRequest.Status.CORRUPT : ReportCopiesRequest.Status.FAILED;
+  boolean isUnopenable() {
+    return unopenable;
   }
 
-  void recordFailure(long allocationId, long nowNanos) {
+  void recordFailure(WulanException failure, long allocationId, long nowNanos) {
     failing = true;
+    corrupt |= StoreFailures.isCorruption(failure);
+    logCorrupt |= failure.hasType(ShardLog.CORRUPT_LOG);
     failedAllocationId = allocationId;
     delayRetry(nowNanos);
   }
 
-  /** Records that the store was opened or deleted. */
-  void recordSuccess() {
-    failing = false;
+  void setUnopenable(boolean filesCorrupt) {
+    unopenable = filesCorrupt;
   }
 
-  void setCorrupt(boolean filesCorrupt) {
-    corrupt = filesCorrupt;
+  /** Records that the store is open, and returns whether its log must be marked as damaged. */
+  boolean recordOpen() {
+    boolean logDamaged = logCorrupt;
+    clearFailure();
+    return logDamaged;
+  }
+
+  /** Records that the failed store has been opened again, or deleted. */
+  void clearFailure() {
+    failing = false;
+    corrupt = false;
+    unopenable = false;
+    logCorrupt = false;
+  }
+
+  /** Records that the copy has recovered, so that its next failure is retried quickly. */
+  void resetRetryDelay() {
+    retryDelayNanos = MIN_RETRY_NANOS;
   }
 
   void recordPrimaryRole(ShardCopy copy) {
     servedAllocationId = copy.allocationId();
-  }
-
-  /** Records that the failed store is being discarded, so that its successor is not. */
-  void recordReplacement() {
-    failedAllocationId = 0;
-    corrupt = false;
   }
 
   void delayRetry(long nowNanos) {
@@ -96,27 +113,28 @@ final class StoreFailureState {
    */
   boolean mustStayClosed(ClusterState state, ShardRouting routing, ShardCopy copy) {
     return isFailingAs(copy)
-        && (copy.inSyncBootId() == bootId
+        && (copy.isVerifiedIn(bootId)
             || !copy.isInSync()
             || routing.findActivePrimary(state) != null);
   }
 
   /**
-   * A failed store is discarded once the master has dropped its copy and another primary serves, or
-   * if it is corrupt and an operator has accepted the loss.
+   * Returns whether an operator has made this copy the primary although its store cannot be opened.
+   * The new history is empty until this process has been its primary.
    */
-  boolean isReplaceable(ClusterState state, ShardRouting routing, ShardCopy copy) {
-    if (copy.isInSync()) {
-      // The new history is empty until this process, which the operator chose, has been its
-      // primary.
-      return corrupt
-          && routing.historyId() == routing.primaryTerm()
-          && servedAllocationId != copy.allocationId()
-          && copy.allocationId() == routing.primaryAllocationId()
-          && copy.isInSyncSince(bootId);
-    }
-    return failedAllocationId != 0
-        && failedAllocationId != copy.allocationId()
-        && routing.findActivePrimary(state) != null;
+  boolean isAbandonedByOperator(ShardRouting routing, ShardCopy copy) {
+    return unopenable
+        && routing.historyId() == routing.primaryTerm()
+        && servedAllocationId != copy.allocationId()
+        && copy.allocationId() == routing.primaryAllocationId()
+        && copy.isInSyncSince(bootId);
+  }
+
+  /**
+   * Returns whether the store is corrupt, and the master has assigned a new copy in its place.
+   * After any other failure the files are opened again, and catch up.
+   */
+  boolean needsReplacement(ShardCopy copy) {
+    return corrupt && !copy.isInSync() && failedAllocationId != copy.allocationId();
   }
 }

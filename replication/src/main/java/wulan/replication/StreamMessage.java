@@ -56,9 +56,9 @@ sealed interface StreamMessage extends Message {
    */
   record Targets(long commitLimit, long forcedSeqNo, long awaitedSeqNo, boolean mayServe) {}
 
-  /** Tells a copy that commits do not require to copy the primary's files. */
+  /** Tells a copy that commits do not require to recover from the primary's store. */
   @TypeId(610)
-  record StartFileCopy(Header header) implements ToReplica {}
+  record StartRecovery(Header header) implements ToReplica {}
 
   /**
    * Confirms the term, and reports the copy's progress.
@@ -89,7 +89,7 @@ sealed interface StreamMessage extends Message {
 
   /** Why a copy has no session. */
   enum Reason {
-    /** It is opening its store, copying files, or has another cluster state. */
+    /** It is opening its store, recovering, or has another cluster state. */
     @TypeId(0)
     NOT_READY,
     /** It asks for a probe. */

@@ -21,10 +21,7 @@ final class DataNode {
 
   final SimulatedMachine machine;
   private final ScriptedMaster master;
-
-  /** Takes effect at the next start. */
-  StoreModel storeModel = StoreModel.FREE;
-
+  private StoreModel storeModel = StoreModel.FREE;
   NodeRuntime runtime;
   ScriptedMasterLink link;
   MemoryStoreProvider stores;
@@ -62,6 +59,12 @@ final class DataNode {
             true,
             oldDisk);
     master.commitBatch(builder -> builder.applyChange(new StateChange.PutNode(node)));
+  }
+
+  /** Sets the costs of the stores of this process and of later ones. */
+  void setStoreModel(StoreModel model) {
+    storeModel = model;
+    stores.setModel(model);
   }
 
   NodeId getId() {

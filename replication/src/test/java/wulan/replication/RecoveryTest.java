@@ -59,7 +59,7 @@ final class RecoveryTest {
   }
 
   @Test
-  void copyBehindTheWalCopiesFiles() {
+  void copyBehindTheWalRecoversFromTheStore() {
     second.crashNode();
     fixture.rollOverWal();
     second.startNode();
@@ -159,7 +159,7 @@ final class RecoveryTest {
         .addFilter(
             (_, _, message) -> {
               if (message instanceof Rpc.Reply reply
-                  && reply.result() instanceof FileCopyMessages.Chunk(byte[] bytes)) {
+                  && reply.result() instanceof RecoveryMessages.Chunk(byte[] bytes)) {
                 bytes[0] ^= (byte) (chunkCount.incrementAndGet() == 2 ? 1 : 0);
               }
               return true;
@@ -282,26 +282,6 @@ final class RecoveryTest {
     assertThat(second.searchDocument("a")).isEqualTo("2");
   }
 
-  @Test
-  void lateCopyThatHoldsMoreIsKeptAndReported() {
-    SimulatedDisk backup = second.machine.getDisk().copyDisk();
-    fixture.putDocument("a", "2");
-    fixture.flushCopy(first);
-    crashAll();
-    second.machine.replaceDisk(backup);
-    second.startNode(false);
-    first.forgetNode();
-    fixture.putDocument("b", "1");
-
-    first.startNode();
-    fixture.addCopy(first, null);
-    fixture.runForMillis(30_000);
-
-    assertThat(fixture.isActive(first)).isFalse();
-    assertThat(fixture.getStats(first).phase()).isEqualTo(CopyStats.Phase.FAILED);
-    assertThat(first.searchDocument("a")).isEqualTo("2");
-  }
-
   /** Scenario 20. */
   @Test
   void lastCopyOnEmptyDiskLeavesShardUnavailableUntilOverride() {
@@ -359,7 +339,7 @@ final class RecoveryTest {
   }
 
   @Test
-  void overrideRebuildsCopiesOfTheAbandonedHistory() {
+  void secondOverrideRebuildsAReturningCopyOfTheAbandonedHistory() {
     second.crashNode();
     fixture.putDocument("a", "2");
     fixture.flushCopy(first);
@@ -369,6 +349,8 @@ final class RecoveryTest {
     fixture.putDocument("b", "1");
 
     first.startNode();
+    fixture.waitUntil(() -> fixture.getRouting().findRetainedFiles(first.getId()) != null);
+    acceptDataLoss(second);
     fixture.addCopy(first, null);
 
     fixture.assertConverges(List.of(first, second));

@@ -38,7 +38,12 @@ final class ScriptedMaster implements MasterContext {
   final List<NodeId> unreachablePeers = new ArrayList<>();
 
   ScriptedMaster(Simulation simulation) {
-    scheduler = simulation.addMachine("master").startProcess().getLane(Lane.Kind.STATE).scheduler();
+    this(simulation, "master");
+  }
+
+  ScriptedMaster(Simulation simulation, String machineName) {
+    scheduler =
+        simulation.addMachine(machineName).startProcess().getLane(Lane.Kind.STATE).scheduler();
     scheduler.scheduleRepeating(Nanos.ofMillis(100), () -> commitBatch(_ -> {}));
   }
 

@@ -38,6 +38,8 @@ import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 import wulan.state.DocumentRouting;
 import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
+import wulan.state.RetainedFiles;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.shard.AcceptDataLossRequest;
@@ -55,6 +57,8 @@ final class CheckedCluster {
 
   /** Longer than the recovery of a shard that needs no operator. */
   private static final long OPERATOR_DELAY_NANOS = Nanos.ofSeconds(45);
+
+  private static final long DISCARD_INTERVAL_NANOS = Nanos.ofSeconds(10);
 
   final Simulation simulation;
   final GuaranteeChecker checker;
@@ -131,6 +135,7 @@ final class CheckedCluster {
     DamageTracker damage = checker.getDamage();
     simulation.runFor(
         Math.max(0, simulation.getNetwork().getLastArrivalNanos() - simulation.getNanos()));
+    discardRetainedFiles();
     waitUntilGreen(
         shardId ->
             !damage.getLostShards().contains(shardId)
@@ -160,6 +165,32 @@ final class CheckedCluster {
       }
     }
     checker.checkHistory(history);
+  }
+
+  /**
+   * From now on, acts as the operator who gives up retained files. The history check finds any
+   * acknowledged write that only those files held.
+   */
+  private void discardRetainedFiles() {
+    ClusterState state = checker.getLatestState();
+    for (IndexState index : state.indices().values()) {
+      for (int number = 0; number < index.shards().size(); number++) {
+        ShardRouting routing = index.shards().get(number);
+        ShardCopy primary = routing.findActivePrimary(state);
+        if (primary != null
+            && routing.retainedFiles().stream().anyMatch(RetainedFiles::awaitsOperator)) {
+          history.countEvent("discards of retained files");
+          admin.submitRequest(
+              cluster.drawElement(cluster.listProcesses()),
+              new AcceptDataLossRequest(
+                  new ShardId(index.metadata().uuid(), number),
+                  primary.nodeId(),
+                  routing.primaryTerm()),
+              _ -> {});
+        }
+      }
+    }
+    simulation.scheduleEvent(DISCARD_INTERVAL_NANOS, this::discardRetainedFiles);
   }
 
   /** Acts as the operator for the shards that have lost every in-sync copy. */

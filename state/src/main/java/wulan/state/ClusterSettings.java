@@ -7,6 +7,7 @@ import static wulan.state.Setting.ofInt;
 import static wulan.state.Setting.ofList;
 
 import java.util.List;
+import wulan.runtime.Disk;
 import wulan.runtime.Limit;
 
 /** Every cluster setting. A key that is not defined here is refused. */
@@ -60,6 +61,10 @@ public final class ClusterSettings {
   public static final Setting<DiskWatermark> HIGH_WATERMARK =
       REGISTRY.registerSetting(
           DiskWatermark.defineSetting("cluster.routing.allocation.disk.watermark.high", "90%"));
+  public static final Setting<DiskWatermark> FLOOD_STAGE_WATERMARK =
+      REGISTRY.registerSetting(
+          DiskWatermark.defineSetting(
+              "cluster.routing.allocation.disk.watermark.flood_stage", "95%"));
 
   /** How many recoveries a node can be the source of, and how many the target of. */
   public static final Setting<Integer> NODE_CONCURRENT_RECOVERIES =
@@ -90,6 +95,16 @@ public final class ClusterSettings {
   }
 
   private ClusterSettings() {}
+
+  /**
+   * Returns how many more bytes fit below the flood-stage watermark, which is negative above it. If
+   * disk thresholds are disabled, returns the free bytes.
+   */
+  public static long computeWritableBytes(ClusterState state, Disk.Usage usage) {
+    return DISK_THRESHOLD_ENABLED.getValue(state)
+        ? FLOOD_STAGE_WATERMARK.getValue(state).computeHeadroomBytes(usage)
+        : usage.freeBytes();
+  }
 
   /** Sets the limits of this process to their values in {@code state}. */
   public static void applyLimits(ClusterState state) {

@@ -10,8 +10,15 @@ public record DiskWatermark(double maxUsedFraction, long minFreeBytes) {
   }
 
   public boolean isExceededBy(Disk.Usage usage) {
-    return usage.freeBytes() < minFreeBytes
-        || usage.totalBytes() - usage.freeBytes() > maxUsedFraction * usage.totalBytes();
+    return computeHeadroomBytes(usage) < 0;
+  }
+
+  /** Returns how many more bytes fit below the limit, which is negative above it. */
+  public long computeHeadroomBytes(Disk.Usage usage) {
+    long usedBytes = usage.totalBytes() - usage.freeBytes();
+    return Math.min(
+        usage.freeBytes() - minFreeBytes,
+        (long) (maxUsedFraction * usage.totalBytes()) - usedBytes);
   }
 
   private static DiskWatermark parseWatermark(String key, String text) {

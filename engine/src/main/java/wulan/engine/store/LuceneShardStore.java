@@ -187,6 +187,11 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
+  public boolean isCommitDue() {
+    return false;
+  }
+
+  @Override
   public Commit commitStore(byte[] metadata) throws IOException {
     synchronized (commitLock) {
       commitIf(_ -> true, metadata);

@@ -33,7 +33,8 @@ final class DemandAssessor {
     }
     IndexMetadata index = tracker.getMetadata(shard.id.index());
     List<TrackedShard.Copy> copies = shard.listStayingCopies();
-    TrackedShard.Copy uselessCopy = shard.findCopy(copy -> isUseless(shard, copy) || isObsoleteRebuild(shard, copy));
+    TrackedShard.Copy uselessCopy =
+        shard.findCopy(copy -> isUseless(shard, copy) || isObsoleteRebuild(shard, copy));
     if (uselessCopy != null) {
       return new ShardDemand.RetireCopy(uselessCopy);
     }

@@ -9,6 +9,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
 
 /**
  * One copy's operations in the node's WAL. The latest entries are also cached in memory, always
@@ -18,6 +19,9 @@ public final class ShardLog {
   /** The size at which a WAL record, a replication message or a batch for the store is cut. */
   public static final int BATCH_BYTES = 1 << 20;
 
+  /** The failure type of a read of entries whose WAL record is corrupt. */
+  public static final String CORRUPT_LOG = "translog_corrupted_exception";
+
   private static final int MAX_READ_ENTRY_COUNT = 4096;
 
   private final ShardId shardId;
@@ -25,12 +29,16 @@ public final class ShardLog {
   private final LogIndex index;
   private final List<LogEntry> cachedEntries = new ArrayList<>();
   private long cachedBytes;
+  private long appendedBytes;
   private long durableSeqNo;
 
   /** Incremented when entries are discarded, which voids the fsync callbacks in flight. */
   private long generation;
 
   private boolean rewriting;
+
+  /** The generation in which a rewrite has found a corrupt record, or -1. */
+  private long corruptGeneration = -1;
 
   /** The flushed sequence number at which a rewrite last exceeded its limit. */
   private long oversizedAfterSeqNo = Long.MIN_VALUE;
@@ -58,6 +66,16 @@ public final class ShardLog {
 
   public long getLastSeqNo() {
     return index.getLastSeqNo();
+  }
+
+  /** Returns the term of the last entry, or 0 if there is none. */
+  public long getLastTerm() {
+    return index.terms.getTerm(getLastSeqNo());
+  }
+
+  /** Returns the approximate size of all entries that this process has appended. */
+  public long getAppendedBytes() {
+    return appendedBytes;
   }
 
   public long getDurableSeqNo() {
@@ -124,7 +142,9 @@ public final class ShardLog {
       start += batch.size();
     }
     cachedEntries.addAll(entries);
-    addCachedBytes(sumBytes(entries));
+    long bytes = sumBytes(entries);
+    appendedBytes += bytes;
+    addCachedBytes(bytes);
     awaitDurable(onDurable);
   }
 
@@ -208,13 +228,30 @@ public final class ShardLog {
     long endSeqNo = Math.min(lastSeqNo, getLastSeqNo() - cachedEntries.size()) + 1;
     long[] positions = new long[(int) Math.min(MAX_READ_ENTRY_COUNT, endSeqNo - firstSeqNo)];
     Arrays.setAll(positions, offset -> index.positions.getValue(firstSeqNo + offset));
-    return () -> readFromWal(firstSeqNo, positions);
+    return () -> {
+      try {
+        return readFromWal(firstSeqNo, positions);
+      } catch (CorruptDataException exception) {
+        throw new WulanException(500, CORRUPT_LOG, exception.toString());
+      }
+    };
   }
 
   /** Returns whether an entry that the store has not flushed lies before {@code position}. */
   public boolean isUnflushedBefore(long position) {
-    long seqNo = Math.max(getFirstSeqNo(), index.flushedSeqNo + 1);
-    return seqNo <= getLastSeqNo() && index.positions.getValue(seqNo) < position;
+    return hasEntryBefore(Math.max(getFirstSeqNo(), index.flushedSeqNo + 1), position);
+  }
+
+  /** Returns whether the entry {@code seqNo} is in the WAL, and lies before {@code position}. */
+  public boolean hasEntryBefore(long seqNo, long position) {
+    return seqNo >= getFirstSeqNo()
+        && seqNo <= getLastSeqNo()
+        && index.positions.getValue(seqNo) < position;
+  }
+
+  /** Returns false if the log is damaged, or the last rewrite has found a corrupt record. */
+  public boolean isRewritable() {
+    return !index.damaged && corruptGeneration != generation;
   }
 
   /**
@@ -234,7 +271,7 @@ public final class ShardLog {
         Callback.createCallback(
             entries ->
                 rewriteFrom(new ArrayList<>(entries), expectedGeneration, maxBytes, executor),
-            _ -> rewriting = false));
+            failure -> failRewrite(failure, expectedGeneration)));
   }
 
   /** Collects the rest of the log, then writes one record, so that positions stay ascending. */
@@ -259,7 +296,7 @@ public final class ShardLog {
                 entries.addAll(batch);
                 rewriteFrom(entries, expectedGeneration, maxBytes, executor);
               },
-              _ -> rewriting = false));
+              failure -> failRewrite(failure, expectedGeneration)));
       return;
     }
     entries.addAll(cachedEntries.subList(toCacheIndex(nextSeqNo), cachedEntries.size()));
@@ -271,6 +308,13 @@ public final class ShardLog {
             index.addEntries(entries, position, nodeLog.getNanos());
           }
         });
+  }
+
+  private void failRewrite(WulanException failure, long expectedGeneration) {
+    rewriting = false;
+    if (failure.hasType(CORRUPT_LOG)) {
+      corruptGeneration = expectedGeneration;
+    }
   }
 
   void forgetBefore(long position) {

@@ -37,6 +37,11 @@ public record TermHistory(List<Start> starts) {
     return 0;
   }
 
+  /** Returns the lowest term of this history that is above {@code term}, or 0. */
+  public long findTermAfter(long term) {
+    return starts.stream().mapToLong(Start::term).filter(later -> later > term).min().orElse(0);
+  }
+
   /** Returns the last sequence number of the term of {@code seqNo}, at most {@code limit}. */
   public long findTermEnd(long seqNo, long limit) {
     for (Start start : starts) {

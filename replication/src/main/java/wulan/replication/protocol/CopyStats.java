@@ -9,13 +9,16 @@ import wulan.runtime.codec.TypeId;
 /**
  * The status of one shard copy. Sequence numbers are -1 before the first operation.
  *
- * @param store all zero while the store is not open
- * @param recovery the running or latest file copy into this copy, or null
+ * @param allocationId 0 for files that are not assigned
+ * @param lastTerm the primary term of the operation {@code lastSeqNo}, or 0
+ * @param store without document counts while the store is not open
+ * @param recovery the running or latest file copy or catch-up from a store into this copy, or null
  */
 public record CopyStats(
     ShardId shardId,
     long allocationId,
     Phase phase,
+    long lastTerm,
     long lastSeqNo,
     long commitPoint,
     long refreshedSeqNo,
@@ -34,9 +37,15 @@ public record CopyStats(
     @TypeId(4)
     PRIMARY,
     @TypeId(5)
-    FAILED
+    FAILED,
+    /** The files are kept, but are not assigned or hold operations that the primary lacks. */
+    @TypeId(6)
+    RETAINED
   }
 
-  /** The progress of a file copy; {@code copiedBytes} includes reused files. */
+  /**
+   * The progress of a transfer. For a file copy, {@code copiedBytes} includes reused files. For a
+   * catch-up, {@code totalBytes} grows with each received batch.
+   */
   public record Recovery(NodeId source, long totalBytes, long copiedBytes, long elapsedNanos) {}
 }

@@ -65,6 +65,7 @@ public final class MemoryStore implements ShardStore {
   private int openReaderCount;
   private InjectedFailure failure = () -> {};
   private @Nullable Fault fault;
+  private boolean mergedSinceCommit;
   private boolean writesFail;
   private boolean closed;
 
@@ -74,7 +75,7 @@ public final class MemoryStore implements ShardStore {
     this.index = index;
     committed = content;
     documents = new TreeMap<>(content.documents);
-    visibleDocuments = content.documents;
+    visibleDocuments = new TreeMap<>(documents);
     appliedSeqNo = content.commit.seqNo();
     droppedSeqNo = content.droppedSeqNo;
   }
@@ -144,6 +145,11 @@ public final class MemoryStore implements ShardStore {
   public void refreshReader() throws IOException {
     beginWrite();
     visibleDocuments = new TreeMap<>(documents);
+  }
+
+  @Override
+  public boolean isCommitDue() {
+    return mergedSinceCommit;
   }
 
   @Override
@@ -312,6 +318,7 @@ public final class MemoryStore implements ShardStore {
   public void forceMerge(int maxSegmentCount) throws IOException {
     beginWrite();
     provider.checkFreeSpace(provider.getPaddingBytes(committed));
+    mergedSinceCommit = true;
     long expiryMillis = ShardClock.computeExpiryMillis(index, getElapsedMillis());
     long maxSeqNo = leasedSeqNos.stream().min(Long::compare).orElse(Long.MAX_VALUE);
     for (Operation operation : List.copyOf(documents.values())) {
@@ -319,6 +326,7 @@ public final class MemoryStore implements ShardStore {
           && operation.elapsedMillis() < expiryMillis
           && operation.seqNo() <= maxSeqNo) {
         documents.remove(operation.id());
+        visibleDocuments.remove(operation.id(), operation);
         droppedSeqNo = Math.max(droppedSeqNo, operation.seqNo());
       }
     }
@@ -365,6 +373,7 @@ public final class MemoryStore implements ShardStore {
             committed.paddingName);
     provider.writeContent(shardId, content);
     committed = content;
+    mergedSinceCommit = false;
     return content.commit;
   }
 

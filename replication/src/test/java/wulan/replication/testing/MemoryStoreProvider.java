@@ -33,11 +33,11 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   public static final String DIRECTORY_NAME = "stores";
 
   private final SimulatedMachine machine;
-  private final StoreModel model;
   private final Disk commits;
   private final Disk padding;
   private final Disk incoming;
   private final Map<ShardId, MemoryStore> openStores = new TreeMap<>();
+  private StoreModel model;
   private int operationsUntilFailure = -1;
 
   public MemoryStoreProvider(SimulatedMachine machine, StoreModel model) throws IOException {
@@ -47,6 +47,10 @@ public class MemoryStoreProvider implements ShardStoreProvider {
     commits = root.openDirectory(DIRECTORY_NAME);
     padding = root.openDirectory("padding");
     incoming = root.openDirectory("incoming");
+  }
+
+  public void setModel(StoreModel newModel) {
+    model = newModel;
   }
 
   /** Returns the open store of a shard, or null. */

@@ -29,7 +29,7 @@ record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row
         case OPENING -> "init";
         case COPYING_FILES -> "index";
         case CATCHING_UP -> "translog";
-        case FAILED -> "failed";
+        case FAILED, RETAINED -> "failed";
         case PRIMARY, REPLICA -> "done";
       };
     }

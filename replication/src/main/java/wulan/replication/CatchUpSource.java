@@ -1,0 +1,150 @@
+package wulan.replication;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongToIntFunction;
+import wulan.replication.RecoveryMessages.ChangeBatch;
+import wulan.replication.RecoveryMessages.ChangeRange;
+import wulan.replication.ShardStore.OperationReader;
+import wulan.replication.log.ShardLog;
+import wulan.runtime.Callback;
+import wulan.runtime.ShardId;
+
+/**
+ * Serves the changes of a primary's store after one sequence number to one copy. Data loop only.
+ */
+final class CatchUpSource implements RecoverySource.Transfer {
+  /** Indexing more new documents than this costs more than copying the files. */
+  private static final long MAX_MOSTLY_NEW_DOCUMENT_COUNT = 10_000;
+
+  private static final long OPERATION_HEADER_BYTES = 64;
+
+  final long afterSeqNo;
+
+  private final ReplicationContext context;
+  private final ShardId shardId;
+  private final ShardLog log;
+  private final StoreDriver store;
+  private final boolean prefersFiles;
+  private final LongToIntFunction throttledBytesFunction;
+  private final TransferResource<OperationReader> reader;
+
+  /** The store must have applied this before it is read, so that the copy gains on the log. */
+  private final long minSeqNo;
+
+  private boolean opening;
+  private ChangeBatch batch = new ChangeBatch(List.of(), 0, 0);
+
+  /** The index of {@link #batch}, and of the batch that was last requested from the store. */
+  private long batchIndex = -1;
+
+  private long readBatchIndex = -1;
+
+  /**
+   * @param prefersFiles whether to refuse a copy that lacks most of a large shard
+   * @param throttledBytesFunction returns how many bytes of a batch count against the throttle
+   */
+  CatchUpSource(
+      ReplicationContext context,
+      ReplicationGroup group,
+      StoreDriver store,
+      long afterSeqNo,
+      boolean prefersFiles,
+      LongToIntFunction throttledBytesFunction) {
+    this.context = context;
+    this.shardId = group.shardId;
+    this.log = group.log;
+    this.store = store;
+    this.afterSeqNo = afterSeqNo;
+    this.prefersFiles = prefersFiles;
+    this.throttledBytesFunction = throttledBytesFunction;
+    this.reader = new TransferResource<>(context, shardId);
+    this.minSeqNo = Math.max(afterSeqNo, log.getCommitPoint());
+    store.requestApply(minSeqNo);
+  }
+
+  void describeChanges(Callback<ChangeRange> reply) {
+    openIfApplied();
+    reader.awaitResource(
+        () -> true,
+        reply.onResult(
+            opened ->
+                reply.onSuccess(
+                    new ChangeRange(
+                        opened.getLastSeqNo(),
+                        log.getTerms().truncateAfter(opened.getLastSeqNo()),
+                        context.clusterView.getState().version()))));
+  }
+
+  void readBatch(long requestedIndex, Callback<ChangeBatch> reply) {
+    if (requestedIndex != batchIndex && requestedIndex != batchIndex + 1) {
+      throw TransferResource.createEndedFailure(shardId);
+    }
+    reader.awaitResource(
+        () -> true,
+        reply.onResult(
+            opened -> {
+              if (requestedIndex > readBatchIndex) {
+                readBatchIndex = requestedIndex;
+                readNextBatch(opened);
+              }
+              reader.awaitResource(
+                  () -> batchIndex == requestedIndex, reply.onResult(_ -> reply.onSuccess(batch)));
+            }));
+  }
+
+  @Override
+  public void handleTick() {
+    openIfApplied();
+    reader.handleTick();
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  private void openIfApplied() {
+    if (!opening && store.getAppliedSeqNo() >= minSeqNo) {
+      opening = true;
+      store.runTask(context.backgroundExecutor, this::openOperations, reader);
+    }
+  }
+
+  /** Runs in a pool. */
+  private OperationReader openOperations(ShardStore shardStore) throws IOException {
+    if (prefersFiles) {
+      long documentCount = shardStore.getStats().documentCount();
+      if (documentCount > MAX_MOSTLY_NEW_DOCUMENT_COUNT && afterSeqNo < documentCount / 2) {
+        throw new StoreRefusedException(
+            "a copy at seqNo %d lacks most of the %d documents"
+                .formatted(afterSeqNo, documentCount));
+      }
+    }
+    return shardStore.openOperations(afterSeqNo);
+  }
+
+  private void readNextBatch(OperationReader opened) {
+    store.runTask(
+        context.backgroundExecutor,
+        _ -> opened.readOperations(ShardLog.BATCH_BYTES),
+        reader.trackTask(reader.onResult(this::throttleBatch)));
+  }
+
+  private static long estimateBytes(Operation operation) {
+    byte[] source = operation.source();
+    return OPERATION_HEADER_BYTES + (source == null ? 0 : source.length);
+  }
+
+  private void throttleBatch(List<Operation> operations) {
+    long bytes = operations.stream().mapToLong(CatchUpSource::estimateBytes).sum();
+    ChangeBatch next = new ChangeBatch(operations, bytes, throttledBytesFunction.applyAsInt(bytes));
+    context.throttle.awaitSendPermit(
+        next.throttledBytes(),
+        () -> {
+          batch = next;
+          batchIndex++;
+          reader.updateProgress();
+        });
+  }
+}

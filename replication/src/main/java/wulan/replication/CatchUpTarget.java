@@ -1,0 +1,121 @@
+package wulan.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.RecoveryMessages.ChangeBatch;
+import wulan.replication.RecoveryMessages.ChangeRange;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
+
+/**
+ * Applies the primary's changes to a store that has committed its whole committed log. Only the
+ * commit after the last batch advances the store, so an attempt that ends earlier leaves it
+ * unchanged. Data loop only.
+ */
+final class CatchUpTarget extends RecoveryTarget {
+  private static final long STATE_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+
+  private final ShardStore store;
+  private @Nullable ChangeRange range;
+  private @Nullable IndexMetadata index;
+
+  /** The batch that waits for the disk. The next one is requested when it is taken. */
+  private @Nullable ChangeBatch receivedBatch;
+
+  private long nextBatchIndex;
+
+  /** Takes ownership of the open {@code store}. */
+  CatchUpTarget(
+      ReplicationContext context,
+      ShardStore store,
+      NodeIdentity source,
+      StreamMessage.Header header,
+      Consumer<Outcome> onEnd) {
+    super(context, source, header, onEnd);
+    this.store = store;
+  }
+
+  @Override
+  void startRecovery() {
+    callSource(
+        new RecoveryMessages.OpenChanges(header, store.getLastCommit().seqNo()),
+        Callback.createCallback(this::awaitMapping, this::handleOpenFailure));
+  }
+
+  @Override
+  void startNextTask() {
+    ChangeBatch batch = receivedBatch;
+    if (batch == null) {
+      return;
+    }
+    receivedBatch = null;
+    List<Operation> operations = batch.operations();
+    if (operations.isEmpty()) {
+      commitChanges(requireNonNull(range));
+      return;
+    }
+    IndexMetadata batchIndex = requireNonNull(index);
+    runOnDisk(
+        () -> {
+          store.applyCatchUp(batchIndex, operations);
+          return Unit.INSTANCE;
+        },
+        _ -> copiedBytes += batch.bytes());
+    context.throttle.awaitReceivePermit(batch.throttledBytes(), this::requestBatch);
+  }
+
+  @Override
+  void closeResources(Outcome ended) throws IOException {
+    if (!(ended instanceof CaughtUp)) {
+      store.close();
+    }
+  }
+
+  private void handleOpenFailure(WulanException cause) {
+    endRecovery(
+        cause.hasType(StoreFailures.REFUSED)
+            ? new NeedsFiles(cause.getFailure().reason())
+            : new Interrupted(cause));
+  }
+
+  private void awaitMapping(ChangeRange opened) {
+    range = opened;
+    context.clusterView.awaitState(
+        state -> state.version() >= opened.stateVersion(),
+        STATE_TIMEOUT_NANOS,
+        Callback.createCallback(
+            state -> {
+              IndexState current = state.getIndex(header.shardId().index());
+              if (current != null) { // Otherwise the same state aborts this attempt.
+                index = current.metadata();
+                requestBatch();
+              }
+            },
+            this::abortRecovery));
+  }
+
+  private void requestBatch() {
+    callSourceOrAbort(
+        new RecoveryMessages.ReadChanges(header, nextBatchIndex++),
+        batch -> {
+          receivedBatch = batch;
+          totalBytes += batch.bytes();
+          advanceRecovery();
+        });
+  }
+
+  private void commitChanges(ChangeRange received) {
+    runOnDisk(
+        () -> store.commitCatchUp(received.lastSeqNo(), received.terms().toMetadata()),
+        commit -> endRecovery(new CaughtUp(store, commit.seqNo(), received.terms())));
+  }
+}

@@ -1,0 +1,245 @@
+package wulan.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.RecoveryMessages.ChangeBatch;
+import wulan.replication.RecoveryMessages.ChangeRange;
+import wulan.replication.RecoveryMessages.Chunk;
+import wulan.replication.RecoveryMessages.CommittedHistory;
+import wulan.replication.RecoveryMessages.FileList;
+import wulan.replication.StreamMessage.Header;
+import wulan.replication.log.ShardLog;
+import wulan.replication.protocol.ShardFailures;
+import wulan.runtime.Callback;
+import wulan.runtime.Unit;
+
+/**
+ * A primary's side of the recoveries of copies that its WAL cannot supply. A recovery is a series
+ * of transfers, each in a session of its own: at most one file copy, then catch-ups from the store,
+ * each of which costs only what has changed since the previous transfer. Until the copy joins the
+ * in-sync set, a lease retains the tombstones and, within a limit, the WAL that the next step
+ * needs. Data loop only.
+ */
+final class RecoverySource {
+  /** The ticks after which a target that answers no message loses its transfer and its lease. */
+  private static final int MAX_SILENT_TICKS = 300;
+
+  /**
+   * For each byte written to the shard during a catch-up, this many bypass the recovery throttle.
+   * So the copy gains on the primary at least at the write rate, however low the throttle is.
+   */
+  private static final int CREDIT_PER_WRITTEN_BYTE = 2;
+
+  /** A file copy or a catch-up. */
+  interface Transfer {
+    void handleTick();
+
+    void close();
+  }
+
+  private final class Recovery {
+    final ReplicaProgress target;
+    @Nullable Transfer transfer;
+    long transferSession;
+    ShardStore.RetentionLease lease = () -> {};
+
+    /** The running or the last transfer takes the target to this sequence number or further. */
+    long reachedSeqNo = -1;
+
+    /** The log's appended bytes whose credit has been used, or -1 before the first catch-up. */
+    long creditedLogBytes = -1;
+
+    int silentTicks;
+
+    Recovery(ReplicaProgress target) {
+      this.target = target;
+    }
+
+    boolean isFirstTransfer() {
+      return transferSession == 0;
+    }
+
+    void startTransfer(Transfer next) {
+      endTransfer();
+      transfer = next;
+      transferSession = target.getSession();
+    }
+
+    void endTransfer() {
+      if (transfer != null) {
+        transfer.close();
+        transfer = null;
+      }
+    }
+
+    /** Moves the lease for a transfer that starts now, and needs what follows {@code seqNo}. */
+    void retainAfter(long seqNo) {
+      ShardStore.RetentionLease previous = lease;
+      lease = store.acquireRetentionLease(seqNo);
+      previous.releaseLease();
+      reachedSeqNo = group.log.getCommitPoint();
+    }
+
+    /** Uses the available credit for a batch of {@code bytes}, and returns the rest. */
+    int computeThrottledBytes(long bytes) {
+      long creditBytes =
+          Math.min(
+              bytes, CREDIT_PER_WRITTEN_BYTE * (group.log.getAppendedBytes() - creditedLogBytes));
+      creditedLogBytes += creditBytes / CREDIT_PER_WRITTEN_BYTE;
+      return Math.toIntExact(bytes - creditBytes);
+    }
+
+    void close() {
+      endTransfer();
+      lease.releaseLease();
+    }
+  }
+
+  private final ReplicationContext context;
+  private final ReplicationGroup group;
+  private final StoreDriver store;
+  private final List<Recovery> recoveries = new ArrayList<>();
+  private final Set<String> verifyingFiles = new TreeSet<>();
+
+  RecoverySource(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
+    this.context = context;
+    this.group = group;
+    this.store = store;
+  }
+
+  void openChanges(RecoveryMessages.OpenChanges request, Callback<ChangeRange> reply) {
+    Recovery recovery = requireRecovery(request.header());
+    if (recovery.transfer == null) {
+      if (recovery.creditedLogBytes < 0) {
+        recovery.creditedLogBytes = group.log.getAppendedBytes();
+      }
+      recovery.startTransfer(
+          new CatchUpSource(
+              context,
+              group,
+              store,
+              request.afterSeqNo(),
+              recovery.isFirstTransfer(),
+              recovery::computeThrottledBytes));
+      recovery.retainAfter(request.afterSeqNo());
+    }
+    CatchUpSource catchUp = requireTransfer(request.header(), CatchUpSource.class);
+    if (catchUp.afterSeqNo != request.afterSeqNo()) {
+      throw TransferResource.createEndedFailure(group.shardId);
+    }
+    catchUp.describeChanges(reply);
+  }
+
+  void readChanges(RecoveryMessages.ReadChanges request, Callback<ChangeBatch> reply) {
+    requireTransfer(request.header(), CatchUpSource.class).readBatch(request.batchIndex(), reply);
+  }
+
+  /** A file copy can follow a refused catch-up in the same session. */
+  void listFiles(RecoveryMessages.ListFiles request, Callback<FileList> reply) {
+    Recovery recovery = requireRecovery(request.header());
+    if (!(recovery.transfer instanceof FileCopySource)) {
+      recovery.creditedLogBytes = -1;
+      recovery.startTransfer(
+          new FileCopySource(
+              context,
+              group.shardId,
+              store,
+              () -> recovery.retainAfter(group.log.getCommitPoint()),
+              this::verifyFile));
+    }
+    requireTransfer(request.header(), FileCopySource.class).listFiles(reply);
+  }
+
+  void readChunk(RecoveryMessages.ReadChunk request, Callback<Chunk> reply) {
+    requireTransfer(request.header(), FileCopySource.class).readChunk(request, reply);
+  }
+
+  /** Describes what the in-sync copies hold, as evidence for deleting the files of another node. */
+  CommittedHistory describeHistory() {
+    if (!group.isActive()) {
+      throw ShardFailures.createNotPrimary(group.shardId, "its term is not established")
+          .toException();
+    }
+    ShardLog log = group.log;
+    return new CommittedHistory(
+        log.getTerms().extendHistory(group.primaryTerm, log.getLastSeqNo() + 1),
+        log.getCommitPoint());
+  }
+
+  /** Finds out whether a file that a transfer could not deliver is corrupt on this node. */
+  void verifyFile(String name) {
+    if (verifyingFiles.add(name)) {
+      store.runTask(
+          context.copyExecutor,
+          shardStore -> {
+            shardStore.verifyFile(name);
+            return Unit.INSTANCE;
+          },
+          Callback.createCallback(
+              _ -> verifyingFiles.remove(name), _ -> verifyingFiles.remove(name)));
+    }
+  }
+
+  /** Returns whether a recovery will need a WAL record that lies before {@code position}. */
+  boolean retainsLogBefore(long position) {
+    return recoveries.stream()
+        .anyMatch(recovery -> group.log.hasEntryBefore(recovery.reachedSeqNo + 1, position));
+  }
+
+  void handleTick() {
+    if (recoveries.isEmpty()) {
+      return;
+    }
+    for (Recovery recovery : List.copyOf(recoveries)) {
+      ReplicaProgress target = recovery.target;
+      recovery.silentTicks = target.isSilent() ? recovery.silentTicks + 1 : 0;
+      if (target.isClosed()
+          || target.isRequiredForCommit()
+          || recovery.silentTicks > MAX_SILENT_TICKS) {
+        recoveries.remove(recovery);
+        recovery.close();
+      } else if (recovery.transferSession != target.getSession()) {
+        recovery.endTransfer();
+      } else if (recovery.transfer != null) {
+        recovery.transfer.handleTick();
+      }
+    }
+  }
+
+  void close() {
+    recoveries.forEach(Recovery::close);
+    recoveries.clear();
+  }
+
+  private <T extends Transfer> T requireTransfer(Header header, Class<T> type) {
+    Transfer transfer = requireRecovery(header).transfer;
+    if (!type.isInstance(transfer)) {
+      throw TransferResource.createEndedFailure(group.shardId);
+    }
+    return type.cast(transfer);
+  }
+
+  /** Returns the recovery of {@code header}'s target, without a transfer of an older session. */
+  private Recovery requireRecovery(Header header) {
+    ReplicaProgress target =
+        group.inSync.getReplicas().stream()
+            .filter(replica -> replica.allocationId == header.allocationId())
+            .filter(replica -> replica.node.bootId() == header.bootId())
+            .filter(replica -> replica.isRecoveringIn(header.session()))
+            .findAny()
+            .orElseThrow(() -> TransferResource.createEndedFailure(group.shardId));
+    for (Recovery recovery : recoveries) {
+      if (recovery.target == target) {
+        if (recovery.transferSession != header.session()) {
+          recovery.endTransfer();
+        }
+        return recovery;
+      }
+    }
+    recoveries.add(new Recovery(target));
+    return recoveries.getLast();
+  }
+}

@@ -1,0 +1,75 @@
+package wulan.replication;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.WulanException;
+
+/** The failure types of work on a store, which decide what happens to its copy. */
+final class StoreFailures {
+  /** Store files are wrong or unreadable. */
+  static final String CORRUPT_STORE = "corrupt_store_exception";
+
+  /** One document is unreadable, and the store can serve the others. */
+  static final String CORRUPT_RECORD = "corrupt_index_exception";
+
+  /** The store has declined the work, and is intact. */
+  static final String REFUSED = "store_refused_exception";
+
+  private StoreFailures() {}
+
+  /** Returns a task that converts the exceptions and errors of {@code task} to these types. */
+  static <T> BlockingExecutor.Task<T> classifyFailures(BlockingExecutor.Task<T> task) {
+    return () -> {
+      try {
+        return task.runTask();
+      } catch (IOException
+          | UncheckedIOException
+          | InternalError
+          | StackOverflowError
+          | OutOfMemoryError thrown) {
+        throw convertThrowable(thrown);
+      }
+    };
+  }
+
+  static WulanException convertFault(ShardStore.Fault fault) {
+    String type =
+        switch (fault.kind()) {
+          case TRANSIENT -> WulanException.IO_FAILURE;
+          case CORRUPT -> CORRUPT_STORE;
+          case CORRUPT_RECORDS -> CORRUPT_RECORD;
+        };
+    return new WulanException(500, type, fault.description());
+  }
+
+  /** A 507 is not retried by the coordinator, which would repeat the work on every copy. */
+  static WulanException createRefusal(String reason) {
+    return new WulanException(507, REFUSED, reason);
+  }
+
+  /** Returns whether the store must be closed, whichever task has failed with {@code failure}. */
+  static boolean isFatal(WulanException failure) {
+    return failure.hasType(WulanException.IO_FAILURE) || failure.hasType(CORRUPT_STORE);
+  }
+
+  /** Returns whether {@code failure} shows that the store's files are damaged. */
+  static boolean isCorruption(WulanException failure) {
+    return failure.hasType(CORRUPT_STORE) || failure.hasType(CORRUPT_RECORD);
+  }
+
+  private static WulanException convertThrowable(Throwable thrown) {
+    String reason = String.valueOf(thrown.getMessage());
+    return switch (thrown) {
+      case UncheckedIOException unchecked when unchecked.getCause() != null ->
+          convertThrowable(unchecked.getCause());
+      case StoreRefusedException _ -> createRefusal(reason);
+      case CorruptRecordException _ -> new WulanException(500, CORRUPT_RECORD, reason);
+      // The JVM reports a failed read of a mapped file as an InternalError.
+      case CorruptDataException _, InternalError _ ->
+          new WulanException(500, CORRUPT_STORE, thrown.toString());
+      default -> WulanException.convertException(thrown);
+    };
+  }
+}

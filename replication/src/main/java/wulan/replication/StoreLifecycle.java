@@ -1,0 +1,341 @@
+package wulan.replication;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.replication.ShardStoreProvider.StoreSummary;
+import wulan.replication.StreamMessage.Header;
+import wulan.replication.log.ShardLog;
+import wulan.replication.log.TermHistory;
+import wulan.replication.protocol.CopyStats;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Invariants;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
+
+/**
+ * The state of one shard's store on this node, and the transitions between the states. Its {@link
+ * LocalCopy} decides which transition to start. Data loop only.
+ */
+final class StoreLifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreLifecycle.class);
+
+  /** Only {@link Closed} and {@link Open} are stable. Every other state ends by itself. */
+  sealed interface State {}
+
+  /** {@code files} is null unless they have been inspected since they last changed. */
+  record Closed(@Nullable Files files) implements State {}
+
+  record Inspecting() implements State {}
+
+  record Opening() implements State {}
+
+  record Open(StoreDriver driver) implements State {}
+
+  record Closing() implements State {}
+
+  record Deleting() implements State {}
+
+  record Recovering(RecoveryTarget target) implements State {}
+
+  /** The files of a closed store. If their commit is readable, the log has been joined to it. */
+  record Files(boolean commitReadable, long sizeBytes) {}
+
+  /** Observes the store. */
+  interface Listener extends StoreDriver.Listener {
+    /** The store has become {@link Open} or {@link Closed}. */
+    void onStableState();
+
+    /** A transition has failed. {@link #onStableState} follows. */
+    void onTransitionFailure(WulanException failure);
+
+    /** Returns the metadata of the index, or null if the cluster state lacks it. */
+    @Nullable IndexMetadata findIndex();
+
+    /** Returns whether the copy and the primary that {@code header} names are still assigned. */
+    boolean isCurrent(Header header);
+  }
+
+  private record CommitPosition(long seqNo, TermHistory terms) {
+    static CommitPosition readPosition(ShardStore.Commit commit) throws IOException {
+      return new CommitPosition(commit.seqNo(), TermHistory.fromMetadata(commit.metadata()));
+    }
+  }
+
+  private record OpenedStore(ShardStore store, CommitPosition position) {}
+
+  private record InspectedStore(Files files, @Nullable CommitPosition position) {}
+
+  private final ReplicationContext context;
+  private final ShardId shardId;
+  private final ShardLog log;
+  private final StoreFailureState failures;
+  private final Listener listener;
+  private State state = new Closed(null);
+  private CopyStats.@Nullable Recovery lastRecovery;
+
+  /** Whether an unfinished file copy, also of an earlier process, can have left files. */
+  private boolean mayHaveReceivedFiles = true;
+
+  StoreLifecycle(
+      ReplicationContext context,
+      ShardId shardId,
+      ShardLog log,
+      StoreFailureState failures,
+      Listener listener) {
+    this.context = context;
+    this.shardId = shardId;
+    this.log = log;
+    this.failures = failures;
+    this.listener = listener;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  @Nullable StoreDriver findDriver() {
+    return state instanceof Open(StoreDriver driver) ? driver : null;
+  }
+
+  /** Returns the running or the latest transfer into this copy, or null. */
+  CopyStats.@Nullable Recovery findRecovery() {
+    return state instanceof Recovering(RecoveryTarget target) ? target.getProgress() : lastRecovery;
+  }
+
+  void openStore(IndexMetadata index, BlockingExecutor executor) {
+    leaveClosed(new Opening());
+    executor.submitTask(
+        StoreFailures.classifyFailures(() -> readCommit(context.stores.openStore(shardId, index))),
+        Callback.createCallback(
+            opened -> {
+              if (failures.recordOpen()) {
+                log.markDamaged();
+              }
+              startDriver(opened, index);
+            },
+            failure -> {
+              failures.setUnopenable(StoreFailures.isCorruption(failure));
+              failTransition(failure);
+            }));
+  }
+
+  /** Reads the position of a store that is not opened, and deletes its abandoned received files. */
+  void inspectStore() {
+    leaveClosed(new Inspecting());
+    runInBackground(
+        this::describeFiles,
+        inspected -> {
+          if (inspected.position != null) {
+            log.attachCommit(inspected.position.seqNo, inspected.position.terms);
+          }
+          enterClosed(inspected.files);
+        });
+  }
+
+  /**
+   * Leaves the open state, so that no request finds the store while its role ends. The caller
+   * passes the result to {@link #closeStore}, {@link #startCatchUp} or {@link #startFileCopy}.
+   */
+  StoreDriver beginClosing() {
+    if (!(state instanceof Open(StoreDriver driver))) {
+      throw new IllegalStateException("the store of shard " + shardId + " is not open: " + state);
+    }
+    state = new Closing();
+    return driver;
+  }
+
+  void closeStore(StoreDriver driver) {
+    driver.detachStore(this::closeDetached);
+  }
+
+  /**
+   * Deletes the store and its log. Unless the index is deleted, the log is first discarded durably,
+   * so that it is never replayed onto a later store. That needs free disk space.
+   */
+  void deleteStore(boolean indexDeleted, Runnable onDeleted) {
+    leaveClosed(new Deleting());
+    Runnable deleteFiles =
+        () ->
+            runInBackground(
+                () -> {
+                  context.stores.deleteStore(shardId);
+                  return Unit.INSTANCE;
+                },
+                _ -> {
+                  failures.clearFailure();
+                  state = new Closed(null);
+                  onDeleted.run();
+                });
+    if (indexDeleted) {
+      log.resetLog(() -> {});
+      deleteFiles.run();
+    } else {
+      log.resetLog(deleteFiles);
+    }
+  }
+
+  /** Catches the store up from the primary's, or copies files if the primary refuses that. */
+  void startCatchUp(StoreDriver driver, NodeIdentity source, Header header) {
+    driver.detachStore(
+        store ->
+            startRecovery(
+                new CatchUpTarget(
+                    context, store, source, header, end -> endRecovery(source, header, end))));
+  }
+
+  /** Closes the store, and replaces it by the primary's files. */
+  void startFileCopy(StoreDriver driver, NodeIdentity source, Header header) {
+    driver.detachStore(store -> closeDetached(store, () -> copyFiles(source, header)));
+  }
+
+  /** Ends a running recovery whose copy or primary is no longer assigned. */
+  void abortObsoleteRecovery() {
+    if (state instanceof Recovering(RecoveryTarget target) && !listener.isCurrent(target.header)) {
+      target.abortRecovery(TransferResource.createEndedFailure(shardId));
+    }
+  }
+
+  /** Deletes what unfinished file copies have left beside the open store, which is in sync. */
+  void deleteReceivedFiles() {
+    if (mayHaveReceivedFiles && state instanceof Open(StoreDriver driver)) {
+      mayHaveReceivedFiles = false;
+      driver.runTask(
+          context.backgroundExecutor,
+          _ -> {
+            try {
+              context.stores.deleteReceivedFiles(shardId, List.of());
+            } catch (IOException exception) {
+              LOG.warn("shard {}: cannot delete abandoned received files", shardId, exception);
+            }
+            return Unit.INSTANCE;
+          },
+          Callback.createCallback(_ -> {}, _ -> {}));
+    }
+  }
+
+  /** Runs in a pool. */
+  private static OpenedStore readCommit(ShardStore opened) throws IOException {
+    try {
+      return new OpenedStore(opened, CommitPosition.readPosition(opened.getLastCommit()));
+    } catch (IOException | RuntimeException exception) {
+      opened.close();
+      throw exception;
+    }
+  }
+
+  /** Runs in a pool. */
+  private InspectedStore describeFiles() throws IOException {
+    context.stores.deleteReceivedFiles(shardId, List.of());
+    try {
+      StoreSummary summary = context.stores.describeStore(shardId);
+      return summary == null
+          ? new InspectedStore(new Files(true, 0), new CommitPosition(-1, TermHistory.EMPTY))
+          : new InspectedStore(
+              new Files(true, summary.sizeBytes()), CommitPosition.readPosition(summary.commit()));
+    } catch (CorruptDataException _) {
+      return new InspectedStore(new Files(false, 0), null);
+    }
+  }
+
+  private void startDriver(OpenedStore opened, IndexMetadata index) {
+    log.attachCommit(opened.position.seqNo, opened.position.terms);
+    StoreDriver driver = new StoreDriver(context, log, opened.store, index, listener);
+    state = new Open(driver);
+    driver.advanceStore();
+    listener.onStableState();
+  }
+
+  private void closeDetached(ShardStore store) {
+    closeDetached(store, () -> enterClosed(null));
+  }
+
+  /** The result of closing is of no consequence, because closing commits nothing. */
+  private void closeDetached(ShardStore store, Runnable onClosed) {
+    log.evictThrough(log.getDurableSeqNo());
+    context.backgroundExecutor.submitTask(
+        () -> {
+          store.close();
+          return Unit.INSTANCE;
+        },
+        Callback.createCallback(_ -> onClosed.run(), _ -> onClosed.run()));
+  }
+
+  private void copyFiles(NodeIdentity source, Header header) {
+    mayHaveReceivedFiles = true;
+    startRecovery(
+        new FileCopyTarget(context, log, source, header, end -> endRecovery(source, header, end)));
+  }
+
+  private void startRecovery(RecoveryTarget target) {
+    state = new Recovering(target);
+    abortObsoleteRecovery();
+    if (!target.isEnding()) {
+      target.startRecovery();
+    }
+  }
+
+  private void endRecovery(NodeIdentity source, Header header, RecoveryTarget.Outcome outcome) {
+    lastRecovery = findRecovery();
+    switch (outcome) {
+      case RecoveryTarget.CaughtUp(ShardStore store, long seqNo, TermHistory terms) -> {
+        IndexMetadata index = listener.findIndex();
+        if (index == null) {
+          state = new Closing();
+          closeDetached(store);
+        } else {
+          startDriver(new OpenedStore(store, new CommitPosition(seqNo, terms)), index);
+        }
+      }
+      case RecoveryTarget.NeedsFiles(String reason) -> {
+        LOG.info("shard {}: copying files instead of catching up, because {}", shardId, reason);
+        copyFiles(source, header);
+      }
+      case RecoveryTarget.Installed _ -> enterClosed(null);
+      case RecoveryTarget.Interrupted(WulanException cause) -> {
+        LOG.warn(
+            "shard {}: the recovery from node {} was interrupted: {}",
+            shardId,
+            source.id(),
+            cause.getMessage());
+        failures.delayRetry(context.scheduler.getNanos());
+        enterClosed(null);
+      }
+      case RecoveryTarget.StoreFailed(WulanException cause) -> failTransition(cause);
+    }
+  }
+
+  private <T> void runInBackground(BlockingExecutor.Task<T> task, Consumer<T> onSuccess) {
+    context.backgroundExecutor.submitTask(
+        StoreFailures.classifyFailures(task),
+        Callback.createCallback(onSuccess, this::failTransition));
+  }
+
+  private void failTransition(WulanException failure) {
+    listener.onTransitionFailure(failure);
+    enterClosed(null);
+  }
+
+  private void enterClosed(@Nullable Files files) {
+    state = new Closed(files);
+    listener.onStableState();
+  }
+
+  private void leaveClosed(State next) {
+    Invariants.checkInvariant(
+        state instanceof Closed,
+        "the store of shard %s cannot go from %s to %s",
+        shardId,
+        state,
+        next);
+    state = next;
+  }
+}

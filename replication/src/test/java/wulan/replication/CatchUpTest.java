@@ -1,0 +1,212 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.replication.ShardFixture.SHARD;
+import static wulan.replication.ShardFixture.createItem;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.api.write.WriteItem;
+import wulan.replication.testing.StoreModel;
+import wulan.runtime.Nanos;
+import wulan.runtime.Rpc;
+
+/** A copy that is behind the primary's WAL receives the changes from the primary's store. */
+final class CatchUpTest {
+  private static final String RATE_CEILING = "indices.recovery.max_bytes_per_sec";
+
+  private final ShardFixture fixture = new ShardFixture(4, 2);
+  private final RecoveryFixture recovery = new RecoveryFixture(fixture);
+  private final DataNode first = fixture.nodes.get(0);
+  private final DataNode second = fixture.nodes.get(1);
+  private final DataNode third = fixture.nodes.get(2);
+
+  @BeforeEach
+  void writeDocuments() {
+    recovery.setStoreModel(new StoreModel(2 << 20, 4 << 20));
+    for (String id : List.of("unchanged", "edited", "sold")) {
+      fixture.putDocument(id, "1");
+    }
+    fixture.refreshShard();
+  }
+
+  @Test
+  void returningCopyReceivesOnlyTheLatestVersionsOfWhatChanged() {
+    second.crashNode();
+    fixture.putDocument("edited", "2");
+    fixture.putDocument("edited", "3");
+    deleteDocument("sold");
+    recovery.rollOverWal(SHARD);
+
+    second.startNode();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(second.searchDocument("edited")).isEqualTo("3");
+    assertThat(second.searchDocument("sold")).isNull();
+    assertThat(recovery.countFileBytes()).isZero();
+    assertThat(recovery.listCatchUpOperations())
+        .map(Operation::id)
+        .containsExactly("edited", "sold", "filler");
+    fixture.runForMillis(200);
+    assertThat(first.getStore().countRetainedResources()).isZero();
+  }
+
+  @Test
+  void catchUpIsShorterThanTheAbsenceUnderWritesAtAnyThrottle() {
+    recovery.putClusterSetting(RATE_CEILING, "100kb");
+    second.crashNode();
+    recovery.writeForSeconds(30);
+
+    second.startNode();
+
+    recovery.writeUntil(() -> fixture.isActive(second), 30);
+    fixture.assertConverges(List.of(first, second));
+    assertThat(recovery.countFileBytes()).isZero();
+  }
+
+  @Test
+  void catchUpOfAnIdleShardRespectsTheCeiling() {
+    recovery.putClusterSetting(RATE_CEILING, "200kb");
+    second.crashNode();
+    recovery.writeForSeconds(20);
+    long startNanos = fixture.simulation.getNanos();
+
+    second.startNode();
+    fixture.assertConverges(List.of(first, second));
+
+    assertThat(fixture.getStats(second).recovery().copiedBytes()).isGreaterThan(3_000_000);
+    assertThat(fixture.simulation.getNanos() - startNanos).isGreaterThan(Nanos.ofSeconds(10));
+  }
+
+  @Test
+  void newCopyJoinsUnderWritesAfterOneFileCopyThatOutlastsTheWal() {
+    recovery.putClusterSetting(RATE_CEILING, "256kb");
+    recovery.writeForSeconds(5);
+
+    fixture.addCopy(third, null);
+
+    recovery.writeUntil(() -> fixture.isActive(third), 60);
+    fixture.assertConverges(fixture.nodes);
+    assertThat(recovery.listMessages(RecoveryMessages.FileList.class)).hasSize(1);
+    assertThat(recovery.listCatchUpOperations()).isNotEmpty();
+  }
+
+  /** Each batch takes longer than the WAL lasts without a lease. */
+  @Test
+  void leaseKeepsTheWalForTheEndOfACatchUp() {
+    second.crashNode();
+    recovery.writeForSeconds(3);
+    recovery.setStoreModel(new StoreModel(2 << 20, 300_000));
+
+    second.startNode();
+
+    recovery.writeUntil(() -> fixture.isActive(second), 30);
+    assertThat(recovery.listMessages(RecoveryMessages.ChangeRange.class)).hasSize(1);
+    recovery.writeForSeconds(3);
+    fixture.runForMillis(1000);
+    assertThat(first.service.getStats().walSegmentCount())
+        .isLessThanOrEqualTo(DataNode.OPTIONS.retainedSegmentCount() + 1);
+  }
+
+  @Test
+  void copyBehindADroppedTombstoneReceivesFiles() {
+    recovery.putIndexSetting("index.gc_deletes", "1s");
+    second.crashNode();
+    deleteDocument("sold");
+    recovery.rollOverWal(SHARD);
+    recovery.mergeCopy(first);
+    assertThat(first.getStore().getAppliedDocuments()).doesNotContainKey("sold");
+
+    second.startNode();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(second.searchDocument("sold")).isNull();
+    assertThat(recovery.countFileBytes()).isPositive();
+  }
+
+  @Test
+  void leaseKeepsTheTombstonesThatFollowAFileCopy() {
+    recovery.putIndexSetting("index.gc_deletes", "1s");
+    recovery.putClusterSetting(RATE_CEILING, "100kb");
+    recovery.rollOverWal(SHARD);
+    fixture.addCopy(third, null);
+    fixture.waitUntil(() -> recovery.countFileBytes() > 0);
+
+    deleteDocument("sold");
+    recovery.rollOverWal(SHARD);
+    recovery.mergeCopy(first);
+
+    fixture.assertConverges(fixture.nodes);
+    assertThat(third.searchDocument("sold")).isNull();
+    assertThat(recovery.listMessages(RecoveryMessages.FileList.class)).hasSize(1);
+    fixture.runForMillis(200);
+    recovery.mergeCopy(first);
+    assertThat(first.getStore().getAppliedDocuments()).doesNotContainKey("sold");
+  }
+
+  @Test
+  void interruptedCatchUpLeavesTheCopyAtItsSeqNo() {
+    second.crashNode();
+    deleteDocument("sold");
+    recovery.writeForSeconds(20);
+    second.startNode();
+    fixture.waitUntil(() -> recovery.listMessages(RecoveryMessages.ReadChanges.class).size() == 3);
+    assertThat(second.getStore().getAppliedDocuments()).hasSizeGreaterThan(100);
+
+    second.crashNode();
+    fixture.partitionNodes(first, second);
+    second.startNode();
+    fixture.runForMillis(1000);
+
+    assertThat(fixture.getStats(second).lastSeqNo()).isEqualTo(2);
+    assertThat(second.getStore().getAppliedDocuments()).doesNotContainKey("load-0");
+    fixture.simulation.getNetwork().healPartitions();
+    fixture.assertConverges(List.of(first, second));
+    assertThat(second.searchDocument("sold")).isNull();
+  }
+
+  @Test
+  void lostBatchIsSentAgain() {
+    second.crashNode();
+    recovery.writeForSeconds(20);
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof Rpc.Reply reply
+                    && reply.result() instanceof RecoveryMessages.ChangeBatch
+                    && recovery.listMessages(RecoveryMessages.ReadChanges.class).size() == 2));
+
+    second.startNode();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(recovery.listMessages(RecoveryMessages.ReadChanges.class))
+        .map(RecoveryMessages.ReadChanges::batchIndex)
+        .startsWith(0L, 1L, 1L, 2L);
+  }
+
+  @Test
+  void catchUpWaitsForTheMappingOfItsOperations() {
+    second.crashNode();
+    recovery.rollOverWal(SHARD);
+    fixture.partitionNodes(first, second);
+    second.startNode();
+    fixture.runForMillis(1000);
+    second.link.receivesStates = false;
+    fixture.writeItems(createItem("new", new WriteItem.Index(ShardFixture.toBytes("{'n':1}"))));
+
+    fixture.simulation.getNetwork().healPartitions();
+    fixture.runForMillis(10_000);
+    assertThat(recovery.listMessages(RecoveryMessages.ChangeRange.class)).hasSize(1);
+    assertThat(recovery.listCatchUpOperations()).isEmpty();
+    second.link.receivesStates = true;
+
+    fixture.assertConverges(List.of(first, second));
+  }
+
+  private void deleteDocument(String id) {
+    fixture.writeItems(createItem(id, new WriteItem.Delete()));
+  }
+}

@@ -1,0 +1,223 @@
+package wulan.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.replication.ShardFixture.SHARD;
+import static wulan.replication.ShardFixture.createIndexItem;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.replication.protocol.CopyStats;
+import wulan.runtime.DiskFile;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulation.SimulatedMachine;
+import wulan.state.StateChange;
+import wulan.state.shard.AcceptDataLossRequest;
+
+/** Files are deleted, replaced or truncated only on evidence. */
+final class FileRetentionTest {
+  private static final ShardId OTHER_SHARD = new ShardId(new IndexUuid(8), 0);
+
+  private final ShardFixture fixture = new ShardFixture(4, 2);
+  private final RecoveryFixture recovery = new RecoveryFixture(fixture);
+  private final DataNode first = fixture.nodes.get(0);
+  private final DataNode second = fixture.nodes.get(1);
+  private final DataNode third = fixture.nodes.get(2);
+
+  @BeforeEach
+  void writeDocument() {
+    fixture.putDocument("a", "1");
+  }
+
+  /** Without a flush, the restart loses the commit point, which then shows nothing to protect. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void assignedCopyOfAnEarlierHistoryIsNotTruncatedOrReplaced(boolean flushed) {
+    loseWriteToAnOldDisk(flushed);
+
+    first.startNode();
+    fixture.addCopy(first, null);
+
+    assertFirstIsRetainedAndCanBeChosen();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unassignedFilesOfAnEarlierHistoryAreNotDeleted(boolean flushed) {
+    loseWriteToAnOldDisk(flushed);
+    fixture.addCopy(third, null);
+    fixture.assertConverges(List.of(second, third));
+
+    first.startNode();
+
+    assertFirstIsRetainedAndCanBeChosen();
+  }
+
+  @Test
+  void retainedLogSurvivesTheRecyclingOfTheWalAndARestart() {
+    loseWriteToAnOldDisk(false);
+    first.startNode();
+    fixture.createIndex(OTHER_SHARD, List.of(first));
+
+    recovery.rollOverWal(OTHER_SHARD);
+    recovery.rollOverWal(OTHER_SHARD);
+    assertThat(first.service.getStats().walSegmentCount())
+        .isLessThanOrEqualTo(2 * DataNode.OPTIONS.retainedSegmentCount() + 3);
+    first.crashNode();
+    first.startNode();
+
+    assertFirstIsRetainedAndCanBeChosen();
+  }
+
+  @Test
+  void operatorReleasesRetainedFiles() {
+    loseWriteToAnOldDisk(true);
+    first.startNode();
+    fixture.waitUntil(() -> fixture.getRouting().findRetainedFiles(first.getId()) != null);
+
+    acceptDataLoss(second);
+    fixture.addCopy(first, null);
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(first.searchDocument("a")).isEqualTo("1");
+  }
+
+  @Test
+  void copyOfAnEarlierHistoryRejoinsIfThePrimaryHasItsWholeLog() {
+    crashBoth();
+    second.startNode();
+    first.forgetNode();
+    fixture.putDocument("b", "1");
+    assertThat(fixture.getRouting().getHistoryStartTerm()).isPositive();
+
+    first.startNode();
+    fixture.addCopy(first, null);
+
+    fixture.assertConverges(List.of(first, second));
+  }
+
+  /** The failover had proof, so the old primary's tail cannot have been acknowledged. */
+  @Test
+  void tailThatWasReplacedWithinAnEarlierHistoryIsTruncated() {
+    fixture.partitionNodes(first, second);
+    fixture.startWrite(first, createIndexItem("a", "never acknowledged"));
+    fixture.runForMillis(100);
+    first.crashNode();
+    fixture.simulation.getNetwork().healPartitions();
+    fixture.putDocument("b", "1");
+    second.crashNode();
+    second.startNode();
+    fixture.putDocument("c", "1");
+    assertThat(fixture.getRouting().getHistoryStartTerm()).isPositive();
+
+    first.startNode();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(first.searchDocument("a")).isEqualTo("1");
+  }
+
+  @Test
+  void unassignedFilesAreDeletedOnlyAfterThePrimaryHasAnswered() throws IOException {
+    fixture.flushCopy(second);
+    fixture.addCopy(third, null);
+    fixture.assertConverges(fixture.nodes);
+    fixture.flushCopy(second);
+    fixture.partitionNodes(first, second);
+
+    recovery.retireCopy(second);
+    fixture.runForMillis(60_000);
+    assertThat(second.stores.listShards()).containsExactly(SHARD);
+    fixture.simulation.getNetwork().healPartitions();
+    fixture.runForMillis(10_000);
+
+    assertThat(second.stores.listShards()).isEmpty();
+  }
+
+  @Test
+  void corruptFilesOfAnEarlierHistoryAreKept() throws IOException {
+    loseWriteToAnOldDisk(true);
+    try (DiskFile file =
+        first.machine.getDisk().getRoot().openDirectory("stores").openFile(SHARD.toString())) {
+      SimulatedDisk.corruptByte(file, 20);
+    }
+    fixture.addCopy(third, null);
+
+    first.startNode();
+    fixture.runForMillis(60_000);
+
+    assertThat(first.stores.listShards()).containsExactly(SHARD);
+    assertThat(fixture.getRouting().findRetainedFiles(first.getId())).isNotNull();
+  }
+
+  @Test
+  void filesOfAnUnknownIndexAreKeptAndListedUntilItsDeletionIsRecorded() throws IOException {
+    fixture.flushCopy(first);
+    fixture.putDocument("a", "2");
+    first.crashNode();
+    SimulatedDisk disk = first.machine.getDisk().copyDisk();
+    ScriptedMaster restoredMaster = new ScriptedMaster(fixture.simulation, "restored-master");
+    SimulatedMachine machine = fixture.simulation.addMachine("data-3");
+    machine.replaceDisk(disk);
+
+    DataNode node = new DataNode(machine, restoredMaster);
+    fixture.runForMillis(60_000);
+
+    assertThat(recovery.listFiles(node))
+        .singleElement()
+        .returns(CopyStats.Phase.RETAINED, CopyStats::phase)
+        .returns(1L, CopyStats::lastSeqNo);
+    restoredMaster.commitBatch(
+        builder -> builder.applyChange(new StateChange.RemoveIndex(SHARD.index())));
+    fixture.runForMillis(1000);
+    assertThat(node.stores.listShards()).isEmpty();
+    assertThat(recovery.listFiles(node)).isEmpty();
+  }
+
+  /** Node 0 holds the acknowledged value 2, and node 1 is promoted without it, and written to. */
+  private void loseWriteToAnOldDisk(boolean flushed) {
+    SimulatedDisk backup = second.machine.getDisk().copyDisk();
+    fixture.putDocument("a", "2");
+    if (flushed) {
+      fixture.flushCopy(first);
+    }
+    crashBoth();
+    second.machine.replaceDisk(backup);
+    second.startNode();
+    first.forgetNode();
+    fixture.putDocument("b", "1");
+    assertThat(fixture.getDocument("a")).isEqualTo("1");
+  }
+
+  private void assertFirstIsRetainedAndCanBeChosen() {
+    fixture.runForMillis(60_000);
+    assertThat(fixture.getRouting().findRetainedFiles(first.getId()).lastSeqNo()).isEqualTo(1);
+    assertThat(recovery.listFiles(first).getFirst())
+        .returns(CopyStats.Phase.RETAINED, CopyStats::phase)
+        .returns(1L, CopyStats::lastTerm)
+        .returns(1L, CopyStats::lastSeqNo);
+
+    acceptDataLoss(first);
+
+    assertThat(fixture.findPrimary()).isSameAs(first);
+    assertThat(fixture.getDocument("a")).isEqualTo("2");
+  }
+
+  private void crashBoth() {
+    first.machine.losePower();
+    second.machine.losePower();
+    fixture.master.commitBatch(
+        builder -> List.of(first, second).forEach(node -> node.markOnline(builder, false)));
+  }
+
+  private void acceptDataLoss(DataNode node) {
+    AcceptDataLossRequest request =
+        new AcceptDataLossRequest(SHARD, node.getId(), fixture.getRouting().primaryTerm());
+    fixture.master.commitBatch(
+        builder -> fixture.master.executeRequest(builder, node.runtime.getIdentity(), request));
+  }
+}
