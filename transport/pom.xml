@@ -13,6 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>wulan</groupId>
+      <artifactId>wulan-simulated-runtime</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>wulan</groupId>
       <artifactId>wulan-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

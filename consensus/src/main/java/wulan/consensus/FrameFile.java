@@ -1,4 +1,5 @@
 package wulan.consensus;
+import wulan.runtime.CorruptDataException;
 
 import static java.util.Objects.requireNonNull;
 
@@ -60,8 +61,9 @@ final class FrameFile<T> {
     }
     disk.syncDirectory();
     int layoutVersion = bytes.limit() < Integer.BYTES ? 0 : bytes.getInt(0);
-    if (layoutVersion > LAYOUT_VERSION && measureFrame(bytes, Integer.BYTES) > 0) {
-      throw new UnsupportedFormatException("file " + name, layoutVersion, LAYOUT_VERSION);
+    // The marker of the data directory has already refused the layouts of later releases.
+    if (layoutVersion != 1 && layoutVersion != LAYOUT_VERSION && measureFrame(bytes, Integer.BYTES) > 0) {
+      throw new CorruptDataException("file " + name + " has the invalid layout version " + layoutVersion);
     }
     List<T> records = new ArrayList<>();
     int offset = Integer.BYTES;

@@ -25,6 +25,9 @@ public interface NodeRuntime {
   /** Returns how many times this data directory has been started, including this run. */
   long getBootCount();
 
+  /** Returns the format version in which this node may write and send records. */
+  NodeFormat getFormat();
+
   Lane getLane(Lane.Kind kind);
 
   /** Returns the data directory. Each module uses its own subdirectory. */

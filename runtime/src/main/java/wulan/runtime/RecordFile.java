@@ -49,9 +49,13 @@ public final class RecordFile<T> {
     return codec.decodeValue(value, FormatVersions.checkReadable(storedVersion, "file " + name));
   }
 
-  /** Replaces the value. It is durable on return. One caller at a time. */
+  /** Replaces the value, which needs nothing that is newer than {@link FormatVersions#BASE}. */
   public void writeRecord(T value) throws IOException {
-    int formatVersion = FormatVersions.BASE;
+    writeRecord(value, FormatVersions.BASE);
+  }
+
+  /** Replaces the value. It is durable on return. One caller at a time. */
+  public void writeRecord(T value, int formatVersion) throws IOException {
     byte[] encoded = codec.encodeValue(value, formatVersion);
     ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + encoded.length);
     content

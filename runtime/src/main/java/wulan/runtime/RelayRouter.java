@@ -1,4 +1,5 @@
 package wulan.runtime;
+import wulan.runtime.codec.EncodedMessage;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,11 +23,11 @@ final class RelayRouter {
 
   /** To a relay. The message stays encoded, because the relay may not know its type. */
   @TypeId(101)
-  record Forward(NodeAddress destination, byte[] message) implements Message {}
+  record Forward(NodeAddress destination, EncodedMessage message) implements Message {}
 
   /** From a relay. */
   @TypeId(102)
-  record Forwarded(NodeIdentity origin, byte[] message) implements Message {}
+  record Forwarded(NodeIdentity origin, EncodedMessage message) implements Message {}
 
   private static final int SILENCE_TICKS = 3;
   private static final int UNUSED_TICKS = 20;
@@ -60,10 +61,10 @@ final class RelayRouter {
         (relay, forwarded) -> {
           Message message;
           try {
-            message = MessageTypes.CODEC.decodeValue(forwarded.message());
-          } catch (RuntimeException _) {
-            return; // As the transport drops an undecodable message. A probe then reports the call
-            // as lost.
+            message = forwarded.message().decodeMessage(Message.class);
+          } catch (WulanException _) {
+            // The transport also drops an undecodable message. A probe reports the call as lost.
+            return;
           }
           receiver.handleMessage(forwarded.origin(), relay.address(), message);
         });
@@ -91,7 +92,7 @@ final class RelayRouter {
     if (relay == null) {
       network.sendMessage(destination, message);
     } else {
-      network.sendMessage(relay, new Forward(destination, MessageTypes.CODEC.encodeValue(message)));
+      network.sendMessage(relay, new Forward(destination, EncodedMessage.encodeMessage(message)));
     }
   }
 

@@ -135,7 +135,12 @@ public final class Rpc {
     NodeAddress relay = router.selectRelay(destination);
     pendingCalls.put(
         callId, new PendingCall(destination, relay, tick, (Callback<Message>) callback, timer));
-    router.sendMessage(destination, relay, new Call(callId, request));
+    try {
+      router.sendMessage(destination, relay, new Call(callId, request));
+    } catch (WulanException refusal) {
+      // The request uses something that the cluster's format version lacks.
+      scheduler.executeTask(() -> handleReply(new Reply(callId, null, refusal.getFailure())));
+    }
     scheduleTick();
     return () -> removeCall(callId);
   }
@@ -198,7 +203,11 @@ public final class Rpc {
 
   private void sendReply(NodeIdentity caller, @Nullable NodeAddress relay, Reply reply) {
     handledCallIds.remove(reply.callId());
-    router.sendMessage(caller.address(), relay, reply);
+    try {
+      router.sendMessage(caller.address(), relay, reply);
+    } catch (WulanException refusal) {
+      router.sendMessage(caller.address(), relay, new Reply(reply.callId(), null, refusal.getFailure()));
+    }
   }
 
   private void handleReply(Reply reply) {

@@ -1,4 +1,6 @@
 package wulan.server;
+import wulan.transport.FirstReleaseProbe;
+import java.util.List;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
@@ -44,6 +46,7 @@ public final class Node implements Closeable {
 
     SecurityDirectory security =
         options.securityDirectory == null ? null : new SecurityDirectory(options.securityDirectory);
+    checkNoFirstReleaseMaster(options);
     runtime =
         new ProcessRuntime(
             DataDirectory.openDirectory(options.dataDirectory),
@@ -110,6 +113,25 @@ public final class Node implements Closeable {
   public void close() throws IOException {
     stopRuntime();
     assembly.close();
+  }
+
+  /** Keeps a directory of release 0.1.0 unconverted while its cluster still runs that release. */
+  private static void checkNoFirstReleaseMaster(NodeOptions options) throws IOException {
+    if (DataDirectory.isConverted(options.dataDirectory)) {
+      return;
+    }
+    List<NodeAddress> oldMasters =
+        options.masterAddresses.parallelStream()
+            .filter(address -> !address.equals(options.transportAddress))
+            .filter(FirstReleaseProbe::isFirstRelease)
+            .toList();
+    if (!oldMasters.isEmpty()) {
+      throw new IOException(
+          "the masters at "
+              + oldMasters
+              + " run release 0.1.0, which cannot form a cluster with this release; stop all nodes of"
+              + " 0.1.0 first. The data directory is unchanged.");
+    }
   }
 
   private void stopRuntime() throws IOException {

@@ -1,4 +1,5 @@
 package wulan.server;
+import wulan.server.formats.FixtureCluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,13 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
 
-/**
- * Opens the data directory that each release has written. A fixture is never replaced; see
- * docs/contributing.md for how a release adds its own.
- */
+/** Opens the data directory of a one-node cluster that a release has written. */
 class DataDirectoryFixtureTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/data-directories");
-  private static final String RELEASE_PROPERTY = "wulan.fixture.release";
   private static final String MAPPING =
       """
       {"properties": {"city": {"type": "keyword"}, "location": {"type": "geo_point"},
@@ -42,10 +39,7 @@ class DataDirectoryFixtureTest {
   @ParameterizedTest(name = "release {0}")
   @ValueSource(strings = "0.1.0")
   void opensDataDirectoryOfRelease(String release) throws IOException {
-    try (FileSystem archive =
-        FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve(release + ".zip"))) {
-      copyTree(archive.getPath("/"), directory.resolve("node-0"));
-    }
+    FixtureCluster.extractArchive(FIXTURE_DIRECTORY.resolve(release + ".zip"), directory.resolve("node-0"));
     try (TestCluster cluster = new TestCluster(directory, 1)) {
       cluster.waitForGreen();
       JsonNode index = cluster.sendOk("GET", "/listings", null).path("listings");
@@ -89,39 +83,6 @@ class DataDirectoryFixtureTest {
     }
   }
 
-  @Test
-  @EnabledIfSystemProperty(named = RELEASE_PROPERTY, matches = ".+")
-  void generateFixture() throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, 1)) {
-      cluster.sendOk(
-          "PUT", "/_cluster/settings", "{\"persistent\":{\"action.auto_create_index\":\"false\"}}");
-      cluster.sendOk(
-          "PUT",
-          "/listings",
-          """
-          {"settings": {"number_of_shards": 2, "number_of_replicas": 0, "gc_deletes": "36500d"},
-           "mappings": %s, "aliases": {"jakarta": {"filter": {"term": {"city": "jakarta"}}}}}"""
-              .formatted(MAPPING));
-      cluster.sendOk("PUT", "/listings/_doc/1", EXPECTED_SOURCES.get("1"));
-      for (String id : List.of("2", "3", "4")) {
-        cluster.sendOk("PUT", "/listings/_doc/" + id, formatListing("kursi", "jakarta", 1));
-      }
-      cluster.sendOk("DELETE", formatExternalPath("3", 9), null);
-      cluster.sendOk("POST", "/listings/_flush", null);
-      cluster.sendOk("DELETE", formatExternalPath("4", 9), null);
-      for (String id : List.of("2", "5")) {
-        cluster.sendOk("PUT", "/listings/_doc/" + id, EXPECTED_SOURCES.get(id));
-      }
-    }
-    Path archivePath =
-        Files.createDirectories(FIXTURE_DIRECTORY)
-            .resolve(System.getProperty(RELEASE_PROPERTY) + ".zip");
-    assertThat(archivePath).doesNotExist();
-    try (FileSystem archive = FileSystems.newFileSystem(archivePath, Map.of("create", true))) {
-      copyTree(directory.resolve("node-0"), archive.getPath("/"));
-    }
-  }
-
   private static String formatListing(String title, String city, int price) {
     return "{\"title\":\"%s\",\"city\":\"%s\",\"price\":%d,\"location\":\"-6.2,106.8\"}"
         .formatted(title, city, price);
@@ -135,18 +96,5 @@ class DataDirectoryFixtureTest {
     return cluster
         .sendOk("POST", indexPath + "/_search?sort=price", "{\"query\":" + query + "}")
         .findValuesAsText("_id");
-  }
-
-  private static void copyTree(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Path copy = target.resolve(source.relativize(path).toString());
-        if (Files.isDirectory(path)) {
-          Files.createDirectories(copy);
-        } else {
-          Files.copy(path, copy);
-        }
-      }
-    }
   }
 }

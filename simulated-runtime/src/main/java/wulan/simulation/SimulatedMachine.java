@@ -1,4 +1,5 @@
 package wulan.simulation;
+import wulan.runtime.NodeFormat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -99,9 +100,9 @@ public final class SimulatedMachine {
     Invariants.checkInvariant(process == null, "%s is already running", address);
     poweredOff = false;
     try {
-      BootRecord boot = BootRecord.recordBoot(disk.getRoot(), simulation.getRandom());
+      NodeFormat format = NodeFormat.recordBoot(disk.getRoot(), simulation.getRandom());
       haltReason = null;
-      process = new SimulatedProcess(simulation, this, boot, clockRate);
+      process = new SimulatedProcess(simulation, this, format, clockRate);
       return process;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

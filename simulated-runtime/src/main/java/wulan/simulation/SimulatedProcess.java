@@ -1,4 +1,5 @@
 package wulan.simulation;
+import wulan.runtime.NodeFormat;
 
 import static java.util.Objects.requireNonNull;
 
@@ -24,7 +25,7 @@ import wulan.runtime.WulanException;
 final class SimulatedProcess implements NodeRuntime {
   private final Simulation simulation;
   private final SimulatedMachine machine;
-  private final BootRecord boot;
+  private final NodeFormat format;
   private final NodeIdentity identity;
   private final SplittableRandom random;
   private final double clockRate;
@@ -39,14 +40,14 @@ final class SimulatedProcess implements NodeRuntime {
   private boolean paused;
 
   SimulatedProcess(
-      Simulation simulation, SimulatedMachine machine, BootRecord boot, double clockRate) {
+      Simulation simulation, SimulatedMachine machine, NodeFormat format, double clockRate) {
     this.simulation = simulation;
     this.machine = machine;
-    this.boot = boot;
+    this.format = format;
     this.clockRate = clockRate;
     this.random = simulation.getRandom().split();
     this.clockOriginNanos = random.nextLong(Nanos.ofSeconds(1_000), Nanos.ofSeconds(1_000_000));
-    this.identity = new NodeIdentity(boot.nodeId(), Ids.generateId(random), machine.getAddress());
+    this.identity = new NodeIdentity(format.getBootRecord().nodeId(), Ids.generateId(random), machine.getAddress());
     this.poolThread = new SimulatedLoop(simulation, this);
     for (Lane.Kind kind : Lane.Kind.values()) {
       SimulatedLoop loop =
@@ -66,7 +67,12 @@ final class SimulatedProcess implements NodeRuntime {
 
   @Override
   public long getBootCount() {
-    return boot.bootCount();
+    return format.getBootRecord().bootCount();
+  }
+
+  @Override
+  public NodeFormat getFormat() {
+    return format;
   }
 
   @Override

@@ -1,4 +1,7 @@
 package wulan.transport;
+import wulan.runtime.BootRecord;
+import wulan.runtime.codec.UnsupportedFormatException;
+import wulan.runtime.codec.FormatVersions;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -48,7 +51,9 @@ final class Connection extends ByteToMessageDecoder {
   Connection(LaneNetwork network, @Nullable NodeAddress destination) {
     this.network = network;
     this.address = destination;
-    appendValue(pending, IDENTITY_CODEC, network.identity);
+    byte[] identity = IDENTITY_CODEC.encodeValue(network.identity);
+    pending.writeFixedInt(identity.length);
+    pending.writeRawBytes(identity, 0, identity.length);
   }
 
   void activateChannel(Channel connectedChannel) {
@@ -80,11 +85,11 @@ final class Connection extends ByteToMessageDecoder {
     BinaryWriter sharedWriter = network.sharedWriter;
     if (sharedWriter != null && channel != null) {
       sharedWriter.truncateBuffer(0);
-      appendValue(sharedWriter, MessageTypes.CODEC, message);
+      appendMessage(sharedWriter, message);
       writeToChannel(channel, sharedWriter);
       return;
     }
-    appendValue(pending, MessageTypes.CODEC, message);
+    appendMessage(pending, message);
     if (!flushScheduled) {
       flushScheduled = true;
       network.scheduler.executeTask(this::flushMessages);
@@ -157,14 +162,25 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void handleMessage(NodeIdentity sender, byte[] bytes, int length) {
+    BinaryReader reader = new BinaryReader(bytes, 0, length);
+    int version = reader.readInt();
+    long formatClusterUuid = version > FormatVersions.BASE ? reader.readFixedLong() : 0;
+    int messageOffset = reader.getOffset();
     Message message;
     try {
-      message = MessageTypes.CODEC.readValue(new BinaryReader(bytes, 0, length));
+      reader.setFormatVersion(version, "its message");
+      message = MessageTypes.CODEC.readLastValue(reader);
+    } catch (UnsupportedFormatException exception) {
+      if (!closed) {
+        LOG.warn("closing the connection with {}: {}; its cluster has finalized an upgrade, so this node needs the newer release", sender.address(), exception.getMessage());
+      }
+      close();
+      return;
     } catch (RuntimeException exception) {
       // A call registers its response types, so such a reply answers a call of the previous
       // process at this address.
       if (exception instanceof MessageTypes.UnregisteredTypeException
-          && MessageTypes.hasType(new BinaryReader(bytes), Rpc.Reply.class)) {
+          && MessageTypes.hasType(new BinaryReader(bytes, messageOffset, length - messageOffset), Rpc.Reply.class)) {
         LOG.debug("dropping a reply from {} to an earlier process", sender.address());
       } else {
         LOG.warn(
@@ -172,14 +188,23 @@ final class Connection extends ByteToMessageDecoder {
       }
       return;
     }
-    network.scheduler.runTask(() -> network.dispatchMessage(sender, message));
+    network.scheduler.runTask(() -> {
+ network.format.raiseVersion(formatClusterUuid, version);
+ network.dispatchMessage(sender, message);
+});
   }
 
-  private static <T> void appendValue(BinaryWriter writer, Codec<T> codec, T value) {
+  private void appendMessage(BinaryWriter writer, Message message) {
     int start = writer.getSize();
     writer.writeFixedInt(0);
+    BootRecord boot = network.format.getBootRecord();
+    writer.setFormatVersion(boot.formatVersion());
+    writer.writeLong(boot.formatVersion());
+    if (boot.formatVersion() > FormatVersions.BASE) {
+      writer.writeFixedLong(boot.formatClusterUuid());
+    }
     try {
-      codec.writeValue(writer, value);
+      MessageTypes.CODEC.writeValue(writer, message);
     } catch (RuntimeException exception) {
       writer.truncateBuffer(start);
       throw exception;

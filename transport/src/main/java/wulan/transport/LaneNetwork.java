@@ -1,4 +1,5 @@
 package wulan.transport;
+import wulan.runtime.NodeFormat;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -36,6 +37,7 @@ public final class LaneNetwork implements Network {
   private static final int MAX_RECEIVE_BUFFER_BYTES = 512 << 10;
 
   final NodeIdentity identity;
+  final NodeFormat format;
   final LoopScheduler scheduler;
 
   /** If set, every message is encoded here and written at once, as suits a lane of large ones. */
@@ -50,8 +52,9 @@ public final class LaneNetwork implements Network {
   private byte[] receiveBuffer = new byte[0];
 
   LaneNetwork(
-      NodeIdentity identity, Lane.Kind lane, LoopScheduler scheduler, ChannelSecurity security) {
+      NodeIdentity identity, NodeFormat format, Lane.Kind lane, LoopScheduler scheduler, ChannelSecurity security) {
     this.identity = identity;
+    this.format = format;
     this.lane = lane;
     this.scheduler = scheduler;
     this.security = security;
@@ -171,7 +174,7 @@ public final class LaneNetwork implements Network {
     connecting.addListener(
         result -> {
           if (result.isSuccess()) {
-            connecting.channel().writeAndFlush(Preamble.encodePreamble(lane));
+            connecting.channel().writeAndFlush(Preamble.encodePreamble(Preamble.PROTOCOL_VERSION, lane));
             activateConnection(connection, connecting.channel(), true);
           } else {
             connection.close();

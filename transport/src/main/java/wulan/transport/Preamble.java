@@ -19,9 +19,11 @@ import wulan.runtime.Lane;
  * and moves the connection to its lane's event loop. Anything else closes the connection.
  */
 final class Preamble extends SimpleChannelInboundHandler<ByteBuf> {
+  /** The version of the framing. The records inside the frames have a format version instead. */
+  static final int PROTOCOL_VERSION = 2;
+
   private static final Logger LOG = LoggerFactory.getLogger(Preamble.class);
   private static final int MAGIC = 0x57554C4E; // "WULN"
-  private static final int PROTOCOL_VERSION = 1;
   private static final int LENGTH = 6;
   private static final long TIMEOUT_SECONDS = 30;
 
@@ -34,10 +36,10 @@ final class Preamble extends SimpleChannelInboundHandler<ByteBuf> {
     this.transport = transport;
   }
 
-  static ByteBuf encodePreamble(Lane.Kind lane) {
+  static ByteBuf encodePreamble(int protocolVersion, Lane.Kind lane) {
     return Unpooled.buffer(LENGTH)
         .writeInt(MAGIC)
-        .writeByte(PROTOCOL_VERSION)
+        .writeByte(protocolVersion)
         .writeByte(lane.ordinal());
   }
 
@@ -67,7 +69,7 @@ final class Preamble extends SimpleChannelInboundHandler<ByteBuf> {
               : "it has protocol version "
                   + version
                   + ", but this release speaks version "
-                  + PROTOCOL_VERSION);
+                  + PROTOCOL_VERSION + "; release 0.1.0 speaks version 1, and upgrading from it needs all nodes to be stopped first");
       channel.close();
       return;
     }

@@ -1,4 +1,5 @@
 package wulan.transport;
+import wulan.runtime.NodeFormat;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,17 +18,18 @@ import wulan.runtime.NodeIdentity;
  *
  * <p>A connection starts with a {@link Preamble} from the connecting side, then TLS if configured.
  * Each side then sends its {@link NodeIdentity}, followed by messages, all prefixed with a 4-byte
- * length. Two nodes use one connection a lane, in both directions, opened on demand.
+ * length. Each message starts with its format version, and, if that version needed a finalization, with the UUID of the cluster that has finalized it. Two nodes use one connection a lane, in both directions, opened on demand.
  */
 public final class Transport {
   private final Map<Lane.Kind, LaneNetwork> networks = new EnumMap<>(Lane.Kind.class);
 
   public Transport(
       NodeIdentity identity,
+      NodeFormat format,
       Function<Lane.Kind, LoopScheduler> schedulers,
       ChannelSecurity security) {
     for (Lane.Kind kind : Lane.Kind.values()) {
-      networks.put(kind, new LaneNetwork(identity, kind, schedulers.apply(kind), security));
+      networks.put(kind, new LaneNetwork(identity, format, kind, schedulers.apply(kind), security));
     }
   }
 

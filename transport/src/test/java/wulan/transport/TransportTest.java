@@ -1,4 +1,5 @@
 package wulan.transport;
+import wulan.simulation.Simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,7 +70,7 @@ class TransportTest {
         new NodeIdentity(new NodeId(address.port()), schedulers.size(), address);
     Transport transport =
         new Transport(
-            identity, kind -> kind == Lane.Kind.DATA ? data : control, ChannelSecurity.PLAINTEXT);
+            identity, new Simulation(0).addMachine("node").startProcess().getFormat(), kind -> kind == Lane.Kind.DATA ? data : control, ChannelSecurity.PLAINTEXT);
     LaneNetwork network = transport.getNetwork(laneKind);
     Lane lane =
         new Lane(
@@ -174,7 +175,7 @@ class TransportTest {
   @Test
   void closesConnectionThatSendsGarbageAndKeepsServing() throws IOException {
     Node first = startNode(findFreeAddress());
-    for (String garbage : List.of("GET / HTTP/1.1\r\n\r\n", "WULN\2\2", "WULN\1\2zzzzzzzz")) {
+    for (String garbage : List.of("GET / HTTP/1.1\r\n\r\n", "WULN\1\2", "WULN\3\2", "WULN\2\2zzzzzzzz")) {
       try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), first.address.port())) {
         socket.setSoTimeout(20_000);
         socket.getOutputStream().write(garbage.getBytes(UTF_8));

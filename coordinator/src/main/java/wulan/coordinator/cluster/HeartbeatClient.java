@@ -1,4 +1,5 @@
 package wulan.coordinator.cluster;
+import wulan.runtime.codec.EncodedMessage;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.master.protocol.EncodedMessage;
 import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.JoinRequest;
 import wulan.master.protocol.Leases;

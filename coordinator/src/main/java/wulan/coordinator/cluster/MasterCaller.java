@@ -1,10 +1,10 @@
 package wulan.coordinator.cluster;
+import wulan.runtime.codec.EncodedMessage;
 
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import wulan.master.protocol.EncodedMessage;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;

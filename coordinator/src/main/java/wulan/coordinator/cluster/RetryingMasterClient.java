@@ -1,7 +1,7 @@
 package wulan.coordinator.cluster;
+import wulan.runtime.codec.EncodedMessage;
 
 import java.util.function.LongSupplier;
-import wulan.master.protocol.EncodedMessage;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;

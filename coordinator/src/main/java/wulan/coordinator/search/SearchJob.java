@@ -1,4 +1,6 @@
 package wulan.coordinator.search;
+import wulan.runtime.codec.TypeId;
+import wulan.runtime.Message;
 
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchBody;
@@ -9,7 +11,8 @@ import wulan.api.search.SearchBody;
  * @param nowMillis the value of {@code now} in date math
  * @param statistics the statistics to score with, or null for each shard's own
  */
-public record SearchJob(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) {
+@TypeId(790)
+public record SearchJob(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) implements Message {
   SearchJob withBody(SearchBody newBody) {
     return new SearchJob(newBody, nowMillis, statistics);
   }

@@ -1,4 +1,7 @@
 package wulan.faults.cluster;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.io.File;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -34,6 +37,7 @@ public final class ProcessCluster implements AutoCloseable {
   private final PartitionProxy proxy = new PartitionProxy();
   private final List<NodeProcess> nodes = new ArrayList<>();
   private final Map<NodeProcess, Process> processes = new ConcurrentHashMap<>();
+  private final Map<NodeProcess, Path> classOverrides = new HashMap<>();
   private final Thread shutdownHook =
       new Thread(() -> processes.values().forEach(Process::destroyForcibly));
 
@@ -63,14 +67,7 @@ public final class ProcessCluster implements AutoCloseable {
       int boundPort = ports.getBoundTransportPort(nodes.size());
       proxy.addNode(getAdvertisedPort(node), boundPort);
       nodes.add(
-          new NodeProcess(
-              node.name(),
-              node.roles(),
-              node.http(),
-              node.transport(),
-              node.dataDirectory(),
-              node.logFile(),
-              node.pidFile(),
+          node.withCommand(
               Stream.concat(
                       node.command().stream(),
                       Stream.of("--transport-bind", "127.0.0.1:" + boundPort))
@@ -106,9 +103,17 @@ public final class ProcessCluster implements AutoCloseable {
   public void startNodes(List<NodeProcess> targets) throws IOException {
     for (NodeProcess node : targets) {
       if (!processes.containsKey(node)) {
-        processes.put(node, node.startProcess());
+        processes.put(node, applyClassOverrides(node).startProcess());
       }
     }
+  }
+
+  /**
+   * Makes the classes in {@code directory} replace those of this build when {@code node} starts
+   * again. With null, the node starts on this build.
+   */
+  public void setClassOverrides(NodeProcess node, @Nullable Path directory) {
+    classOverrides.compute(node, (_, _) -> directory);
   }
 
   /** Sends SIGKILL to all of {@code targets} at once, and waits for them to exit. */
@@ -181,6 +186,17 @@ public final class ProcessCluster implements AutoCloseable {
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     proxy.close();
     ports.close();
+  }
+
+  private NodeProcess applyClassOverrides(NodeProcess node) {
+    Path directory = classOverrides.get(node);
+    if (directory == null) {
+      return node;
+    }
+    List<String> command = new ArrayList<>(node.command());
+    int classPathIndex = command.indexOf("-cp") + 1;
+    command.set(classPathIndex, directory + File.pathSeparator + command.get(classPathIndex));
+    return node.withCommand(command);
   }
 
   private void stopNodes(String signal, List<NodeProcess> targets)

@@ -1,4 +1,5 @@
 package wulan.master.protocol;
+import wulan.runtime.codec.EncodedMessage;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;

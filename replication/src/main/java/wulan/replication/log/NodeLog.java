@@ -1,4 +1,5 @@
 package wulan.replication.log;
+import wulan.runtime.NodeFormat;
 
 import java.io.IOException;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class NodeLog {
   private static final int MAX_RETAINED_WRITER_BYTES = 1 << 20;
 
   private final Scheduler scheduler;
+  private final NodeFormat format;
   private final LogReplay replay;
   private final WriteAheadLog wal;
   private final Map<ShardId, ShardLog> logs = new TreeMap<>();
@@ -34,6 +36,7 @@ public final class NodeLog {
   /** Replays the WAL. Blocks. */
   public NodeLog(NodeRuntime runtime, int segmentBytes) throws IOException {
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    format = runtime.getFormat();
     replay = new LogReplay(scheduler.getNanos());
     wal = new WriteAheadLog(runtime, segmentBytes, replay);
     currentBootId = runtime.getIdentity().bootId();
@@ -103,6 +106,7 @@ public final class NodeLog {
 
   long appendRecord(WalRecord record, long syncDelayNanos) {
     writer.truncateBuffer(0);
+    writer.setFormatVersion(format.getVersion());
     writer.writeLong(writer.getFormatVersion());
     RECORD_CODEC.writeValue(writer, record);
     long position = wal.appendRecord(writer.toByteArray(), syncDelayNanos);

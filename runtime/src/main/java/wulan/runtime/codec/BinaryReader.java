@@ -42,6 +42,11 @@ public final class BinaryReader {
     formatVersion = FormatVersions.checkReadable(newFormatVersion, subject);
   }
 
+  /** Returns the array index of the next byte. */
+  public int getOffset() {
+    return offset;
+  }
+
   public byte readByte() {
     return bytes[Objects.checkIndex(offset++, limit)];
   }

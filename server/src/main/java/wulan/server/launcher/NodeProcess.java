@@ -28,6 +28,10 @@ public record NodeProcess(
     List<String> command) {
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(10);
 
+  public NodeProcess withCommand(List<String> newCommand) {
+    return new NodeProcess(name, roles, http, transport, dataDirectory, logFile, pidFile, newCommand);
+  }
+
   /** Starts the process, appending its output to the log file. */
   public Process startProcess() throws IOException {
     Path log = Path.of(logFile);

@@ -1,4 +1,5 @@
 package wulan.server.runtime;
+import wulan.runtime.NodeFormat;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,7 +12,7 @@ import java.util.Objects;
 import wulan.runtime.BootRecord;
 
 /** A node's data directory, locked against other processes until it is closed. */
-public record DataDirectory(FileDisk disk, BootRecord bootRecord, FileChannel lockChannel)
+public record DataDirectory(FileDisk disk, NodeFormat format, FileChannel lockChannel)
     implements Closeable {
   /** Locks the directory, creating it if absent, checks its format version and counts this boot. */
   public static DataDirectory openDirectory(Path path) throws IOException {
@@ -22,7 +23,7 @@ public record DataDirectory(FileDisk disk, BootRecord bootRecord, FileChannel lo
       if (lockChannel.tryLock() == null) {
         throw new IOException("it is in use by another process");
       }
-      return new DataDirectory(disk, BootRecord.recordBoot(disk, new SecureRandom()), lockChannel);
+      return new DataDirectory(disk, NodeFormat.recordBoot(disk, new SecureRandom()), lockChannel);
     } catch (IOException | OverlappingFileLockException exception) {
       lockChannel.close();
       throw new IOException(
@@ -31,6 +32,15 @@ public record DataDirectory(FileDisk disk, BootRecord bootRecord, FileChannel lo
               + ": "
               + Objects.requireNonNullElse(exception.getMessage(), "it is in use"),
           exception);
+    }
+  }
+
+  /** Returns false for an absent directory, and for one that only release 0.1.0 has used. */
+  public static boolean isConverted(Path path) {
+    try {
+      return NodeFormat.isConverted(new FileDisk(path));
+    } catch (IOException _) {
+      return false; // If the directory exists, openDirectory reports the failure.
     }
   }
 

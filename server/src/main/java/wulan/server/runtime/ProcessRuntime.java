@@ -1,4 +1,5 @@
 package wulan.server.runtime;
+import wulan.runtime.NodeFormat;
 
 import static java.util.Objects.requireNonNull;
 
@@ -60,7 +61,7 @@ public final class ProcessRuntime implements NodeRuntime {
     this.haltAction = haltAction;
     SecureRandom random = new SecureRandom();
     identity =
-        new NodeIdentity(dataDirectory.bootRecord().nodeId(), Ids.generateId(random), address);
+        new NodeIdentity(dataDirectory.format().getBootRecord().nodeId(), Ids.generateId(random), address);
     LoopScheduler control = createScheduler("control", random);
     LoopScheduler data = createScheduler("data", random);
     schedulers.put(Lane.Kind.CONTROL, control);
@@ -68,7 +69,7 @@ public final class ProcessRuntime implements NodeRuntime {
     schedulers.put(Lane.Kind.DATA, data);
     schedulers.put(Lane.Kind.RECOVERY, createScheduler("recovery", random));
     getScheduler(Lane.Kind.RECOVERY).executeTask(ThreadPriorities::lowerPriority);
-    transport = new Transport(identity, this::getScheduler, security);
+    transport = new Transport(identity, dataDirectory.format(), this::getScheduler, security);
     schedulers.forEach(
         (kind, scheduler) ->
             lanes.put(
@@ -108,7 +109,12 @@ public final class ProcessRuntime implements NodeRuntime {
 
   @Override
   public long getBootCount() {
-    return dataDirectory.bootRecord().bootCount();
+    return dataDirectory.format().getBootRecord().bootCount();
+  }
+
+  @Override
+  public NodeFormat getFormat() {
+    return dataDirectory.format();
   }
 
   @Override

@@ -1,0 +1,75 @@
+package wulan.server.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wulan.runtime.Json;
+import wulan.server.launcher.NodeClient;
+import wulan.server.launcher.NodeProcess;
+
+/**
+ * Starts a cluster on the data directories of a release, and expects the responses that the release
+ * gave before it was stopped or killed. {@link ClusterFixtureGenerator} describes the content.
+ */
+class ClusterFixtureTest {
+  @TempDir Path directory;
+
+  static Path getArchivePath(String release, String ending) {
+    return Path.of("src/test/resources/data-directories", release + "-cluster-" + ending + ".zip");
+  }
+
+  @ParameterizedTest(name = "release {0}, {1}")
+  @CsvSource({"0.1.0, stopped", "0.1.0, killed"})
+  void opensClusterOfRelease(String release, String ending) throws Exception {
+    FixtureCluster.extractArchive(getArchivePath(release, ending), directory);
+    JsonNode expected = Json.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
+    try (FixtureCluster cluster = new FixtureCluster(directory, System.getProperty("java.class.path"))) {
+      // The first start is killed as soon as the cluster is green, while its stores are converted.
+      cluster.startNodes();
+      cluster.killNodes();
+      cluster.startNodes();
+      checkResponses(cluster, expected);
+
+      cluster.sendOk("POST", "/_forcemerge?max_num_segments=1", null);
+      cluster.sendOk("POST", "/_flush", null);
+      cluster.killNodes();
+      cluster.startNodes();
+      checkResponses(cluster, expected);
+    }
+  }
+
+  private static void checkResponses(FixtureCluster cluster, JsonNode expected) throws IOException, InterruptedException {
+    cluster.sendOk("POST", "/_refresh", null);
+    List<NodeProcess> dataNodes = cluster.listNodes().stream().filter(node -> node.roles().contains("data")).toList();
+    for (JsonNode exchange : expected) {
+      String path = exchange.path("path").asText();
+      if (path.contains("/_search")) {
+        for (NodeProcess node : dataNodes) {
+          checkResponse(cluster, exchange, path + "&preference=_only_nodes:" + node.name());
+        }
+      } else {
+        checkResponse(cluster, exchange, path);
+      }
+      if (exchange.path("status").asInt() == 404) {
+        assertThat(cluster.sendRequest("PUT", path + "&version_type=external&version=11", "{}").status())
+            .as("a write that is older than the tombstone at %s", path)
+            .isEqualTo(409);
+      }
+    }
+  }
+
+  private static void checkResponse(FixtureCluster cluster, JsonNode exchange, String path)
+      throws IOException, InterruptedException {
+    String body = exchange.path("body").textValue();
+    assertThat(cluster.sendRequest(exchange.path("method").asText(), path, body))
+        .as("%s %s", path, body)
+        .isEqualTo(new NodeClient.Response(exchange.path("status").asInt(), exchange.path("response")));
+  }
+}

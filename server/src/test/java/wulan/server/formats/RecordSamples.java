@@ -1,0 +1,117 @@
+package wulan.server.formats;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import wulan.runtime.Json;
+import wulan.runtime.codec.RecordCodec;
+
+/** Creates values of stored types in which no two components are equal, and prints them. */
+final class RecordSamples {
+  private final Map<Class<?>, Integer> nextVariantIndexes = new HashMap<>();
+  private int nextNumber = 1;
+
+  /** Returns lines of the name, the bytes and the content of samples, one for each variant. */
+  @SuppressWarnings("unchecked")
+  static List<String> createSampleLines(String name, Class<?> type) {
+    RecordSamples samples = new RecordSamples();
+    return IntStream.range(0, type.isRecord() ? 1 : listVariants(type).length)
+        .mapToObj(_ -> samples.createValue(type))
+        .map(
+            value ->
+                name
+                    + " "
+                    + HexFormat.of().formatHex(RecordCodec.getCodec((Class<Object>) type).encodeValue(value))
+                    + " "
+                    + describeValue(value, _ -> true))
+        .toList();
+  }
+
+  /** Prints {@code value} with only the components that {@code isIncluded} accepts. */
+  static String describeValue(Object value, Predicate<RecordComponent> isIncluded) {
+    return switch (value) {
+      case null -> "null";
+      case byte[] bytes -> HexFormat.of().formatHex(bytes);
+      case Collection<?> elements ->
+          elements.stream().map(element -> describeValue(element, isIncluded)).collect(joining(",", "[", "]"));
+      case Map<?, ?> map -> describeValue(map.entrySet(), isIncluded);
+      case Map.Entry<?, ?> entry ->
+          describeValue(entry.getKey(), isIncluded) + "=" + describeValue(entry.getValue(), isIncluded);
+      case Record record ->
+          Arrays.stream(record.getClass().getRecordComponents())
+              .filter(isIncluded)
+              .map(component -> describeValue(readComponent(record, component), isIncluded))
+              .collect(joining(",", "(", ")"));
+      default -> value.toString();
+    };
+  }
+
+  private static Object[] listVariants(Class<?> type) {
+    return type.isEnum() ? type.getEnumConstants() : type.getPermittedSubclasses();
+  }
+
+  private static Object readComponent(Record record, RecordComponent component) {
+    try {
+      Field field = record.getClass().getDeclaredField(component.getName());
+      field.setAccessible(true);
+      return field.get(record);
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  private Object createValue(Type genericType) {
+    if (genericType instanceof ParameterizedType collection) {
+      Type[] arguments = collection.getActualTypeArguments();
+      return arguments.length == 1
+          ? List.of(createValue(arguments[0]))
+          : new TreeMap<>(Map.of(createValue(arguments[0]), createValue(arguments[1])));
+    }
+    Class<?> type = (Class<?>) genericType;
+    int number = nextNumber++;
+    if (type.isRecord()) {
+      return createRecord(type);
+    } else if (type.isEnum() || type.isSealed()) {
+      Object[] variants = listVariants(type);
+      Object variant = variants[(nextVariantIndexes.merge(type, 1, Integer::sum) - 1) % variants.length];
+      return variant instanceof Class<?> subtype ? createRecord(subtype) : variant;
+    } else if (JsonNode.class.isAssignableFrom(type)) {
+      return Json.createObject().put("key", number);
+    }
+    return switch (type.getSimpleName()) {
+      case "long", "Long" -> Long.valueOf((1L << 40) + number);
+      case "int", "Integer" -> Integer.valueOf(number);
+      case "boolean", "Boolean" -> number % 2 == 0;
+      case "String" -> "é" + number;
+      case "byte[]" -> new byte[] {(byte) number, -1};
+      default -> throw new IllegalArgumentException("no sample value for " + type);
+    };
+  }
+
+  private Object createRecord(Class<?> type) {
+    List<RecordComponent> components = List.of(type.getRecordComponents());
+    try {
+      Constructor<?> constructor =
+          type.getDeclaredConstructor(components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
+      constructor.setAccessible(true);
+      return constructor.newInstance(
+          components.stream().map(component -> createValue(component.getGenericType())).toArray());
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException("cannot create a sample of " + type, exception);
+    }
+  }
+}

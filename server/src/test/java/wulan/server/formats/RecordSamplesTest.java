@@ -1,0 +1,42 @@
+package wulan.server.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.Declarations;
+import wulan.runtime.codec.RecordCodec;
+
+/** Decodes the bytes that a released build has written for every stored type. */
+class RecordSamplesTest {
+  private static final Path DIRECTORY = Path.of("src/test/resources/formats");
+
+  @ParameterizedTest(name = "format version {0}")
+  @ValueSource(ints = 1)
+  @SuppressWarnings("unchecked")
+  void decodesSamplesOfEveryStoredType(int version) throws IOException {
+    List<String> lines = Files.readAllLines(DIRECTORY.resolve("samples-" + version + ".txt"));
+    for (String line : lines) {
+      String[] columns = line.split(" ", 3);
+      Codec<Object> codec = RecordCodec.getCodec((Class<Object>) EncodedTypes.TYPES_BY_NAME.get(columns[0]));
+      byte[] bytes = HexFormat.of().parseHex(columns[1]);
+      Object value = codec.decodeValue(bytes, version);
+      assertThat(RecordSamples.describeValue(value, component -> Declarations.getFirstVersion(component) <= version))
+          .as(columns[0])
+          .isEqualTo(columns[2]);
+      assertThat(codec.encodeValue(value, version)).as(columns[0]).isEqualTo(bytes);
+    }
+    assertThat(listNames(lines))
+        .isEqualTo(listNames(Files.readAllLines(DIRECTORY.resolve("version-" + version + ".txt"))));
+  }
+
+  private static List<String> listNames(List<String> lines) {
+    return lines.stream().map(line -> line.split(" ", 2)[0]).distinct().sorted().toList();
+  }
+}

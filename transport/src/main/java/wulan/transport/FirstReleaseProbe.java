@@ -1,0 +1,42 @@
+package wulan.transport;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeAddress;
+
+/**
+ * Recognizes a running node of release 0.1.0, which cannot form a cluster with later releases. Such
+ * a node closes a connection with today's preamble, and keeps one with protocol version 1 open.
+ */
+public final class FirstReleaseProbe {
+  private static final int FIRST_PROTOCOL_VERSION = 1;
+  private static final int TIMEOUT_MILLIS = 500;
+
+  private FirstReleaseProbe() {}
+
+  /** Returns false if {@code address} cannot be reached. Blocks for at most two seconds. */
+  public static boolean isFirstRelease(NodeAddress address) {
+    try {
+      return !acceptsProtocol(address, Preamble.PROTOCOL_VERSION)
+          && acceptsProtocol(address, FIRST_PROTOCOL_VERSION);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static boolean acceptsProtocol(NodeAddress address, int version) throws IOException {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      socket.getOutputStream().write(Preamble.encodePreamble(version, Lane.Kind.CONTROL).array());
+      try {
+        return socket.getInputStream().read() >= 0;
+      } catch (SocketTimeoutException _) {
+        return true; // With TLS, the accepting side waits for the handshake.
+      }
+    }
+  }
+}
