@@ -1,0 +1,48 @@
+# Formats that can change
+
+## Problem
+
+In 0.1.0 the codec derived everything from names and positions: a subtype's tag was the hash of its simple name, a
+message's ID the hash of its qualified name, and an enum its ordinal. A review made five ordinary edits. Adding one
+`FieldType` constant turned a stored `nested` field into an `object` with green health; a new component in
+`StateSnapshot` and a renamed `WalRecord.Reset` stopped nodes; and the only fixture test passed all three, because it
+never decoded 19 of the 60 stored records.
+
+## Encoding
+
+| option | verdict |
+|---|---|
+| Tagged fields, as in Protocol Buffers | Unknown fields could be skipped, but every message pays a tag for each component, and an old node would silently ignore a parameter that it does not know. |
+| A hand-written reader with version branches | 301 wire records would each need code. |
+| **Keep the derived codec, with explicit IDs and `@Since` components** | Chosen. The bytes of version 1 are unchanged. A versioned component costs one integer comparison, composed into the record's method handle. |
+
+Writing a non-default value in a version that lacks it throws. So a forgotten feature gate is a 400, and never a silently
+dropped value.
+
+The roots of the listing are found in the class files, from the class literals that reach a codec. An annotation on each
+root was the first plan, but a forgotten annotation would have left a format unguarded, which is the fault to be removed.
+
+## The state hash
+
+A master decoded an entry, encoded it again and hashed that. After any migration, a master that replayed an entry and one
+that had it in a snapshot would disagree. The delta is now three numbers and the entry's own bytes, which for version 1
+happens to equal the old encoding, so 0.1.0's hashes continue. Version 1 entries and snapshots had no version at all; they
+start with a count or a term, which is never negative, so later versions start with their negated number.
+
+A mapping change was the client's patch, validated again by every node. It is now the resulting definitions. We considered
+freezing a copy of 0.1.0's merger for its logs, about 580 lines, and kept one merger with the fixtures as its guard.
+
+## When a node may write the new version
+
+A model of the upgrade showed that raising the directory's marker when the node applies the finalization is too late: a
+replica can receive new bytes first, and then be rolled back. Checking each place that stores bytes would miss the opaque
+ones, such as file chunks. Instead every message names its version, and the receiver raises its marker before it
+dispatches the message. The version then spreads like a term. The first design spread it across clusters too, so that one
+node with a wrong list of masters could have finalized a foreign cluster; a message therefore names the cluster that
+finalized its version.
+
+## Testing an upgrade without a next release
+
+A patched source tree would have needed a second build in every test run, and would change only the records that the
+patch names. `NextFormatBuild` rewrites the class files instead, with the JDK's class-file API, so that every record has one
+more component in the next version. Any place that reads bytes in another version than they were written in then fails.
