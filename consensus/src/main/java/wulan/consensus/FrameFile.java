@@ -1,5 +1,4 @@
 package wulan.consensus;
-import wulan.runtime.CorruptDataException;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,12 +10,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
-import wulan.runtime.codec.UnsupportedFormatException;
 
 /**
  * An append-only file of records, at one fsync a record. Every method blocks; one caller at a time.
@@ -62,8 +61,11 @@ final class FrameFile<T> {
     disk.syncDirectory();
     int layoutVersion = bytes.limit() < Integer.BYTES ? 0 : bytes.getInt(0);
     // The marker of the data directory has already refused the layouts of later releases.
-    if (layoutVersion != 1 && layoutVersion != LAYOUT_VERSION && measureFrame(bytes, Integer.BYTES) > 0) {
-      throw new CorruptDataException("file " + name + " has the invalid layout version " + layoutVersion);
+    if (layoutVersion != 1
+        && layoutVersion != LAYOUT_VERSION
+        && measureFrame(bytes, Integer.BYTES) > 0) {
+      throw new CorruptDataException(
+          "file " + name + " has the invalid layout version " + layoutVersion);
     }
     List<T> records = new ArrayList<>();
     int offset = Integer.BYTES;

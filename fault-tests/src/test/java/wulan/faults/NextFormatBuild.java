@@ -41,7 +41,8 @@ final class NextFormatBuild {
 
   private static final String COMPONENT_NAME = "nextFormatValue";
   private static final Pattern CLASS_FILE_NAME =
-      Pattern.compile("wulan/(runtime|state|api|consensus|master|replication|coordinator|engine)/.*\\.class");
+      Pattern.compile(
+          "wulan/(runtime|state|api|consensus|master|replication|coordinator|engine)/.*\\.class");
 
   private NextFormatBuild() {}
 
@@ -65,11 +66,16 @@ final class NextFormatBuild {
         String name = root.relativize(path).toString();
         if (CLASS_FILE_NAME.matcher(name).matches()) {
           ClassModel model = ClassFile.of().parse(path);
-          boolean isVersionClass = model.thisClass().asSymbol().equals(describeClass(FormatVersions.class));
+          boolean isVersionClass =
+              model.thisClass().asSymbol().equals(describeClass(FormatVersions.class));
           if (isVersionClass || model.findAttribute(Attributes.record()).isPresent()) {
             Path output = outputDirectory.resolve(name);
             Files.createDirectories(output.getParent());
-            Files.write(output, ClassFile.of().transformClass(model, isVersionClass ? raiseLatestVersion() : extendRecord(model)));
+            Files.write(
+                output,
+                ClassFile.of()
+                    .transformClass(
+                        model, isVersionClass ? raiseLatestVersion() : extendRecord(model)));
           }
         }
       }
@@ -79,7 +85,11 @@ final class NextFormatBuild {
   private static ClassTransform raiseLatestVersion() {
     return (builder, element) -> {
       if (element instanceof MethodModel method && method.methodName().equalsString("getLatest")) {
-        builder.withMethodBody(method.methodName(), method.methodType(), method.flags().flagsMask(), code -> code.loadConstant(VERSION).ireturn());
+        builder.withMethodBody(
+            method.methodName(),
+            method.methodType(),
+            method.flags().flagsMask(),
+            code -> code.loadConstant(VERSION).ireturn());
       } else {
         builder.with(element);
       }
@@ -96,16 +106,21 @@ final class NextFormatBuild {
     };
   }
 
-  /** Adds a component, and a canonical constructor that calls the existing one. */
-  private static void addComponent(ClassBuilder builder, ClassModel model, List<RecordComponentInfo> components) {
+  /** Adds a component, and a canonical constructor that calls the existing one and leaves it 0. */
+  private static void addComponent(
+      ClassBuilder builder, ClassModel model, List<RecordComponentInfo> components) {
     ClassDesc type = model.thisClass().asSymbol();
     List<RecordComponentInfo> extended = new ArrayList<>(components);
     extended.add(
         RecordComponentInfo.of(
             COMPONENT_NAME,
             CD_float,
-            RuntimeVisibleAnnotationsAttribute.of(Annotation.of(describeClass(Since.class), AnnotationElement.ofInt("value", VERSION)))));
-    MethodTypeDesc existingType = MethodTypeDesc.of(CD_void, components.stream().map(RecordComponentInfo::descriptorSymbol).toList());
+            RuntimeVisibleAnnotationsAttribute.of(
+                Annotation.of(
+                    describeClass(Since.class), AnnotationElement.ofInt("value", VERSION)))));
+    MethodTypeDesc existingType =
+        MethodTypeDesc.of(
+            CD_void, components.stream().map(RecordComponentInfo::descriptorSymbol).toList());
     builder.with(RecordAttribute.of(extended));
     builder.withField(COMPONENT_NAME, CD_float, ClassFile.ACC_PRIVATE);
     MethodTypeDesc extendedType = existingType.insertParameterTypes(components.size(), CD_float);
@@ -116,7 +131,8 @@ final class NextFormatBuild {
         code -> {
           code.aload(0);
           for (int index = 0; index < components.size(); index++) {
-            code.loadLocal(TypeKind.from(existingType.parameterType(index)), code.parameterSlot(index));
+            code.loadLocal(
+                TypeKind.from(existingType.parameterType(index)), code.parameterSlot(index));
           }
           code.invokespecial(type, INIT_NAME, existingType).return_();
         });

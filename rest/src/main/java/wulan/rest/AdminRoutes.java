@@ -15,6 +15,7 @@ import wulan.rest.cluster.NodesInfoHandler;
 import wulan.rest.cluster.PutClusterSettingsHandler;
 import wulan.rest.cluster.ReadinessHandler;
 import wulan.rest.cluster.RerouteHandler;
+import wulan.rest.cluster.UpgradeStatusHandler;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRouter;
@@ -31,6 +32,7 @@ import wulan.rest.indices.PutIndexSettingsHandler;
 import wulan.rest.indices.PutMappingHandler;
 import wulan.rest.indices.TemplateRoutes;
 import wulan.rest.indices.UpdateAliasesHandler;
+import wulan.state.FinalizeUpgradeRequest;
 import wulan.state.Template;
 
 /** The endpoints that manage indices and the cluster. */
@@ -214,5 +216,12 @@ public final class AdminRoutes {
     router.registerRoute("POST", Access.ADMIN, new RerouteHandler(context), "/_cluster/reroute");
 
     router.registerRoute("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
+    router.registerRoute(
+        "GET", Access.READ, new UpgradeStatusHandler(context), "/_cluster/upgrade");
+    router.registerRoute(
+        "POST",
+        Access.ADMIN,
+        request -> context.prepareUpdate(request, _ -> new FinalizeUpgradeRequest()),
+        "/_cluster/upgrade/_finalize");
   }
 }

@@ -1,5 +1,4 @@
 package wulan.runtime;
-import wulan.runtime.codec.EncodedMessage;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,7 +6,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.TypeId;
 
 /**

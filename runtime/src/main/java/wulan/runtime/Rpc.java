@@ -206,7 +206,8 @@ public final class Rpc {
     try {
       router.sendMessage(caller.address(), relay, reply);
     } catch (WulanException refusal) {
-      router.sendMessage(caller.address(), relay, new Reply(reply.callId(), null, refusal.getFailure()));
+      router.sendMessage(
+          caller.address(), relay, new Reply(reply.callId(), null, refusal.getFailure()));
     }
   }
 

@@ -1,11 +1,10 @@
 package wulan.server;
-import wulan.transport.FirstReleaseProbe;
-import java.util.List;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +23,7 @@ import wulan.server.runtime.ProcessRuntime;
 import wulan.server.security.SecurityDirectory;
 import wulan.transport.ChannelSecurity;
 import wulan.transport.EventLoops;
+import wulan.transport.FirstReleaseProbe;
 import wulan.transport.LoopScheduler;
 
 /** A running node: its runtime, its modules and its two ports. */

@@ -1,23 +1,17 @@
 package wulan.server;
-import wulan.server.formats.FixtureCluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Json;
+import wulan.server.formats.FixtureCluster;
 
 /** Opens the data directory of a one-node cluster that a release has written. */
 class DataDirectoryFixtureTest {
@@ -39,7 +33,8 @@ class DataDirectoryFixtureTest {
   @ParameterizedTest(name = "release {0}")
   @ValueSource(strings = "0.1.0")
   void opensDataDirectoryOfRelease(String release) throws IOException {
-    FixtureCluster.extractArchive(FIXTURE_DIRECTORY.resolve(release + ".zip"), directory.resolve("node-0"));
+    FixtureCluster.extractArchive(
+        FIXTURE_DIRECTORY.resolve(release + ".zip"), directory.resolve("node-0"));
     try (TestCluster cluster = new TestCluster(directory, 1)) {
       cluster.waitForGreen();
       JsonNode index = cluster.sendOk("GET", "/listings", null).path("listings");

@@ -1,5 +1,4 @@
 package wulan.simulation;
-import wulan.runtime.NodeFormat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,11 +7,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.BootRecord;
 import wulan.runtime.Invariants;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeRuntime;
 
 /** A machine with a disk and clocks, on which at most one process runs. */

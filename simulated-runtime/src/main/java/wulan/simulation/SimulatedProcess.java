@@ -1,5 +1,4 @@
 package wulan.simulation;
-import wulan.runtime.NodeFormat;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,12 +9,12 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import wulan.runtime.BlockingExecutor;
-import wulan.runtime.BootRecord;
 import wulan.runtime.Callback;
 import wulan.runtime.Disk;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
@@ -47,7 +46,9 @@ final class SimulatedProcess implements NodeRuntime {
     this.clockRate = clockRate;
     this.random = simulation.getRandom().split();
     this.clockOriginNanos = random.nextLong(Nanos.ofSeconds(1_000), Nanos.ofSeconds(1_000_000));
-    this.identity = new NodeIdentity(format.getBootRecord().nodeId(), Ids.generateId(random), machine.getAddress());
+    this.identity =
+        new NodeIdentity(
+            format.getBootRecord().nodeId(), Ids.generateId(random), machine.getAddress());
     this.poolThread = new SimulatedLoop(simulation, this);
     for (Lane.Kind kind : Lane.Kind.values()) {
       SimulatedLoop loop =

@@ -13,6 +13,7 @@ import wulan.runtime.Invariants;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 
 /**
  * One immutable version of the cluster state. Versions share their unchanged parts.
@@ -20,6 +21,7 @@ import wulan.runtime.ShardId;
  * @param initialName the name that the first master gave the cluster, or an empty string before
  *     that
  * @param deletedIndices the most recently deleted indices, oldest first
+ * @param formatVersion the version in which nodes write and send records; an operator raises it
  */
 public record ClusterState(
     long clusterUuid,
@@ -39,7 +41,8 @@ public record ClusterState(
     Settings transientSettings,
     String initialName,
     StateLineage lineage,
-    PVector<IndexUuid> deletedIndices) {
+    PVector<IndexUuid> deletedIndices,
+    int formatVersion) {
   public static final String DEFAULT_NAME = "wulan";
   public static final ClusterState EMPTY =
       new ClusterState(
@@ -60,7 +63,8 @@ public record ClusterState(
           Settings.EMPTY,
           "",
           StateLineage.EMPTY,
-          TreePVector.empty());
+          TreePVector.empty(),
+          FormatVersions.BASE);
 
   /** Returns the name that a node needs to join. */
   public String getClusterName() {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.Since;
 
 /**
@@ -18,6 +19,7 @@ import wulan.runtime.codec.Since;
  * @param statusVersion the state version in which the node last joined or was marked offline
  * @param earlierBoots the earlier processes that in-sync entries named when this one joined
  * @param cleanShutdown what this process reported after its last acknowledgement, or null
+ * @param maxFormatVersion the highest format version that the release of this process supports
  */
 public record NodeInfo(
     NodeIdentity identity,
@@ -32,7 +34,8 @@ public record NodeInfo(
     long registeredVersion,
     long statusVersion,
     @Since(2) List<EarlierBoot> earlierBoots,
-    @Since(2) @Nullable BootSummary cleanShutdown) {
+    @Since(2) @Nullable BootSummary cleanShutdown,
+    @Since(value = 2, defaultValue = "1") int maxFormatVersion) {
 
   /** Describes a node that has not joined yet. */
   public NodeInfo(
@@ -57,7 +60,8 @@ public record NodeInfo(
         0,
         0,
         List.of(),
-        null);
+        null,
+        FormatVersions.getLatest());
   }
 
   public NodeId getId() {
@@ -101,7 +105,8 @@ public record NodeInfo(
         registeredVersion,
         version,
         earlierBoots,
-        cleanShutdown);
+        cleanShutdown,
+        maxFormatVersion);
   }
 
   /** Returns this node with the outcome of the first join of its process. */
@@ -120,7 +125,8 @@ public record NodeInfo(
         newRegisteredVersion,
         statusVersion,
         newEarlierBoots,
-        cleanShutdown);
+        cleanShutdown,
+        maxFormatVersion);
   }
 
   public NodeInfo withShuttingDown() {
@@ -142,6 +148,7 @@ public record NodeInfo(
         registeredVersion,
         statusVersion,
         earlierBoots,
-        summary);
+        summary,
+        maxFormatVersion);
   }
 }

@@ -17,6 +17,7 @@ import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 
@@ -49,6 +50,8 @@ public final class StateBuilder {
   private String initialName;
   private StateLineage lineage;
   private PVector<IndexUuid> deletedIndices;
+  private int formatVersion;
+  private boolean checkingFormat;
 
   public StateBuilder(ClusterState baseState) {
     this.baseState = baseState;
@@ -67,6 +70,17 @@ public final class StateBuilder {
     initialName = baseState.initialName();
     lineage = baseState.lineage();
     deletedIndices = baseState.deletedIndices();
+    formatVersion = baseState.formatVersion();
+  }
+
+  /**
+   * Returns a builder of a master's next delta. During an upgrade, it refuses with a 400 each
+   * change that the cluster's format version cannot express.
+   */
+  public static StateBuilder createProposal(ClusterState baseState) {
+    StateBuilder builder = new StateBuilder(baseState);
+    builder.checkingFormat = baseState.formatVersion() < FormatVersions.getLatest();
+    return builder;
   }
 
   /** Returns the state before any change. */
@@ -86,7 +100,11 @@ public final class StateBuilder {
 
   /** Applies and records {@code change}. If it throws, nothing has changed. */
   public void applyChange(StateChange change) {
+    if (checkingFormat) {
+      StateDelta.encodeEntry(List.of(change), baseState.formatVersion());
+    }
     switch (change) {
+      case StateChange.SetFormatVersion(int version) -> formatVersion = version;
       case StateChange.SetMaster(long uuid, NodeId nodeId, String name, long leadershipId) -> {
         clusterUuid = uuid;
         masterId = nodeId;
@@ -161,7 +179,8 @@ public final class StateBuilder {
         transientSettings,
         initialName,
         lineage,
-        deletedIndices);
+        deletedIndices,
+        formatVersion);
   }
 
   /** Adds or replaces an index without recording a change. */

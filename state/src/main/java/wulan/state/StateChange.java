@@ -87,4 +87,9 @@ public sealed interface StateChange {
   /** Creates or replaces the template of {@code key}, or deletes it if {@code template} is null. */
   @TypeId(3209)
   record PutTemplate(String key, @Nullable Template template) implements StateChange {}
+
+  /** Finalizes an upgrade. A node whose release lacks {@code version} stops at this change. */
+  @TypeId(2)
+  @Since(2)
+  record SetFormatVersion(int version) implements StateChange {}
 }

@@ -10,7 +10,6 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.Codec;
-import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.UnsupportedFormatException;
@@ -33,7 +32,8 @@ public record StateSnapshot(
     List<IndexEntry> indices,
     @Since(2) String initialName,
     @Since(value = 2, defaultValue = "EMPTY") StateLineage lineage,
-    @Since(2) List<IndexUuid> deletedIndices) {
+    @Since(2) List<IndexUuid> deletedIndices,
+    @Since(value = 2, defaultValue = "2") int formatVersion) {
   private static final Codec<StateSnapshot> CODEC = RecordCodec.getCodec(StateSnapshot.class);
 
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
@@ -70,7 +70,8 @@ public record StateSnapshot(
         indices,
         state.initialName(),
         state.lineage(),
-        state.deletedIndices());
+        state.deletedIndices(),
+        state.formatVersion());
   }
 
   public static StateSnapshot decodeSnapshot(byte[] bytes) throws UnsupportedFormatException {
@@ -78,7 +79,7 @@ public record StateSnapshot(
   }
 
   public byte[] toBytes() {
-    return StateEncoding.encodeValue(CODEC, this, FormatVersions.BASE);
+    return StateEncoding.encodeValue(CODEC, this, formatVersion);
   }
 
   public ClusterState toState() {
@@ -99,6 +100,7 @@ public record StateSnapshot(
           List.copyOf(index.shards()),
           index.createdVersion());
     }
+    builder.applyChange(new StateChange.SetFormatVersion(formatVersion));
     builder.restoreHistory(this);
     return builder.buildState(term, version, hash);
   }

@@ -1,7 +1,4 @@
 package wulan.transport;
-import wulan.runtime.BootRecord;
-import wulan.runtime.codec.UnsupportedFormatException;
-import wulan.runtime.codec.FormatVersions;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -14,6 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.runtime.BootRecord;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
@@ -22,8 +20,10 @@ import wulan.runtime.Rpc;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.UnsupportedFormatException;
 
 /** One TCP connection: decodes what arrives, and gathers what is sent into few socket writes. */
 final class Connection extends ByteToMessageDecoder {
@@ -172,7 +172,10 @@ final class Connection extends ByteToMessageDecoder {
       message = MessageTypes.CODEC.readLastValue(reader);
     } catch (UnsupportedFormatException exception) {
       if (!closed) {
-        LOG.warn("closing the connection with {}: {}; its cluster has finalized an upgrade, so this node needs the newer release", sender.address(), exception.getMessage());
+        LOG.warn(
+            "closing the connection with {}: {}; its cluster has finalized an upgrade, so this node needs the newer release",
+            sender.address(),
+            exception.getMessage());
       }
       close();
       return;
@@ -180,7 +183,8 @@ final class Connection extends ByteToMessageDecoder {
       // A call registers its response types, so such a reply answers a call of the previous
       // process at this address.
       if (exception instanceof MessageTypes.UnregisteredTypeException
-          && MessageTypes.hasType(new BinaryReader(bytes, messageOffset, length - messageOffset), Rpc.Reply.class)) {
+          && MessageTypes.hasType(
+              new BinaryReader(bytes, messageOffset, length - messageOffset), Rpc.Reply.class)) {
         LOG.debug("dropping a reply from {} to an earlier process", sender.address());
       } else {
         LOG.warn(
@@ -188,10 +192,11 @@ final class Connection extends ByteToMessageDecoder {
       }
       return;
     }
-    network.scheduler.runTask(() -> {
- network.format.raiseVersion(formatClusterUuid, version);
- network.dispatchMessage(sender, message);
-});
+    network.scheduler.runTask(
+        () -> {
+          network.format.raiseVersion(formatClusterUuid, version);
+          network.dispatchMessage(sender, message);
+        });
   }
 
   private void appendMessage(BinaryWriter writer, Message message) {

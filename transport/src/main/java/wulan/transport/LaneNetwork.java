@@ -1,5 +1,4 @@
 package wulan.transport;
-import wulan.runtime.NodeFormat;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -23,6 +22,7 @@ import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Network;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.MessageTypes;
@@ -52,7 +52,11 @@ public final class LaneNetwork implements Network {
   private byte[] receiveBuffer = new byte[0];
 
   LaneNetwork(
-      NodeIdentity identity, NodeFormat format, Lane.Kind lane, LoopScheduler scheduler, ChannelSecurity security) {
+      NodeIdentity identity,
+      NodeFormat format,
+      Lane.Kind lane,
+      LoopScheduler scheduler,
+      ChannelSecurity security) {
     this.identity = identity;
     this.format = format;
     this.lane = lane;
@@ -174,7 +178,9 @@ public final class LaneNetwork implements Network {
     connecting.addListener(
         result -> {
           if (result.isSuccess()) {
-            connecting.channel().writeAndFlush(Preamble.encodePreamble(Preamble.PROTOCOL_VERSION, lane));
+            connecting
+                .channel()
+                .writeAndFlush(Preamble.encodePreamble(Preamble.PROTOCOL_VERSION, lane));
             activateConnection(connection, connecting.channel(), true);
           } else {
             connection.close();

@@ -69,7 +69,8 @@ final class Preamble extends SimpleChannelInboundHandler<ByteBuf> {
               : "it has protocol version "
                   + version
                   + ", but this release speaks version "
-                  + PROTOCOL_VERSION + "; release 0.1.0 speaks version 1, and upgrading from it needs all nodes to be stopped first");
+                  + PROTOCOL_VERSION
+                  + "; release 0.1.0 speaks version 1, and upgrading from it needs all nodes to be stopped first");
       channel.close();
       return;
     }

@@ -1,5 +1,4 @@
 package wulan.transport;
-import wulan.runtime.NodeFormat;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.function.Function;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
 
 /**
@@ -18,7 +18,9 @@ import wulan.runtime.NodeIdentity;
  *
  * <p>A connection starts with a {@link Preamble} from the connecting side, then TLS if configured.
  * Each side then sends its {@link NodeIdentity}, followed by messages, all prefixed with a 4-byte
- * length. Each message starts with its format version, and, if that version needed a finalization, with the UUID of the cluster that has finalized it. Two nodes use one connection a lane, in both directions, opened on demand.
+ * length. Each message starts with its format version, and, if that version needed a finalization,
+ * with the UUID of the cluster that has finalized it. Two nodes use one connection a lane, in both
+ * directions, opened on demand.
  */
 public final class Transport {
   private final Map<Lane.Kind, LaneNetwork> networks = new EnumMap<>(Lane.Kind.class);

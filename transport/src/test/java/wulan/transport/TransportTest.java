@@ -1,5 +1,4 @@
 package wulan.transport;
-import wulan.simulation.Simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +33,7 @@ import wulan.runtime.Request;
 import wulan.runtime.Rpc;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.TypeId;
+import wulan.simulation.Simulation;
 
 class TransportTest {
   @TypeId(60008)
@@ -70,7 +70,10 @@ class TransportTest {
         new NodeIdentity(new NodeId(address.port()), schedulers.size(), address);
     Transport transport =
         new Transport(
-            identity, new Simulation(0).addMachine("node").startProcess().getFormat(), kind -> kind == Lane.Kind.DATA ? data : control, ChannelSecurity.PLAINTEXT);
+            identity,
+            new Simulation(0).addMachine("node").startProcess().getFormat(),
+            kind -> kind == Lane.Kind.DATA ? data : control,
+            ChannelSecurity.PLAINTEXT);
     LaneNetwork network = transport.getNetwork(laneKind);
     Lane lane =
         new Lane(
@@ -175,7 +178,8 @@ class TransportTest {
   @Test
   void closesConnectionThatSendsGarbageAndKeepsServing() throws IOException {
     Node first = startNode(findFreeAddress());
-    for (String garbage : List.of("GET / HTTP/1.1\r\n\r\n", "WULN\1\2", "WULN\3\2", "WULN\2\2zzzzzzzz")) {
+    for (String garbage :
+        List.of("GET / HTTP/1.1\r\n\r\n", "WULN\1\2", "WULN\3\2", "WULN\2\2zzzzzzzz")) {
       try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), first.address.port())) {
         socket.setSoTimeout(20_000);
         socket.getOutputStream().write(garbage.getBytes(UTF_8));

@@ -1,5 +1,4 @@
 package wulan.coordinator.cluster;
-import wulan.runtime.codec.EncodedMessage;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.codec.EncodedMessage;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 import wulan.state.NodeReport;

@@ -1,5 +1,4 @@
 package wulan.coordinator.cluster;
-import wulan.runtime.codec.EncodedMessage;
 
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +14,7 @@ import wulan.runtime.NodeAddress;
 import wulan.runtime.Request;
 import wulan.runtime.Rpc;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.EncodedMessage;
 
 /** Sends calls to the elected master, again after each failure or election. State loop only. */
 final class MasterCaller {

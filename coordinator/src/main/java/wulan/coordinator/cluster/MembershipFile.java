@@ -46,6 +46,7 @@ final class MembershipFile {
     file =
         new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "membership", Content.class);
     content = Objects.requireNonNullElse(file.readRecord(), new Content(0, List.of(), List.of()));
+    runtime.getFormat().bindCluster(content.clusterUuid());
   }
 
   /** Durably adds the current boot, whose WAL starts at {@code walPosition}. Blocks; at startup. */
@@ -128,6 +129,7 @@ final class MembershipFile {
             Callback.createCallback(
                 result -> {
                   content = newContent;
+                  runtime.getFormat().bindCluster(newContent.clusterUuid());
                   startNextWrite();
                   callback.onSuccess(result);
                 },

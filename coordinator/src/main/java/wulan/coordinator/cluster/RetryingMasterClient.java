@@ -1,5 +1,4 @@
 package wulan.coordinator.cluster;
-import wulan.runtime.codec.EncodedMessage;
 
 import java.util.function.LongSupplier;
 import wulan.master.protocol.MasterCalls;
@@ -11,6 +10,7 @@ import wulan.runtime.Request;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.EncodedMessage;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;

@@ -176,6 +176,7 @@ final class StateApplier {
   }
 
   private void setState(ClusterState newState, @Nullable List<StateChange> changes) {
+    runtime.getFormat().raiseVersion(newState.clusterUuid(), newState.formatVersion());
     state = newState;
     joined |= newState.findProcess(runtime.getIdentity()) != null;
     if (joined) {

@@ -1,18 +1,18 @@
 package wulan.faults.cluster;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.io.File;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeAddress;
 import wulan.server.launcher.ClusterOptions;
 import wulan.server.launcher.Manifest;

@@ -1,5 +1,4 @@
 package wulan.master.protocol;
-import wulan.runtime.codec.EncodedMessage;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +7,10 @@ import wulan.runtime.Message;
 import wulan.runtime.Request;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.TypeId;
 import wulan.state.CreateIndexRequest;
+import wulan.state.FinalizeUpgradeRequest;
 import wulan.state.ForgetNodeRequest;
 import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterRequest;
@@ -29,6 +30,7 @@ public final class MasterCalls {
   public static final List<Class<? extends MasterRequest>> REQUEST_TYPES =
       List.of(
           CreateIndexRequest.class,
+          FinalizeUpgradeRequest.class,
           ForgetNodeRequest.class,
           JoinRequest.class,
           MarkShuttingDownRequest.class,

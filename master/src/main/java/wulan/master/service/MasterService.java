@@ -177,6 +177,7 @@ public final class MasterService {
   @SuppressWarnings("ReferenceEquality") // Versions share their unchanged parts.
   private void handleStateChanged() {
     ClusterState state = committed.getState();
+    dependencies.runtime().getFormat().raiseVersion(state.clusterUuid(), state.formatVersion());
     nodeProgress.retainState(state);
     if (state.term() != witnessedState.term()) {
       nodeProgress.broadcastContent();

@@ -27,7 +27,6 @@ import wulan.runtime.Rpc;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
@@ -294,10 +293,13 @@ final class MasterTerm implements MasterContext {
       return;
     }
     ClusterState state = committed.getState();
-    StateBuilder builder = new StateBuilder(state);
+    StateBuilder builder = StateBuilder.createProposal(state);
     if (!masterNamed) {
       masterNamed = true;
       startLeadership(builder);
+      if (state.clusterUuid() == 0) {
+        FormatUpgrade.initializeVersion(builder);
+      }
       // The components examine the whole state before they see a request.
       components.reconcileAll(builder);
     }
@@ -311,7 +313,7 @@ final class MasterTerm implements MasterContext {
       batchInFlight = true;
       nextBatchNanos = scheduler.getNanos() + state.nodes().size() * BATCH_INTERVAL_NANOS_PER_NODE;
       proposalNeeded = false;
-      byte[] data = StateDelta.encodeEntry(builder.getChanges(), FormatVersions.BASE);
+      byte[] data = StateDelta.encodeEntry(builder.getChanges(), state.formatVersion());
       controlLoop.executeTask(() -> raft.proposeEntry(term, data));
     } else if (hasRequests) {
       batchInFlight = true;

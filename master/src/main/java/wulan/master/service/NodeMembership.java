@@ -23,6 +23,7 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.BootSummary;
 import wulan.state.ClusterState;
+import wulan.state.FinalizeUpgradeRequest;
 import wulan.state.ForgetNodeRequest;
 import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterRequest;
@@ -93,6 +94,7 @@ final class NodeMembership implements MasterComponent {
   public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
     switch (request) {
       case JoinRequest join -> joinNode(builder, join);
+      case FinalizeUpgradeRequest _ -> FormatUpgrade.finalizeUpgrade(builder);
       case ForgetNodeRequest forget -> forgetNodes(builder, forget);
       case RecordShutdownRequest(BootSummary summary) -> {
         NodeInfo node = builder.getState().findProcess(sender);
@@ -141,6 +143,7 @@ final class NodeMembership implements MasterComponent {
     NodeInfo node = join.node();
     NodeInfo registered = state.getNode(node.getId());
     long version = builder.getBaseState().version() + 1;
+    FormatUpgrade.checkJoin(state, node);
     if (join.clusterUuid() != state.clusterUuid()) {
       throw WulanException.createIllegalArgument(
           "node " + node.name() + " belongs to cluster " + Ids.formatId(join.clusterUuid()));

@@ -1,5 +1,4 @@
 package wulan.replication.log;
-import wulan.runtime.NodeFormat;
 
 import java.io.IOException;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import wulan.runtime.Lane;
+import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;

@@ -5,13 +5,15 @@ import picocli.CommandLine.Command;
 /** The {@code wulan admin} commands. */
 @Command(
     name = "admin",
-    description = "Certificates, API keys, draining and forgetting a node, and unsafe recovery.",
+    description =
+        "Certificates, API keys, draining and forgetting a node, upgrades, and unsafe recovery.",
     subcommands = {
       CreateCertificatesCommand.class,
       CreateKeyCommand.class,
       DeleteKeyCommand.class,
       DrainCommand.class,
       ForgetCommand.class,
+      FinalizeUpgradeCommand.class,
       ForceMasterCommand.class,
       AcceptDataLossCommand.class
     })

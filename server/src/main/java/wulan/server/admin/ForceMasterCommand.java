@@ -41,7 +41,8 @@ final class ForceMasterCommand implements Callable<Integer> {
     try (DataDirectory directory = DataDirectory.openDirectory(path)) {
       new RollbackConsent(System.currentTimeMillis()).writeConsent(directory.disk());
       long version =
-          UnsafeRecovery.forceSoleVoter(directory.disk(), directory.format().getBootRecord().nodeId());
+          UnsafeRecovery.forceSoleVoter(
+              directory.disk(), directory.format().getBootRecord().nodeId());
       System.out.println(
           "This master is now the only voter, with state version "
               + version

@@ -29,7 +29,8 @@ public record NodeProcess(
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(10);
 
   public NodeProcess withCommand(List<String> newCommand) {
-    return new NodeProcess(name, roles, http, transport, dataDirectory, logFile, pidFile, newCommand);
+    return new NodeProcess(
+        name, roles, http, transport, dataDirectory, logFile, pidFile, newCommand);
   }
 
   /** Starts the process, appending its output to the log file. */

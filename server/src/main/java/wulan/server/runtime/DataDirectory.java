@@ -1,5 +1,4 @@
 package wulan.server.runtime;
-import wulan.runtime.NodeFormat;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,7 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Objects;
-import wulan.runtime.BootRecord;
+import wulan.runtime.NodeFormat;
 
 /** A node's data directory, locked against other processes until it is closed. */
 public record DataDirectory(FileDisk disk, NodeFormat format, FileChannel lockChannel)

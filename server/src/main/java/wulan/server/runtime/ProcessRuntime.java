@@ -1,5 +1,4 @@
 package wulan.server.runtime;
-import wulan.runtime.NodeFormat;
 
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +23,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
@@ -61,7 +61,8 @@ public final class ProcessRuntime implements NodeRuntime {
     this.haltAction = haltAction;
     SecureRandom random = new SecureRandom();
     identity =
-        new NodeIdentity(dataDirectory.format().getBootRecord().nodeId(), Ids.generateId(random), address);
+        new NodeIdentity(
+            dataDirectory.format().getBootRecord().nodeId(), Ids.generateId(random), address);
     LoopScheduler control = createScheduler("control", random);
     LoopScheduler data = createScheduler("data", random);
     schedulers.put(Lane.Kind.CONTROL, control);

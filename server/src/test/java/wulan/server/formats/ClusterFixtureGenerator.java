@@ -64,11 +64,16 @@ class ClusterFixtureGenerator {
   @ParameterizedTest
   @ValueSource(strings = {"stopped", "killed"})
   void generateFixture(String ending) throws Exception {
-    String classPath = System.getProperty("wulan.fixture.class_path", System.getProperty("java.class.path"));
+    String classPath =
+        System.getProperty("wulan.fixture.class_path", System.getProperty("java.class.path"));
     try (FixtureCluster cluster = new FixtureCluster(directory, classPath)) {
       cluster.startNodes();
       cluster.sendOk("PUT", "/plain", INDEX_DEFINITION.formatted("", "nested"));
-      cluster.sendOk("PUT", "/sorted", INDEX_DEFINITION.formatted("\"sort.field\": \"listed\", \"sort.order\": \"desc\",", "object"));
+      cluster.sendOk(
+          "PUT",
+          "/sorted",
+          INDEX_DEFINITION.formatted(
+              "\"sort.field\": \"listed\", \"sort.order\": \"desc\",", "object"));
       changeMetadata(cluster, "early");
       writeListings(cluster, 0, 1);
       cluster.sendOk("POST", "/_flush", null);
@@ -84,31 +89,53 @@ class ClusterFixtureGenerator {
       } else {
         cluster.stopNodes();
       }
-      cluster.writeArchive(ClusterFixtureTest.getArchivePath(System.getProperty("wulan.fixture.release"), ending), expected);
+      cluster.writeArchive(
+          ClusterFixtureTest.getArchivePath(System.getProperty("wulan.fixture.release"), ending),
+          expected);
     }
   }
 
-  /** Makes each kind of metadata change. The early ones end in a snapshot, the late ones in the log. */
-  private static void changeMetadata(FixtureCluster cluster, String name) throws IOException, InterruptedException {
-    String mappings = "{\"properties\": {\"" + name + "\": {\"type\": \"keyword\", \"ignore_above\": 20}}}";
+  /**
+   * Makes each kind of metadata change. The early ones end in a snapshot, the late ones in the log.
+   */
+  private static void changeMetadata(FixtureCluster cluster, String name)
+      throws IOException, InterruptedException {
+    String mappings =
+        "{\"properties\": {\"" + name + "\": {\"type\": \"keyword\", \"ignore_above\": 20}}}";
     String patterns = "\"index_patterns\": [\"" + name + "-*\"]";
     cluster.sendOk("PUT", "/plain,sorted/_mapping", mappings);
     cluster.sendOk("PUT", "/plain/_mapping", mappings.replace("20", "30"));
-    cluster.sendOk("PUT", "/plain/_alias/" + name, "{\"filter\": {\"term\": {\"city\": \"bogor\"}}}");
-    cluster.sendOk("PUT", "/_security/credentials/" + name, "{\"read\": [\"plain\"], \"write\": [\"sort*\"]}");
-    cluster.sendOk("PUT", "/_component_template/" + name, "{\"template\": {\"mappings\": " + mappings + "}}");
-    cluster.sendOk("PUT", "/_index_template/" + name, "{" + patterns + ", \"priority\": 3, \"composed_of\": [\"" + name + "\"]}");
-    cluster.sendOk("PUT", "/_template/" + name, "{" + patterns.replace("-*", "_*") + ", \"aliases\": {\"all\": {}}}");
+    cluster.sendOk(
+        "PUT", "/plain/_alias/" + name, "{\"filter\": {\"term\": {\"city\": \"bogor\"}}}");
+    cluster.sendOk(
+        "PUT", "/_security/credentials/" + name, "{\"read\": [\"plain\"], \"write\": [\"sort*\"]}");
+    cluster.sendOk(
+        "PUT", "/_component_template/" + name, "{\"template\": {\"mappings\": " + mappings + "}}");
+    cluster.sendOk(
+        "PUT",
+        "/_index_template/" + name,
+        "{" + patterns + ", \"priority\": 3, \"composed_of\": [\"" + name + "\"]}");
+    cluster.sendOk(
+        "PUT",
+        "/_template/" + name,
+        "{" + patterns.replace("-*", "_*") + ", \"aliases\": {\"all\": {}}}");
     cluster.sendOk("PUT", "/" + name + "-deleted/_doc/1", "{}");
     cluster.sendOk("DELETE", "/" + name + "-deleted", null);
   }
 
   /** Makes the masters compact their logs, and one data node release WAL segments. */
-  private static void exceedRetainedLogs(FixtureCluster cluster) throws IOException, InterruptedException {
+  private static void exceedRetainedLogs(FixtureCluster cluster)
+      throws IOException, InterruptedException {
     for (int version = 0; version < STATE_VERSIONS_PER_SNAPSHOT; version++) {
-      cluster.sendOk("PUT", "/_cluster/settings", "{\"persistent\": {\"cluster.max_shards_per_node\": " + (1000 + version) + "}}");
+      cluster.sendOk(
+          "PUT",
+          "/_cluster/settings",
+          "{\"persistent\": {\"cluster.max_shards_per_node\": " + (1000 + version) + "}}");
     }
-    cluster.sendOk("PUT", "/filler", "{\"settings\": {\"number_of_replicas\": 0}, \"mappings\": {\"dynamic\": false}}");
+    cluster.sendOk(
+        "PUT",
+        "/filler",
+        "{\"settings\": {\"number_of_replicas\": 0}, \"mappings\": {\"dynamic\": false}}");
     for (int megabytes = 0; megabytes < RETAINED_WAL_MEGABYTES + 40; megabytes++) {
       cluster.sendOk("PUT", "/filler/_doc/1", "{\"text\": \"" + "a".repeat(1 << 20) + "\"}");
     }
@@ -116,7 +143,8 @@ class ClusterFixtureGenerator {
   }
 
   /** Replaces, updates or deletes every {@code step}th listing. */
-  private static void writeListings(FixtureCluster cluster, int round, int step) throws IOException, InterruptedException {
+  private static void writeListings(FixtureCluster cluster, int round, int step)
+      throws IOException, InterruptedException {
     for (String index : List.of("plain", "sorted")) {
       for (int number = 0; number < LISTING_COUNT; number += step) {
         String path = "/" + index + "/_doc/" + number + getRouting(number);
@@ -124,7 +152,14 @@ class ClusterFixtureGenerator {
         if (round > 0 && number % 5 == round) {
           cluster.sendRequest("DELETE", versionedPath, null);
         } else if (round > 0 && number % 5 == 3) {
-          cluster.sendOk("POST", path.replace("_doc", "_update"), "{\"doc\": {\"price\": " + (round * 1_000_000 + number) + ", \"promo_code\": \"A-" + round + "\"}}");
+          cluster.sendOk(
+              "POST",
+              path.replace("_doc", "_update"),
+              "{\"doc\": {\"price\": "
+                  + (round * 1_000_000 + number)
+                  + ", \"promo_code\": \"A-"
+                  + round
+                  + "\"}}");
         } else {
           cluster.sendOk("PUT", versionedPath, formatListing(number, round));
         }
@@ -155,7 +190,8 @@ class ClusterFixtureGenerator {
             number % 28 + 1);
   }
 
-  private static ArrayNode recordResponses(FixtureCluster cluster) throws IOException, InterruptedException {
+  private static ArrayNode recordResponses(FixtureCluster cluster)
+      throws IOException, InterruptedException {
     List<String[]> requests = new ArrayList<>();
     for (String path :
         List.of(
@@ -172,16 +208,20 @@ class ClusterFixtureGenerator {
     }
     for (String index : List.of("plain", "sorted", "late")) {
       for (int number = 0; number < LISTING_COUNT && !index.equals("late"); number++) {
-        requests.add(new String[] {"GET", "/" + index + "/_doc/" + number + getRouting(number), null});
+        requests.add(
+            new String[] {"GET", "/" + index + "/_doc/" + number + getRouting(number), null});
       }
       for (String query : QUERIES) {
         requests.add(
             new String[] {
               "POST",
-              "/" + index + "/_search?filter_path=hits.total,hits.hits._id,hits.hits._source,aggregations",
+              "/"
+                  + index
+                  + "/_search?filter_path=hits.total,hits.hits._id,hits.hits._source,aggregations",
               """
               {"query": %s, "size": 100, "sort": "number", "_source": ["price", "seller.name"],
-               "aggs": {"cities": {"terms": {"field": "town"}}, "prices": {"sum": {"field": "price"}}}}""".formatted(query)
+               "aggs": {"cities": {"terms": {"field": "town"}}, "prices": {"sum": {"field": "price"}}}}"""
+                  .formatted(query)
             });
       }
     }

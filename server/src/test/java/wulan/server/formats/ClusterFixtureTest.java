@@ -30,7 +30,8 @@ class ClusterFixtureTest {
   void opensClusterOfRelease(String release, String ending) throws Exception {
     FixtureCluster.extractArchive(getArchivePath(release, ending), directory);
     JsonNode expected = Json.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
-    try (FixtureCluster cluster = new FixtureCluster(directory, System.getProperty("java.class.path"))) {
+    try (FixtureCluster cluster =
+        new FixtureCluster(directory, System.getProperty("java.class.path"))) {
       // The first start is killed as soon as the cluster is green, while its stores are converted.
       cluster.startNodes();
       cluster.killNodes();
@@ -45,9 +46,11 @@ class ClusterFixtureTest {
     }
   }
 
-  private static void checkResponses(FixtureCluster cluster, JsonNode expected) throws IOException, InterruptedException {
+  private static void checkResponses(FixtureCluster cluster, JsonNode expected)
+      throws IOException, InterruptedException {
     cluster.sendOk("POST", "/_refresh", null);
-    List<NodeProcess> dataNodes = cluster.listNodes().stream().filter(node -> node.roles().contains("data")).toList();
+    List<NodeProcess> dataNodes =
+        cluster.listNodes().stream().filter(node -> node.roles().contains("data")).toList();
     for (JsonNode exchange : expected) {
       String path = exchange.path("path").asText();
       if (path.contains("/_search")) {
@@ -58,7 +61,10 @@ class ClusterFixtureTest {
         checkResponse(cluster, exchange, path);
       }
       if (exchange.path("status").asInt() == 404) {
-        assertThat(cluster.sendRequest("PUT", path + "&version_type=external&version=11", "{}").status())
+        assertThat(
+                cluster
+                    .sendRequest("PUT", path + "&version_type=external&version=11", "{}")
+                    .status())
             .as("a write that is older than the tombstone at %s", path)
             .isEqualTo(409);
       }
@@ -70,6 +76,7 @@ class ClusterFixtureTest {
     String body = exchange.path("body").textValue();
     assertThat(cluster.sendRequest(exchange.path("method").asText(), path, body))
         .as("%s %s", path, body)
-        .isEqualTo(new NodeClient.Response(exchange.path("status").asInt(), exchange.path("response")));
+        .isEqualTo(
+            new NodeClient.Response(exchange.path("status").asInt(), exchange.path("response")));
   }
 }

@@ -1,6 +1,4 @@
 package wulan.server.formats;
-import wulan.server.security.CertificateAuthority;
-import wulan.server.TestCluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,11 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import wulan.runtime.Json;
+import wulan.server.TestCluster;
 import wulan.server.launcher.ClusterLauncher;
 import wulan.server.launcher.ClusterOptions;
 import wulan.server.launcher.Manifest;
 import wulan.server.launcher.NodeClient;
 import wulan.server.launcher.NodeProcess;
+import wulan.server.security.CertificateAuthority;
 
 /**
  * Three masters and two data nodes, each its own process. Their ports are fixed, because a fixture
@@ -113,12 +113,18 @@ public final class FixtureCluster implements AutoCloseable {
   NodeClient.Response sendRequest(String method, String path, String body)
       throws IOException, InterruptedException {
     return client.sendRequest(
-        method, listNodes().getFirst().http() + path, body == null ? null : Json.parseJson(body), Duration.ofMinutes(2));
+        method,
+        listNodes().getFirst().http() + path,
+        body == null ? null : Json.parseJson(body),
+        Duration.ofMinutes(2));
   }
 
-  JsonNode sendOk(String method, String path, String body) throws IOException, InterruptedException {
+  JsonNode sendOk(String method, String path, String body)
+      throws IOException, InterruptedException {
     NodeClient.Response response = sendRequest(method, path, body);
-    assertThat(response.status()).as("%s %s answered %s", method, path, response.body()).isBetween(200, 299);
+    assertThat(response.status())
+        .as("%s %s answered %s", method, path, response.body())
+        .isBetween(200, 299);
     return response.body();
   }
 

@@ -35,7 +35,8 @@ final class RecordSamples {
             value ->
                 name
                     + " "
-                    + HexFormat.of().formatHex(RecordCodec.getCodec((Class<Object>) type).encodeValue(value))
+                    + HexFormat.of()
+                        .formatHex(RecordCodec.getCodec((Class<Object>) type).encodeValue(value))
                     + " "
                     + describeValue(value, _ -> true))
         .toList();
@@ -47,10 +48,14 @@ final class RecordSamples {
       case null -> "null";
       case byte[] bytes -> HexFormat.of().formatHex(bytes);
       case Collection<?> elements ->
-          elements.stream().map(element -> describeValue(element, isIncluded)).collect(joining(",", "[", "]"));
+          elements.stream()
+              .map(element -> describeValue(element, isIncluded))
+              .collect(joining(",", "[", "]"));
       case Map<?, ?> map -> describeValue(map.entrySet(), isIncluded);
       case Map.Entry<?, ?> entry ->
-          describeValue(entry.getKey(), isIncluded) + "=" + describeValue(entry.getValue(), isIncluded);
+          describeValue(entry.getKey(), isIncluded)
+              + "="
+              + describeValue(entry.getValue(), isIncluded);
       case Record record ->
           Arrays.stream(record.getClass().getRecordComponents())
               .filter(isIncluded)
@@ -87,7 +92,8 @@ final class RecordSamples {
       return createRecord(type);
     } else if (type.isEnum() || type.isSealed()) {
       Object[] variants = listVariants(type);
-      Object variant = variants[(nextVariantIndexes.merge(type, 1, Integer::sum) - 1) % variants.length];
+      Object variant =
+          variants[(nextVariantIndexes.merge(type, 1, Integer::sum) - 1) % variants.length];
       return variant instanceof Class<?> subtype ? createRecord(subtype) : variant;
     } else if (JsonNode.class.isAssignableFrom(type)) {
       return Json.createObject().put("key", number);
@@ -106,7 +112,8 @@ final class RecordSamples {
     List<RecordComponent> components = List.of(type.getRecordComponents());
     try {
       Constructor<?> constructor =
-          type.getDeclaredConstructor(components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
+          type.getDeclaredConstructor(
+              components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
       constructor.setAccessible(true);
       return constructor.newInstance(
           components.stream().map(component -> createValue(component.getGenericType())).toArray());

@@ -24,10 +24,13 @@ class RecordSamplesTest {
     List<String> lines = Files.readAllLines(DIRECTORY.resolve("samples-" + version + ".txt"));
     for (String line : lines) {
       String[] columns = line.split(" ", 3);
-      Codec<Object> codec = RecordCodec.getCodec((Class<Object>) EncodedTypes.TYPES_BY_NAME.get(columns[0]));
+      Codec<Object> codec =
+          RecordCodec.getCodec((Class<Object>) EncodedTypes.TYPES_BY_NAME.get(columns[0]));
       byte[] bytes = HexFormat.of().parseHex(columns[1]);
       Object value = codec.decodeValue(bytes, version);
-      assertThat(RecordSamples.describeValue(value, component -> Declarations.getFirstVersion(component) <= version))
+      assertThat(
+              RecordSamples.describeValue(
+                  value, component -> Declarations.getFirstVersion(component) <= version))
           .as(columns[0])
           .isEqualTo(columns[2]);
       assertThat(codec.encodeValue(value, version)).as(columns[0]).isEqualTo(bytes);
