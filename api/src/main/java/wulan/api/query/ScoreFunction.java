@@ -4,8 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.TypeId;
 
-/** One function of {@code function_score}; it applies to the documents that match the filter. */
-public record ScoreFunction(@Nullable Query filter, float weight, Formula formula) {
+/**
+ * One function of {@code function_score}; it applies to the documents that match the filter.
+ *
+ * @param name labels the function in an explanation
+ */
+public record ScoreFunction(
+    @Nullable Query filter, float weight, Formula formula, @Nullable String name) {
   public sealed interface Formula {}
 
   /** The value 1, so that the function's value is its weight. */

@@ -1,7 +1,11 @@
 package wulan.engine.analysis;
 
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
@@ -17,10 +21,17 @@ final class ChainAnalyzer extends Analyzer {
    */
   record Stage<T>(String name, String type, UnaryOperator<T> wrapper, boolean normalizing) {}
 
+  private static final Set<String> REMOVING_TYPES = Set.of("stop", "length", "keep", "keep_types");
+
+  /** The types whose output would change if their input had placeholders for removed tokens. */
+  private static final Set<String> SEQUENCE_TYPES =
+      Set.of("shingle", "unique", "fingerprint", "limit");
+
   private final List<Stage<Reader>> charFilters;
   private final String tokenizerName;
   private final Supplier<Tokenizer> tokenizerFactory;
   private final List<Stage<TokenStream>> tokenFilters;
+  private final Map<Boolean, Analyzer> markingAnalyzers = new ConcurrentHashMap<>();
 
   ChainAnalyzer(
       List<Stage<Reader>> charFilters,
@@ -47,6 +58,56 @@ final class ChainAnalyzer extends Analyzer {
 
   ChainAnalyzer withTokenFilters(List<Stage<TokenStream>> newTokenFilters) {
     return new ChainAnalyzer(charFilters, tokenizerName, tokenizerFactory, newTokenFilters);
+  }
+
+  boolean hasShingles() {
+    return findLastFilter(Set.of("shingle")) >= 0;
+  }
+
+  boolean hasSynonymsAfterRemoval() {
+    return tokenFilters.subList(0, findLastFilter(SynonymRules.TYPES) + 1).stream()
+        .anyMatch(stage -> REMOVING_TYPES.contains(stage.type()));
+  }
+
+  /**
+   * Returns this analyzer with a {@link RemovedTokenMarker} around the filters that remove tokens.
+   * Without the placeholders, a removed token disconnects a path of a token graph.
+   *
+   * @param marksBeforeSynonyms whether synonym filters see placeholders too
+   */
+  Analyzer getMarkingAnalyzer(boolean marksBeforeSynonyms) {
+    return markingAnalyzers.computeIfAbsent(marksBeforeSynonyms, this::createMarkingAnalyzer);
+  }
+
+  private Analyzer createMarkingAnalyzer(boolean marksBeforeSynonyms) {
+    int synonymIndex = findLastFilter(SynonymRules.TYPES);
+    if (synonymIndex < 0 && findLastFilter(Set.of("word_delimiter_graph")) < 0) {
+      return this;
+    }
+    List<Stage<TokenStream>> stages = new ArrayList<>(tokenFilters);
+    int start =
+        1 + Math.max(findLastFilter(SEQUENCE_TYPES), marksBeforeSynonyms ? -1 : synonymIndex);
+    stages
+        .subList(start, stages.size())
+        .replaceAll(
+            stage ->
+                REMOVING_TYPES.contains(stage.type())
+                    ? new Stage<TokenStream>(
+                        stage.name(),
+                        stage.type(),
+                        input -> new RemovedTokenMarker(input, stage.wrapper()),
+                        false)
+                    : stage);
+    return withTokenFilters(stages);
+  }
+
+  /** Returns the index of the last token filter that has one of {@code types}, or -1. */
+  private int findLastFilter(Set<String> types) {
+    int index = tokenFilters.size() - 1;
+    while (index >= 0 && !types.contains(tokenFilters.get(index).type())) {
+      index--;
+    }
+    return index;
   }
 
   @Override

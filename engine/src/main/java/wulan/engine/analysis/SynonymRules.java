@@ -13,7 +13,7 @@ import org.apache.lucene.util.CharsRefBuilder;
 /** Parses the rules of a synonym filter. */
 final class SynonymRules {
 
-  private static final Set<String> SYNONYM_TYPES = Set.of("synonym", "synonym_graph");
+  static final Set<String> TYPES = Set.of("synonym", "synonym_graph");
 
   private SynonymRules() {}
 
@@ -24,7 +24,7 @@ final class SynonymRules {
     try (Analyzer ruleAnalyzer =
         precedingChain.withTokenFilters(
             precedingChain.getTokenFilters().stream()
-                .filter(stage -> !SYNONYM_TYPES.contains(stage.type()))
+                .filter(stage -> !TYPES.contains(stage.type()))
                 .toList())) {
       SynonymRuleParser parser =
           new SynonymRuleParser(

@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.CharArraySet;
-import org.apache.lucene.analysis.FilteringTokenFilter;
 import org.apache.lucene.analysis.StopFilter;
+import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenFilterFactory;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.core.TypeTokenFilter;
@@ -36,13 +36,14 @@ import wulan.state.IndexSettings;
 
 /** Lucene's token filters under OpenSearch's names. */
 final class TokenFilters {
-  /** The types that map one token to one token, character by character. */
+  /** The types that also apply to normalizers, and to the terms of prefixes and patterns. */
   static final Set<String> NORMALIZING_TYPES =
       Set.of(
           "lowercase",
           "uppercase",
           "asciifolding",
           "trim",
+          "truncate",
           "decimal_digit",
           "cjk_width",
           "elision",
@@ -61,7 +62,6 @@ final class TokenFilters {
           "edge_ngram",
           "ngram",
           "length",
-          "truncate",
           "unique",
           "reverse",
           "apostrophe",
@@ -304,8 +304,8 @@ final class TokenFilters {
             : 0);
   }
 
-  /** Drops each token whose term has already occurred in the stream. */
-  private static final class UniqueFilter extends FilteringTokenFilter {
+  /** Drops each token whose term has already occurred in the stream, together with its position. */
+  private static final class UniqueFilter extends TokenFilter {
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
     private final Set<String> seenTerms = new HashSet<>();
 
@@ -314,8 +314,13 @@ final class TokenFilters {
     }
 
     @Override
-    protected boolean accept() {
-      return seenTerms.add(term.toString());
+    public boolean incrementToken() throws IOException {
+      while (input.incrementToken()) {
+        if (seenTerms.add(term.toString())) {
+          return true;
+        }
+      }
+      return false;
     }
 
     @Override

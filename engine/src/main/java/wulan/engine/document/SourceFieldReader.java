@@ -61,7 +61,10 @@ public final class SourceFieldReader {
       case KEYWORD, IP -> values.add(field.formatValue(field.toTerm(text)));
       case DATE -> values.add(dateFormat.formatMillis(field.toSortableLong(text)));
       case BOOLEAN -> values.add(text.equals("true"));
-      case FLOAT, HALF_FLOAT -> values.add((float) field.toDouble(field.toSortableLong(text)));
+      case FLOAT, HALF_FLOAT -> {
+        field.toSortableLong(text); // Refuses the values that were not indexed.
+        values.add(Float.parseFloat(text));
+      }
       case DOUBLE -> values.add(field.toDouble(field.toSortableLong(text)));
       case GEO_POINT -> {
         GeoPoint point = GeoPoint.parsePoint(value);

@@ -76,8 +76,10 @@ public final class Highlighter {
           case FVH -> new VectorHighlighting(schema, field, options, query)::findFragments;
         };
     int maxLength = IndexSettings.MAX_HIGHLIGHTED_LENGTH.getValue(schema.getSettings());
+    int ignoreAbove = field.getMapping().getInt("ignore_above", Integer.MAX_VALUE);
     return source -> {
       List<String> values = SourcePaths.findTexts(source, sourcePaths);
+      values.removeIf(value -> value.length() > ignoreAbove);
       long length = values.stream().mapToLong(String::length).sum();
       if (options.maxAnalyzerOffset() == null && length > maxLength) {
         throw WulanException.createIllegalArgument(

@@ -12,8 +12,11 @@ import java.util.TreeSet;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.memory.MemoryIndex;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.search.IndexSearcher;
@@ -34,6 +37,7 @@ import org.apache.lucene.search.vectorhighlight.SimpleBoundaryScanner;
 import org.apache.lucene.search.vectorhighlight.SimpleFragListBuilder;
 import org.apache.lucene.search.vectorhighlight.SimpleFragmentsBuilder;
 import org.apache.lucene.search.vectorhighlight.SingleFragListBuilder;
+import org.jspecify.annotations.Nullable;
 import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
@@ -71,11 +75,15 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
           options.matchedFields().isEmpty()
               ? List.of(path)
               : options.matchedFields().stream().distinct().toList();
-      paths.forEach(
-          matchedPath -> values.forEach(value -> index.addField(matchedPath, value, analyzer)));
-      IndexSearcher searcher = index.createSearcher();
-      IndexReader reader = searcher.getIndexReader();
-      FieldQuery fieldQuery = new UnwrappingFieldQuery(query, reader, options.requiresFieldMatch());
+      for (String matchedPath : paths) {
+        index.addField(matchedPath, new JoinedValuesStream(analyzer, matchedPath, values));
+      }
+      LeafReader reader = (LeafReader) index.createSearcher().getIndexReader();
+      FieldQuery fieldQuery =
+          new UnwrappingFieldQuery(
+              query,
+              options.requiresFieldMatch() ? reader : new AnyFieldReader(reader, paths.getFirst()),
+              options.requiresFieldMatch());
       FieldPhraseList[] phraseLists = new FieldPhraseList[paths.size()];
       for (int i = 0; i < phraseLists.length; i++) {
         phraseLists[i] =
@@ -141,6 +149,34 @@ final class VectorHighlighting extends SimpleFragmentsBuilder {
                   .mapToObj(character -> (char) character)
                   .toArray(Character[]::new));
     };
+  }
+
+  /**
+   * Gives every other field the terms of the highlighted one, so that its patterns expand to them.
+   */
+  private static final class AnyFieldReader extends FilterLeafReader {
+    private final String highlightedPath;
+
+    AnyFieldReader(LeafReader reader, String highlightedPath) {
+      super(reader);
+      this.highlightedPath = highlightedPath;
+    }
+
+    @Override
+    public @Nullable Terms terms(String field) throws IOException {
+      Terms terms = in.terms(field);
+      return terms != null ? terms : in.terms(highlightedPath);
+    }
+
+    @Override
+    public @Nullable CacheHelper getCoreCacheHelper() {
+      return null;
+    }
+
+    @Override
+    public @Nullable CacheHelper getReaderCacheHelper() {
+      return null;
+    }
   }
 
   /** Lucene's class drops the queries that it does not know. */

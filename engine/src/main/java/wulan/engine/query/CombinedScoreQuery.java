@@ -1,7 +1,9 @@
 package wulan.engine.query;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -31,7 +33,7 @@ public final class CombinedScoreQuery extends Query {
     DocumentFunction bindTo(LeafReader reader) throws IOException;
   }
 
-  record WeightedFunction(@Nullable Query filter, float weight, SegmentFunction values) {}
+  record WeightedFunction(@Nullable Query filter, ScoreFunction request, SegmentFunction values) {}
 
   private final Query query;
   private final List<WeightedFunction> functions;
@@ -125,10 +127,15 @@ public final class CombinedScoreQuery extends Query {
 
     @Override
     public Explanation explain(LeafReaderContext leaf, int doc) throws IOException {
-      Scorer scorer = scorer(leaf);
-      return scorer != null && scorer.iterator().advance(doc) == doc
-          ? Explanation.match(scorer.score(), "function score, of:", weight.explain(leaf, doc))
-          : Explanation.noMatch("no match, or a score below min_score");
+      Explanation match = weight.explain(leaf, doc);
+      if (!match.isMatch()) {
+        return match;
+      } else if (!(scorer(leaf) instanceof CombinedScorer scorer)
+          || scorer.iterator().advance(doc) != doc) {
+        return Explanation.noMatch("the score is below min_score " + options.minScore(), match);
+      } else {
+        return functions.isEmpty() ? match : scorer.explainScore(doc, match);
+      }
     }
 
     @Override
@@ -193,6 +200,63 @@ public final class CombinedScoreQuery extends Query {
       return score;
     }
 
+    /** Explains the score of the current document, on which {@code match} explains the query. */
+    Explanation explainScore(int doc, Explanation match) throws IOException {
+      List<Explanation> details = new ArrayList<>();
+      for (int i = 0;
+          i < values.length && (details.isEmpty() || scoreMode != ScoreFunction.ScoreMode.FIRST);
+          i++) {
+        if (filters[i] == null || filters[i].matchesDocument(doc)) {
+          details.add(explainFunction(functions.get(i), (float) values[i].computeValue(doc)));
+        }
+      }
+      float factor = (float) computeFactor(doc);
+      Explanation combined;
+      if (details.isEmpty()) {
+        combined = Explanation.match(factor, "No function matched");
+      } else if (functions.size() == 1 && functions.getFirst().filter() == null) {
+        combined = details.getFirst();
+      } else {
+        String modeName = scoreMode.name().toLowerCase(Locale.ROOT);
+        combined =
+            Explanation.match(factor, "function score, score mode [" + modeName + "]", details);
+      }
+      Explanation capped =
+          Explanation.match(
+              Math.min(factor, options.maxBoost()),
+              "min of:",
+              combined,
+              Explanation.match(options.maxBoost(), "maxBoost"));
+      return switch (options.boostMode()) {
+        case REPLACE -> capped;
+        case MULTIPLY -> Explanation.match(score(), "function score, product of:", match, capped);
+        case SUM -> Explanation.match(score(), "sum of", match, capped);
+        case AVG -> Explanation.match(score(), "avg of", match, capped);
+        case MAX -> Explanation.match(score(), "max of:", match, capped);
+        case MIN -> Explanation.match(score(), "min of", match, capped);
+      };
+    }
+
+    private static Explanation explainFunction(WeightedFunction function, float value) {
+      ScoreFunction request = function.request();
+      Explanation explanation = Explanation.match(value, ScoreFunctions.describeFunction(request));
+      if (request.weight() != 1 || request.formula() instanceof ScoreFunction.Constant) {
+        explanation =
+            Explanation.match(
+                value * request.weight(),
+                "product of:",
+                explanation,
+                Explanation.match(request.weight(), "weight"));
+      }
+      return function.filter() == null
+          ? explanation
+          : Explanation.match(
+              explanation.getValue(),
+              "function score, product of:",
+              Explanation.match(1f, "match filter: " + function.filter()),
+              explanation);
+    }
+
     private float combineScores(double queryScore, double uncappedFactor) {
       double factor = Math.min(uncappedFactor, options.maxBoost());
       return (float)
@@ -214,7 +278,7 @@ public final class CombinedScoreQuery extends Query {
           i < values.length && (isFirst || scoreMode != ScoreFunction.ScoreMode.FIRST);
           i++) {
         if (filters[i] == null || filters[i].matchesDocument(doc)) {
-          float weight = functions.get(i).weight();
+          float weight = functions.get(i).request().weight();
           double value = values[i].computeValue(doc) * weight;
           weightSum += weight;
           factor =

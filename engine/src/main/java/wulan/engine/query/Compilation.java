@@ -135,6 +135,10 @@ final class Compilation {
       case Exists exists -> compileExists(exists.field());
       case Range range when range.lower() == null && range.upper() == null ->
           compileExists(range.field());
+      case Range range when range.field().equals(MetaFields.SEQ_NO) -> {
+        countLeaf();
+        yield MetaFieldQueries.createSeqNoRangeQuery(range);
+      }
       case Range range ->
           compileLeaf(range.field(), field -> values.createRangeQuery(field, range));
       case Prefix prefix ->

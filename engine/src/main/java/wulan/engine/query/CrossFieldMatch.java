@@ -2,12 +2,9 @@ package wulan.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.index.Term;
+import java.util.NavigableMap;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
@@ -32,26 +29,25 @@ final class CrossFieldMatch extends FieldMatch {
   }
 
   @Override
-  Query createTermQuery(Term term) {
-    return blendTerms(List.of(term.bytes()));
+  Query createTermQuery(BytesRef term) {
+    return blendTerms(List.of(term));
   }
 
   @Override
-  protected Query newSynonymQuery(String path, TermAndBoost[] terms) {
-    compilation.countLeaf();
-    return blendTerms(Arrays.stream(terms).map(TermAndBoost::term).toList());
+  Query createSynonymQuery(List<BytesRef> terms) {
+    return blendTerms(terms);
   }
 
   @Override
-  protected Query analyzePhrase(String path, TokenStream stream, int slop) throws IOException {
+  Query createSynonymPhraseQuery(
+      NavigableMap<Integer, List<BytesRef>> termsByPosition, int expansionCount) {
     List<Query> disjuncts = new ArrayList<>();
-    // The stream of one path through a token graph cannot be reset, so its tokens are cached.
-    TokenStream cached = new org.apache.lucene.analysis.CachingTokenFilter(stream);
     for (BoostedField boosted : fields) {
       compilation.countLeaf();
       disjuncts.add(
           Compilation.applyBoost(
-              Phrases.createPhraseQuery(boosted.field(), cached, slop, 0), boosted.boost()));
+              Phrases.createPhraseQuery(boosted.field(), termsByPosition, 0, expansionCount),
+              boosted.boost()));
     }
     return new DisjunctionMaxQuery(disjuncts, tieBreaker);
   }

@@ -15,7 +15,6 @@ import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.search.TermQuery;
 
 /**
  * The best match of one term in several fields, scored with about the same document frequency in
@@ -65,7 +64,8 @@ final class CrossFieldTermQuery extends Query {
         }
       }
       blended.accumulateStatistics(frequency, Math.max(frequency, entry.states().totalTermFreq()));
-      disjuncts.add(Compilation.applyBoost(new TermQuery(term, blended), entry.boosted().boost()));
+      disjuncts.add(
+          Compilation.applyBoost(new BlendedTerm(term, blended), entry.boosted().boost()));
     }
     return new DisjunctionMaxQuery(disjuncts, tieBreaker);
   }

@@ -2,47 +2,40 @@ package wulan.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.util.QueryBuilder;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.MatchOptions;
 import wulan.api.query.Query.MatchType;
 import wulan.api.query.Query.Prefix;
+import wulan.engine.analysis.TokenGraph;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
 /** Analyzes text into a query on one field. */
-class FieldMatch extends QueryBuilder {
+class FieldMatch {
   final Compilation compilation;
   private final SchemaField field;
   private final MatchOptions options;
   private final boolean lenient;
-  private boolean lastPhraseTermIsPrefix;
-  private boolean isGraph;
-  private @Nullable Term lastTerm;
-  private @Nullable Query lastTermQuery;
 
   FieldMatch(Compilation compilation, SchemaField field, MatchOptions options, boolean lenient) {
-    super(selectAnalyzer(compilation, field, options.analyzer(), false));
     this.compilation = compilation;
     this.field = field;
     this.options = options;
     this.lenient = lenient;
-    setAutoGenerateMultiTermSynonymsPhraseQuery(
-        options.synonymPhrases() && field.getMapping().hasPositions());
   }
 
   static Analyzer selectAnalyzer(
@@ -67,130 +60,208 @@ class FieldMatch extends QueryBuilder {
 
   /** Returns the query, or null if analysis leaves no term. */
   final @Nullable Query findQuery(MatchType type, String text, int slop) {
-    return createLeniently(lenient, () -> analyzeText(type, text, slop));
+    boolean quoted = type == MatchType.PHRASE || type == MatchType.PHRASE_PREFIX;
+    // An unknown analyzer is an error even if the query is lenient.
+    Analyzer analyzer = selectAnalyzer(compilation, field, options.analyzer(), quoted);
+    return createLeniently(
+        lenient,
+        () ->
+            quoted
+                ? findPhraseQuery(analyzer, text, slop, type == MatchType.PHRASE_PREFIX)
+                : findBooleanQuery(analyzer, text, type == MatchType.BOOL_PREFIX));
   }
 
-  private @Nullable Query analyzeText(MatchType type, String text, int slop) {
-    String path = field.getPath();
-    Occur operator = options.requiresAllTerms() ? Occur.MUST : Occur.SHOULD;
-    if (type == MatchType.BOOLEAN || type == MatchType.BOOL_PREFIX) {
-      Query query = createFieldQuery(analyzer, operator, path, text, false, 0);
-      return type == MatchType.BOOL_PREFIX && query != null && (isGraph || endsWithToken(text))
-          ? replaceLastTermWithPrefix(query)
-          : query;
+  /**
+   * Returns the query for {@code text*} with {@code analyze_wildcard}, in which the terms of the
+   * last position are prefixes; null if analysis leaves no term.
+   */
+  final @Nullable Query findAnalyzedPrefixQuery(String text, @Nullable String rewrite) {
+    Analyzer analyzer = selectAnalyzer(compilation, field, options.analyzer(), false);
+    TokenGraph graph = TokenGraph.analyzeText(analyzer, field.getPath(), text);
+    if (graph.getTermsByPosition().isEmpty()) {
+      return null;
     }
-    lastPhraseTermIsPrefix = type == MatchType.PHRASE_PREFIX;
-    if (lastPhraseTermIsPrefix && field.getType() != FieldType.TEXT) {
+    Function<List<BytesRef>, Query> createPrefixes =
+        terms ->
+            combineQueries(
+                terms.stream().map(term -> createPrefixQuery(term, rewrite)).toList(),
+                Occur.SHOULD);
+    if (graph.hasLongerAlternatives() && options.requiresAllTerms()) {
+      return createGraphQuery(graph, false, createPrefixes);
+    }
+    List<Query> clauses = createPositionQueries(graph.getTermsByPosition(), createPrefixes);
+    if (graph.hasLongerAlternatives()) {
+      // The shorter alternatives end before the last position. They add hits, but no score.
+      List<BytesRef> lastTerms =
+          graph.listSections().getLast().stream()
+              .map(path -> path.getTermsByPosition().lastEntry().getValue().getFirst())
+              .toList();
+      clauses.add(
+          combineQueries(
+              List.of(clauses.removeLast(), new BoostQuery(createPrefixes.apply(lastTerms), 0)),
+              Occur.SHOULD));
+    }
+    return combineQueries(clauses, getOperator());
+  }
+
+  /** Returns the query for one analyzed term. */
+  Query createTermQuery(BytesRef term) {
+    if (options.fuzziness() != null) {
+      return compilation.patterns.createFuzzyQuery(field, term.utf8ToString(), options.fuzziness());
+    }
+    return PatternQueries.supportsPatterns(field)
+        ? ValueQueries.createTermQuery(field, term)
+        : compilation.values.createTermQuery(field, term.utf8ToString());
+  }
+
+  /** Returns the query for several terms at one position. */
+  Query createSynonymQuery(List<BytesRef> terms) {
+    ValueQueries.checkSearchable(field);
+    SynonymQuery.Builder synonyms = new SynonymQuery.Builder(field.getPath());
+    terms.forEach(term -> synonyms.addTerm(new Term(field.getPath(), term)));
+    return synonyms.build();
+  }
+
+  /** Returns the query for a synonym of several terms; see {@link Phrases}. */
+  Query createSynonymPhraseQuery(
+      NavigableMap<Integer, List<BytesRef>> termsByPosition, int expansionCount) {
+    compilation.countLeaf();
+    return Phrases.createPhraseQuery(field, termsByPosition, 0, expansionCount);
+  }
+
+  private @Nullable Query findPhraseQuery(
+      Analyzer analyzer, String text, int slop, boolean endsWithPrefix) {
+    if (endsWithPrefix && field.getType() != FieldType.TEXT) {
       throw WulanException.createIllegalArgument(
           "Can only use phrase prefix queries on text fields - not on ["
-              + path
+              + field.getPath()
               + "] which is of type ["
               + field.getType().getTypeName()
               + "]");
     }
-    Analyzer quoteAnalyzer = selectAnalyzer(compilation, field, options.analyzer(), true);
-    return createFieldQuery(quoteAnalyzer, Occur.MUST, path, text, true, slop);
-  }
-
-  /** Returns the query for one analyzed term. */
-  Query createTermQuery(Term term) {
-    if (options.fuzziness() != null) {
-      return compilation.patterns.createFuzzyQuery(field, term.text(), options.fuzziness());
+    TokenGraph graph =
+        TokenGraph.analyzePhrase(
+            analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text);
+    NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
+    if (termsByPosition.isEmpty()) {
+      return null;
+    } else if (!endsWithPrefix && isSingleClause(termsByPosition)) {
+      return createPositionQuery(termsByPosition.firstEntry().getValue());
     }
-    return PatternQueries.supportsPatterns(field)
-        ? ValueQueries.createTermQuery(field, term.bytes())
-        : compilation.values.createTermQuery(field, term.text());
-  }
-
-  @Override
-  protected final Query newTermQuery(Term term, float boost) {
     compilation.countLeaf();
-    lastTerm = term;
-    lastTermQuery = requireNonNull(createLeniently(lenient, () -> createTermQuery(term)));
-    return lastTermQuery;
+    int expansionCount = endsWithPrefix ? options.maxExpansions() : 0;
+    return graph.hasLongerAlternatives()
+        ? Phrases.createGraphQuery(field, graph.listSections(), slop, expansionCount)
+        : Phrases.createPhraseQuery(field, termsByPosition, slop, expansionCount);
   }
 
-  @Override
-  protected Query newSynonymQuery(String path, TermAndBoost[] terms) {
-    compilation.countLeaf();
-    ValueQueries.checkSearchable(field);
-    return super.newSynonymQuery(path, terms);
+  private @Nullable Query findBooleanQuery(Analyzer analyzer, String text, boolean endsWithPrefix) {
+    TokenGraph graph = TokenGraph.analyzeText(analyzer, field.getPath(), text);
+    NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
+    if (termsByPosition.isEmpty()) {
+      return null;
+    }
+    Function<List<BytesRef>, Query> createPrefix =
+        endsWithPrefix && (graph.hasLongerAlternatives() || graph.endsWithToken())
+            ? terms ->
+                terms.size() == 1
+                    ? createPrefixQuery(terms.getFirst(), null)
+                    : createPositionQuery(terms)
+            : null;
+    if (graph.hasLongerAlternatives() && !isSingleClause(termsByPosition)) {
+      return createGraphQuery(
+          graph, options.synonymPhrases() && field.getMapping().hasPositions(), createPrefix);
+    }
+    List<Query> clauses = createPositionQueries(termsByPosition, createPrefix);
+    return isSingleClause(termsByPosition)
+        ? clauses.getFirst()
+        : createBooleanQuery(clauses, getOperator());
   }
 
-  @Override
-  protected final Query analyzeTerm(String path, TokenStream stream) throws IOException {
-    return lastPhraseTermIsPrefix
-        ? analyzePhrase(path, stream, 0)
-        : super.analyzeTerm(path, stream);
-  }
-
-  @Override
-  protected final Query analyzeBoolean(String path, TokenStream stream) throws IOException {
-    return lastPhraseTermIsPrefix
-        ? analyzePhrase(path, stream, 0)
-        : super.analyzeBoolean(path, stream);
-  }
-
-  @Override
-  protected Query analyzePhrase(String path, TokenStream stream, int slop) throws IOException {
-    compilation.countLeaf();
-    return Phrases.createPhraseQuery(field, stream, slop, getPrefixExpansionCount());
-  }
-
-  @Override
-  protected final Query analyzeMultiPhrase(String path, TokenStream stream, int slop)
-      throws IOException {
-    return analyzePhrase(path, stream, slop);
-  }
-
-  @Override
-  protected final Query analyzeGraphPhrase(TokenStream stream, String path, int slop)
-      throws IOException {
-    compilation.countLeaf();
-    return slop > 0 && !lastPhraseTermIsPrefix
-        ? super.analyzeGraphPhrase(stream, path, slop)
-        : Phrases.createGraphQuery(field, stream, slop, getPrefixExpansionCount());
-  }
-
-  @Override
-  protected final Query analyzeGraphBoolean(String path, TokenStream stream, Occur operator)
-      throws IOException {
-    isGraph = true;
-    return super.analyzeGraphBoolean(path, stream, operator);
-  }
-
-  private int getPrefixExpansionCount() {
-    return lastPhraseTermIsPrefix ? options.maxExpansions() : 0;
-  }
-
-  /** Returns whether the last token ends the text; if not, the user has finished typing it. */
-  private boolean endsWithToken(String text) {
-    try (TokenStream stream = analyzer.tokenStream(field.getPath(), text)) {
-      OffsetAttribute offset = stream.addAttribute(OffsetAttribute.class);
-      int lastEndOffset = -1;
-      stream.reset();
-      while (stream.incrementToken()) {
-        lastEndOffset = offset.endOffset();
+  /**
+   * Returns a query with one clause for each section.
+   *
+   * @param usesPhrases whether the terms of one alternative have to be adjacent
+   * @param createPrefix creates the query of the last position, if that is a prefix
+   */
+  private Query createGraphQuery(
+      TokenGraph graph,
+      boolean usesPhrases,
+      @Nullable Function<List<BytesRef>, Query> createPrefix) {
+    List<List<TokenGraph.Path>> sections = graph.listSections();
+    List<Query> clauses = new ArrayList<>();
+    for (int i = 0; i < sections.size(); i++) {
+      List<TokenGraph.Path> paths = sections.get(i);
+      var sectionPrefix = i == sections.size() - 1 ? createPrefix : null;
+      if (paths.getFirst().isGap()) {
+        continue;
+      } else if (paths.stream().allMatch(path -> path.terms().size() == 1)) {
+        List<BytesRef> terms =
+            paths.stream().map(path -> requireNonNull(path.terms().getFirst())).toList();
+        clauses.add(
+            sectionPrefix == null ? createPositionQuery(terms) : sectionPrefix.apply(terms));
+        continue;
       }
-      stream.end();
-      return lastEndOffset == offset.endOffset();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      List<Query> alternatives = new ArrayList<>();
+      for (TokenGraph.Path path : paths) {
+        NavigableMap<Integer, List<BytesRef>> termsByPosition = path.getTermsByPosition();
+        alternatives.add(
+            usesPhrases && (termsByPosition.size() > 1 || sectionPrefix != null)
+                ? createSynonymPhraseQuery(
+                    termsByPosition, sectionPrefix == null ? 0 : options.maxExpansions())
+                : combineQueries(
+                    createPositionQueries(termsByPosition, sectionPrefix), Occur.MUST));
+      }
+      clauses.add(combineQueries(alternatives, Occur.SHOULD));
     }
+    return createBooleanQuery(clauses, getOperator());
   }
 
-  private Query replaceLastTermWithPrefix(Query query) {
-    if (query == lastTermQuery && lastTerm != null) {
-      Prefix prefix = new Prefix(field.getPath(), lastTerm.text(), false, null);
-      return compilation.patterns.createPrefixQuery(field, prefix);
-    } else if (query instanceof BooleanQuery bool && !bool.clauses().isEmpty()) {
-      List<BooleanClause> clauses = new ArrayList<>(bool.clauses());
-      BooleanClause last = clauses.removeLast();
-      return new BooleanQuery.Builder()
-          .add(clauses)
-          .add(replaceLastTermWithPrefix(last.query()), last.occur())
-          .build();
+  private List<Query> createPositionQueries(
+      NavigableMap<Integer, List<BytesRef>> termsByPosition,
+      @Nullable Function<List<BytesRef>, Query> createPrefix) {
+    List<Query> queries = new ArrayList<>();
+    for (List<BytesRef> terms : termsByPosition.values()) {
+      boolean isLast = queries.size() == termsByPosition.size() - 1;
+      queries.add(
+          isLast && createPrefix != null ? createPrefix.apply(terms) : createPositionQuery(terms));
     }
-    return query;
+    return queries;
+  }
+
+  private Query createPositionQuery(List<BytesRef> terms) {
+    compilation.countLeaf();
+    return terms.size() > 1
+        ? createSynonymQuery(terms)
+        : requireNonNull(createLeniently(lenient, () -> createTermQuery(terms.getFirst())));
+  }
+
+  private Query createPrefixQuery(BytesRef term, @Nullable String rewrite) {
+    compilation.countLeaf();
+    return compilation.patterns.createPrefixQuery(
+        field, new Prefix(field.getPath(), term.utf8ToString(), false, rewrite));
+  }
+
+  private Occur getOperator() {
+    return options.requiresAllTerms() ? Occur.MUST : Occur.SHOULD;
+  }
+
+  /**
+   * Returns whether the text is one term, or synonyms without a preceding gap. As in OpenSearch,
+   * {@code minimum_should_match} applies to every other text.
+   */
+  private static boolean isSingleClause(NavigableMap<Integer, List<BytesRef>> termsByPosition) {
+    return termsByPosition.size() == 1
+        && (termsByPosition.firstKey() == 0 || termsByPosition.firstEntry().getValue().size() == 1);
+  }
+
+  private static Query combineQueries(List<Query> queries, Occur occur) {
+    return queries.size() == 1 ? queries.getFirst() : createBooleanQuery(queries, occur);
+  }
+
+  private static Query createBooleanQuery(List<Query> queries, Occur occur) {
+    BooleanQuery.Builder builder = new BooleanQuery.Builder();
+    queries.forEach(query -> builder.add(query, occur));
+    return builder.build();
   }
 }

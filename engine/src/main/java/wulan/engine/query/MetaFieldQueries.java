@@ -2,13 +2,16 @@ package wulan.engine.query;
 
 import java.util.List;
 import java.util.Set;
+import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
+import wulan.api.query.Query.Range;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldType;
 
 /** Queries on the fields that are not in the mapping. */
 final class MetaFieldQueries {
@@ -32,6 +35,11 @@ final class MetaFieldQueries {
     if (path.equals("_index")) {
       boolean matches = values.stream().map(Object::toString).anyMatch(compiler::matchesIndex);
       return matches ? Compilation.MATCH_ALL : Compilation.MATCH_NONE;
+    } else if (path.equals(MetaFields.SEQ_NO)) {
+      return NumericDocValuesField.newSlowSetQuery(
+          path,
+          NumericQueries.listExactValues(
+              values, text -> NumericQueries.resolveInteger(FieldType.LONG, text)));
     } else if (!path.equals(MetaFields.ID)
         && !path.equals(MetaFields.ROUTING)
         && !path.equals(IndexSchema.IGNORED_FIELD)) {
@@ -40,6 +48,15 @@ final class MetaFieldQueries {
     }
     return new TermInSetQuery(
         path, values.stream().map(value -> new BytesRef(value.toString())).toList());
+  }
+
+  static Query createSeqNoRangeQuery(Range range) {
+    NumericQueries.SortableRange seqNos =
+        NumericQueries.resolveRange(
+            range, text -> NumericQueries.resolveInteger(FieldType.LONG, text));
+    return seqNos.min() > seqNos.max()
+        ? Compilation.MATCH_NONE
+        : NumericDocValuesField.newSlowRangeQuery(MetaFields.SEQ_NO, seqNos.min(), seqNos.max());
   }
 
   static Query createExistsQuery(String path) {

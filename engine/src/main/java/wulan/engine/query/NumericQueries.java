@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
@@ -33,19 +34,19 @@ public final class NumericQueries {
 
   private NumericQueries() {}
 
-  /** Returns the values of a number or boolean field that {@code range} matches; else a 400. */
-  public static SortableRange resolveRange(SchemaField field, Range range) {
+  /** Returns the values that {@code range} matches, given the ceiling and floor of each bound. */
+  static SortableRange resolveRange(Range range, Function<String, SortableRange> resolver) {
     long min = Long.MIN_VALUE;
     long max = Long.MAX_VALUE;
     if (range.lower() != null) {
-      SortableRange bound = resolveValue(field, range.lower().toString());
+      SortableRange bound = resolver.apply(range.lower().toString());
       if (!range.includeLower() && bound.max() == Long.MAX_VALUE) {
         return SortableRange.EMPTY;
       }
       min = range.includeLower() ? bound.min() : bound.max() + 1;
     }
     if (range.upper() != null) {
-      SortableRange bound = resolveValue(field, range.upper().toString());
+      SortableRange bound = resolver.apply(range.upper().toString());
       if (!range.includeUpper() && bound.min() == Long.MIN_VALUE) {
         return SortableRange.EMPTY;
       }
@@ -75,7 +76,7 @@ public final class NumericQueries {
   }
 
   static Query createRangeQuery(SchemaField field, Range range) {
-    SortableRange sortableRange = resolveRange(field, range);
+    SortableRange sortableRange = resolveRange(range, text -> resolveValue(field, text));
     return createRangeQuery(field, sortableRange.min(), sortableRange.max());
   }
 
@@ -102,17 +103,24 @@ public final class NumericQueries {
         : new TermInSetQuery(field.getPath(), terms);
   }
 
+  /** Returns the sortable longs of those of {@code values} whose ceiling and floor are equal. */
+  static long[] listExactValues(List<?> values, Function<String, SortableRange> resolver) {
+    return values.stream()
+        .map(value -> resolver.apply(value.toString()))
+        .filter(range -> range.min() == range.max())
+        .mapToLong(SortableRange::min)
+        .toArray();
+  }
+
   static Query createSetQuery(SchemaField field, List<String> texts) {
     long[] values =
-        texts.stream()
-            .map(
-                text ->
-                    field.getType() == FieldType.HALF_FLOAT
-                        ? new SortableRange(field.toSortableLong(text), field.toSortableLong(text))
-                        : resolveValue(field, text))
-            .filter(range -> range.min() == range.max())
-            .mapToLong(SortableRange::min)
-            .toArray();
+        listExactValues(
+            texts,
+            text ->
+                field.getType() == FieldType.HALF_FLOAT
+                    ? new SortableRange(field.toSortableLong(text), field.toSortableLong(text))
+                    : resolveValue(field, text));
+
     String path = field.getPath();
     if (values.length <= 1) {
       return values.length == 0
@@ -137,6 +145,11 @@ public final class NumericQueries {
               : field.toSortableLong(text);
       return new SortableRange(value, value);
     }
+    return resolveInteger(type, text);
+  }
+
+  /** Returns the ceiling and the floor of a number; one that no integer type holds is a 400. */
+  static SortableRange resolveInteger(FieldType type, String text) {
     BigDecimal number = parseDecimal(text);
     long limit = type == FieldType.LONG ? Long.MAX_VALUE : Integer.MAX_VALUE;
     if (number.compareTo(BigDecimal.valueOf(limit)) > 0

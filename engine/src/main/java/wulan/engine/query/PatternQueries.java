@@ -83,7 +83,7 @@ final class PatternQueries {
         fuzziness.maxExpansions(),
         fuzziness.transpositions(),
         fuzziness.rewrite() == null && field.isIndexed()
-            ? FuzzyQuery.defaultRewriteMethod(
+            ? new BlendedTerm.TopTermsRewrite(
                 Math.min(fuzziness.maxExpansions(), IndexSearcher.getMaxClauseCount()))
             : parseRewrite(field, fuzziness.rewrite()));
   }
@@ -220,7 +220,7 @@ final class PatternQueries {
         yield switch (topTerms.group(1)) {
           case null -> new MultiTermQuery.TopTermsScoringBooleanQueryRewrite(size);
           case "boost_" -> new MultiTermQuery.TopTermsBoostOnlyBooleanQueryRewrite(size);
-          default -> new MultiTermQuery.TopTermsBlendedFreqScoringRewrite(size);
+          default -> new BlendedTerm.TopTermsRewrite(size);
         };
       }
     };

@@ -1,40 +1,48 @@
 package wulan.engine.query;
 
-import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
 import org.apache.lucene.queries.spans.SpanNearQuery;
 import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.analysis.TokenGraph;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
 
 /**
- * Builds phrase queries from token streams. If {@code expansionCount} is positive, the last term is
- * a prefix that stands for at most that many terms.
+ * Builds phrase queries from analyzed terms. If {@code expansionCount} is positive, the last term
+ * is a prefix that stands for at most that many terms.
  */
 final class Phrases {
   private Phrases() {}
 
   static Query createPhraseQuery(
-      SchemaField field, TokenStream stream, int slop, int expansionCount) throws IOException {
-    NavigableMap<Integer, List<Term>> termsByPosition = readTerms(field, stream);
+      SchemaField field,
+      NavigableMap<Integer, List<BytesRef>> bytesByPosition,
+      int slop,
+      int expansionCount) {
+    TokenGraph.checkClauseCount(bytesByPosition.values().stream().mapToLong(List::size).sum());
+    NavigableMap<Integer, List<Term>> termsByPosition = new TreeMap<>();
+    bytesByPosition.forEach(
+        (position, terms) ->
+            termsByPosition.put(
+                position, terms.stream().map(term -> new Term(field.getPath(), term)).toList()));
     if (termsByPosition.size() > 1) {
       checkPositions(field);
     }
@@ -54,55 +62,86 @@ final class Phrases {
     return phrase.build();
   }
 
-  /** Builds a span query for a stream with alternatives of several terms, as OpenSearch does. */
-  static Query createGraphQuery(SchemaField field, TokenStream stream, int slop, int expansionCount)
-      throws IOException {
+  /** Builds the query for {@link TokenGraph#listSections}, with the scores of OpenSearch. */
+  static Query createGraphQuery(
+      SchemaField field, List<List<TokenGraph.Path>> sections, int slop, int expansionCount) {
     checkPositions(field);
-    stream.reset();
-    GraphTokenStreamFiniteStrings graph = new GraphTokenStreamFiniteStrings(stream);
-    int[] cutPoints = graph.articulationPoints();
-    List<SpanQuery> sections = new ArrayList<>();
-    for (int i = 0; i <= cutPoints.length; i++) {
-      boolean isLast = i == cutPoints.length;
-      int start = i == 0 ? 0 : cutPoints[i - 1];
-      Iterator<TokenStream> paths = graph.getFiniteStrings(start, isLast ? -1 : cutPoints[i]);
-      List<SpanQuery> alternatives = new ArrayList<>();
-      while (paths.hasNext()) {
-        alternatives.add(
-            createPathQuery(
-                field, paths.next(), graph.hasSidePath(start), isLast ? expansionCount : 0));
-        checkTermCount(alternatives.size() + sections.size());
-      }
-      if (!alternatives.isEmpty()) {
-        sections.add(
-            alternatives.size() == 1
-                ? alternatives.getFirst()
-                : new SpanOrQuery(alternatives.toArray(SpanQuery[]::new)));
-      }
+    if (slop == 0) {
+      return createSpanQuery(field, sections, expansionCount);
     }
-    return joinInOrder(sections, slop);
+    // The slop is shared by all sections and allows transpositions, which spans cannot express.
+    List<List<@Nullable BytesRef>> phrases = List.of(List.of());
+    for (List<TokenGraph.Path> paths : sections) {
+      TokenGraph.checkClauseCount((long) phrases.size() * paths.size());
+      List<List<@Nullable BytesRef>> longerPhrases = new ArrayList<>();
+      for (List<@Nullable BytesRef> phrase : phrases) {
+        for (TokenGraph.Path path : paths) {
+          longerPhrases.add(new ArrayList<>(phrase));
+          longerPhrases.getLast().addAll(path.terms());
+          TokenGraph.checkClauseCount(longerPhrases.getLast().size());
+        }
+      }
+      phrases = longerPhrases;
+    }
+    BooleanQuery.Builder anyPhrase = new BooleanQuery.Builder();
+    for (List<@Nullable BytesRef> phrase : phrases) {
+      anyPhrase.add(
+          createPhraseQuery(
+              field, new TokenGraph.Path(phrase).getTermsByPosition(), slop, expansionCount),
+          BooleanClause.Occur.SHOULD);
+    }
+    return anyPhrase.build();
   }
 
-  private static SpanQuery createPathQuery(
-      SchemaField field, TokenStream path, boolean keepsGaps, int expansionCount)
-      throws IOException {
-    NavigableMap<Integer, List<Term>> termsByPosition = readTerms(field, path);
-    SpanNearQuery.Builder phrase = SpanNearQuery.newOrderedNearQuery(field.getPath());
-    int nextPosition = 0;
-    for (Map.Entry<Integer, List<Term>> entry : termsByPosition.entrySet()) {
-      Term term = entry.getValue().getFirst();
-      boolean isPrefix = expansionCount > 0 && entry.getKey().equals(termsByPosition.lastKey());
-      SpanQuery clause =
-          isPrefix ? createPrefixSpan(term, expansionCount) : new SpanTermQuery(term);
-      if (termsByPosition.size() == 1) {
-        return clause;
-      } else if (keepsGaps && entry.getKey() > nextPosition) {
-        phrase.addGap(entry.getKey() - nextPosition);
+  private static SpanQuery createSpanQuery(
+      SchemaField field, List<List<TokenGraph.Path>> sections, int expansionCount) {
+    TokenGraph.checkClauseCount(sections.stream().mapToLong(List::size).sum());
+    // The clauses of the sections from the current one to the last; null is a gap.
+    List<@Nullable SpanQuery> clauses = new ArrayList<>();
+    for (int i = sections.size() - 1; i >= 0; i--) {
+      boolean isLast = i == sections.size() - 1;
+      List<List<@Nullable SpanQuery>> alternatives = new ArrayList<>();
+      for (TokenGraph.Path path : sections.get(i)) {
+        alternatives.add(createPathClauses(field, path, i == 0, isLast, expansionCount));
       }
-      phrase.addClause(clause);
-      nextPosition = entry.getKey() + 1;
+      if (alternatives.size() == 1) {
+        clauses.addAll(0, alternatives.getFirst());
+        continue;
+      }
+      clauses.addFirst(
+          new SpanOrQuery(
+              alternatives.stream()
+                  .map(path -> joinInOrder(field, path))
+                  .toArray(SpanQuery[]::new)));
+      if (sections.get(i).stream().anyMatch(path -> path.terms().size() > 1)) {
+        // Lucene tries every length of the first clause, but only the shortest one of the others.
+        clauses = new ArrayList<>(List.of(joinInOrder(field, clauses)));
+      }
     }
-    return phrase.build();
+    return joinInOrder(field, clauses);
+  }
+
+  /** Returns a clause for each term and null for each gap, without gaps at the phrase's ends. */
+  private static List<@Nullable SpanQuery> createPathClauses(
+      SchemaField field,
+      TokenGraph.Path path,
+      boolean isFirst,
+      boolean isLast,
+      int expansionCount) {
+    int start = isFirst ? path.getTermsByPosition().firstKey() : 0;
+    int end = isLast ? path.getTermsByPosition().lastKey() + 1 : path.terms().size();
+    List<@Nullable SpanQuery> clauses = new ArrayList<>();
+    for (int position = start; position < end; position++) {
+      BytesRef bytes = path.terms().get(position);
+      if (bytes == null) {
+        clauses.add(null);
+      } else if (isLast && expansionCount > 0 && position == end - 1) {
+        clauses.add(createPrefixSpan(new Term(field.getPath(), bytes), expansionCount));
+      } else {
+        clauses.add(new SpanTermQuery(new Term(field.getPath(), bytes)));
+      }
+    }
+    return clauses;
   }
 
   private static SpanQuery createPrefixSpan(Term prefix, int expansionCount) {
@@ -114,33 +153,19 @@ final class Phrases {
     return query;
   }
 
-  private static SpanQuery joinInOrder(List<SpanQuery> clauses, int slop) {
-    return clauses.size() == 1
-        ? clauses.getFirst()
-        : new SpanNearQuery(clauses.toArray(SpanQuery[]::new), slop, true);
-  }
-
-  private static NavigableMap<Integer, List<Term>> readTerms(SchemaField field, TokenStream stream)
-      throws IOException {
-    TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
-    PositionIncrementAttribute increment = stream.getAttribute(PositionIncrementAttribute.class);
-    NavigableMap<Integer, List<Term>> termsByPosition = new TreeMap<>();
-    int position = -1;
-    stream.reset();
-    for (int termCount = 1; stream.incrementToken(); termCount++) {
-      checkTermCount(termCount);
-      position += increment.getPositionIncrement();
-      termsByPosition
-          .computeIfAbsent(position, _ -> new ArrayList<>())
-          .add(new Term(field.getPath(), term.getBytesRef()));
+  private static SpanQuery joinInOrder(SchemaField field, List<@Nullable SpanQuery> clauses) {
+    if (clauses.size() == 1) {
+      return requireNonNull(clauses.getFirst());
     }
-    return termsByPosition;
-  }
-
-  private static void checkTermCount(int termCount) {
-    if (termCount > IndexSearcher.getMaxClauseCount()) {
-      throw new IndexSearcher.TooManyClauses();
+    SpanNearQuery.Builder phrase = SpanNearQuery.newOrderedNearQuery(field.getPath());
+    for (SpanQuery clause : clauses) {
+      if (clause == null) {
+        phrase.addGap(1);
+      } else {
+        phrase.addClause(clause);
+      }
     }
+    return phrase.build();
   }
 
   private static void checkPositions(SchemaField field) {

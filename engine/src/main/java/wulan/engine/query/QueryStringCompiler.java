@@ -8,6 +8,7 @@ import org.apache.lucene.queryparser.classic.QueryParser;
 import org.apache.lucene.queryparser.classic.Token;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Fuzziness;
@@ -19,6 +20,7 @@ import wulan.api.query.Query.Range;
 import wulan.api.query.Query.Regexp;
 import wulan.api.query.Query.Wildcard;
 import wulan.engine.document.SchemaField;
+import wulan.engine.store.MetaFields;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
@@ -32,6 +34,9 @@ final class QueryStringCompiler extends QueryParser {
   private final MatchOptions options;
   private final MultiFieldMatch match;
   private final float tieBreaker;
+
+  /** The query of several words without an operator between them, until it has been added. */
+  private @Nullable Query wordRunQuery;
 
   QueryStringCompiler(Compilation compilation, QueryString query) {
     super(DEFAULT_FIELD, compilation.schema.getSearchAnalyzer());
@@ -56,8 +61,7 @@ final class QueryStringCompiler extends QueryParser {
       return Compilation.MATCH_NONE;
     }
     try {
-      return MinimumShouldMatch.applyMinimum(
-          Compilation.fixPureNegative(parse(text)), options.minimumShouldMatch());
+      return applyMinimum(Compilation.fixPureNegative(parse(text)));
     } catch (ParseException exception) {
       if (exception.getCause()
           instanceof org.apache.lucene.search.IndexSearcher.TooManyClauses cause) {
@@ -71,15 +75,32 @@ final class QueryStringCompiler extends QueryParser {
     }
   }
 
+  private Query applyMinimum(Query parsed) {
+    return parsed instanceof BoostQuery boosted
+        ? new BoostQuery(applyMinimum(boosted.getQuery()), boosted.getBoost())
+        : MinimumShouldMatch.applyMinimum(parsed, options.minimumShouldMatch());
+  }
+
+  /** Makes each word of a run a clause of the group, so that minimum_should_match counts it. */
+  @Override
+  protected void addClause(
+      List<BooleanClause> clauses, int conjunction, int modifiers, Query clause) {
+    if (clause == wordRunQuery && clause instanceof BooleanQuery words) {
+      words.forEach(word -> super.addClause(clauses, conjunction, modifiers, word.query()));
+    } else {
+      super.addClause(clauses, conjunction, modifiers, clause);
+    }
+    wordRunQuery = null;
+  }
+
   @Override
   protected @Nullable Query getFieldQuery(String field, String text, boolean quoted) {
     if (field.equals("_exists_")) {
       return compilation.compileExists(text);
     } else if (quoted) {
       return getFieldQuery(field, text, getPhraseSlop());
-    } else if (MetaFieldQueries.isMetaField(field)) {
-      return compilation.compileTerms(field, List.of(text));
     } else if (!field.equals(DEFAULT_FIELD)
+        && (field.equals(MetaFields.SEQ_NO) || !MetaFieldQueries.isMetaField(field))
         && text.length() > 1
         && "<>".indexOf(text.charAt(0)) >= 0) {
       boolean inclusive = text.length() > 2 && text.charAt(1) == '=';
@@ -87,6 +108,8 @@ final class QueryStringCompiler extends QueryParser {
       return text.charAt(0) == '>'
           ? getRangeQuery(field, bound, null, inclusive, true)
           : getRangeQuery(field, null, bound, true, inclusive);
+    } else if (MetaFieldQueries.isMetaField(field)) {
+      return compilation.compileTerms(field, List.of(text));
     }
     List<BoostedField> fields = resolveFields(field, null);
     if (fields.isEmpty()) {
@@ -96,7 +119,10 @@ final class QueryStringCompiler extends QueryParser {
         && fields.getFirst().field().getType() == FieldType.DATE) {
       return getRangeQuery(field, text, text, true, true);
     }
-    return match.findQuery(fields, query.match().type(), text, options, null);
+    Query words = match.findQuery(fields, query.match().type(), text, options, null);
+    // The parser joins a run of words, and its current token is the last of them.
+    wordRunQuery = text.length() > token.image.length() ? words : null;
+    return words;
   }
 
   @Override
@@ -124,6 +150,10 @@ final class QueryStringCompiler extends QueryParser {
       @Nullable String upper,
       boolean includeLower,
       boolean includeUpper) {
+    if (field.equals(MetaFields.SEQ_NO)) {
+      return compilation.compileQuery(
+          new Range(field, lower, upper, includeLower, includeUpper, null, null));
+    }
     return createPerField(
         field,
         target ->

@@ -4,7 +4,6 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.MatchOptions;
-import wulan.api.query.Query.MatchType;
 import wulan.api.query.Query.Prefix;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
@@ -63,7 +62,7 @@ final class QuerySyntax {
       @Nullable String rewrite) {
     if (analyzeWildcard && field.getType() == FieldType.TEXT) {
       return new FieldMatch(compilation, field, options, false)
-          .findQuery(MatchType.BOOL_PREFIX, text, 0);
+          .findAnalyzedPrefixQuery(text, rewrite);
     }
     String prefix = normalizeTerm(compilation, field, options, text);
     return compilation.patterns.createPrefixQuery(

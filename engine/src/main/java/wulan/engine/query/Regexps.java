@@ -85,7 +85,7 @@ public final class Regexps {
     for (String name : names.toUpperCase(Locale.ROOT).split("\\|")) {
       flags |=
           switch (name) {
-            case "ALL", "" -> RegExp.ALL | RegExp.DEPRECATED_COMPLEMENT;
+            case "ALL", "" -> RegExp.ALL;
             case "ANYSTRING" -> RegExp.ANYSTRING;
             case "COMPLEMENT" -> RegExp.DEPRECATED_COMPLEMENT;
             case "EMPTY" -> RegExp.EMPTY;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleUnaryOperator;
@@ -58,7 +59,7 @@ final class ScoreFunctions {
           };
       functions.add(
           new CombinedScoreQuery.WeightedFunction(
-              filter == Compilation.MATCH_ALL ? null : filter, function.weight(), values));
+              filter == Compilation.MATCH_ALL ? null : filter, function, values));
     }
     return new CombinedScoreQuery(query, functions, request);
   }
@@ -84,6 +85,35 @@ final class ScoreFunctions {
     }
     return new DistanceFeatureQuery(
         field.getPath(), pivot, createPointDistance(GeoPoint.parsePoint(feature.origin())));
+  }
+
+  /** Describes a function's value for {@code explain}, in the words of OpenSearch. */
+  static String describeFunction(ScoreFunction function) {
+    String name = function.name() == null ? "" : "(_name: " + function.name() + ")";
+    return switch (function.formula()) {
+      case ScoreFunction.Constant _ -> "constant score 1.0" + name + " - no function provided";
+      case FieldValueFactor factor ->
+          "field value function%s: %s(doc['%s'].value%s * factor=%s)"
+              .formatted(
+                  name,
+                  factor.modifier().name().toLowerCase(Locale.ROOT),
+                  factor.field(),
+                  factor.missing() == null ? "" : "?:" + factor.missing(),
+                  factor.factor());
+      case Decay decay ->
+          "Function for field %s%s: %s(origin: %s, scale: %s, offset: %s, decay: %s)"
+              .formatted(
+                  decay.field(),
+                  name,
+                  decay.curve().name().toLowerCase(Locale.ROOT),
+                  Objects.toString(decay.origin(), "now"),
+                  decay.scale(),
+                  Objects.toString(decay.offset(), "0"),
+                  decay.decay());
+      case RandomScore random ->
+          "random score function (seed: %s, field: %s)%s"
+              .formatted(random.seed(), Objects.toString(random.field(), MetaFields.ID), name);
+    };
   }
 
   private static SegmentFunction compileFactor(Compilation compilation, FieldValueFactor factor) {
@@ -216,9 +246,17 @@ final class ScoreFunctions {
     long seed =
         DistinctCounter.hashLong(
             random.seed() == null ? compilation.compiler.getNowMillis() : random.seed());
-    String path = Objects.requireNonNullElse(random.field(), MetaFields.SEQ_NO);
+    String path = Objects.requireNonNullElse(random.field(), MetaFields.ID);
+    if (path.equals(MetaFields.ID)) {
+      return reader -> {
+        int[] hashes = IdHashes.getHashes(reader);
+        return doc -> toUnitInterval(seed, hashes[doc]);
+      };
+    }
     SchemaField field = path.equals(MetaFields.SEQ_NO) ? null : compilation.findLeafField(path);
-    if (field != null && field.getType() == FieldType.KEYWORD && field.hasDocValues()) {
+    if (field != null
+        && (PatternQueries.supportsPatterns(field) || field.getType() == FieldType.IP)
+        && field.hasDocValues()) {
       return reader -> {
         SortedSetDocValues values = DocValues.getSortedSet(reader, field.getPath());
         return doc ->

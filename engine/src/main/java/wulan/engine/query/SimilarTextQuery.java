@@ -1,17 +1,27 @@
 package wulan.engine.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.queries.mlt.MoreLikeThis;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.similarities.ClassicSimilarity;
 import wulan.api.document.SourcePaths;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
@@ -24,28 +34,45 @@ import wulan.state.IndexSettings;
  * itself.
  */
 final class SimilarTextQuery extends Query {
+  /** The most tokens of one text that count. */
+  private static final int MAX_TOKEN_COUNT = 5000;
+
+  private record ScoredTerm(Term term, float score) {}
+
   private final wulan.api.query.Query.MoreLikeThis request;
-  private final Analyzer analyzer;
-  private final Map<String, Collection<Object>> textsByField = new TreeMap<>();
+  private final Set<String> stopWords;
+  private final Set<String> paths = new TreeSet<>();
+
+  /** How often each term occurs in the request's texts. */
+  private final Map<Term, Integer> textFrequencies = new HashMap<>();
+
+  /** How often each term would be indexed for the request's documents. */
+  private final Map<Term, Integer> documentFrequencies = new HashMap<>();
 
   SimilarTextQuery(Compilation compilation, wulan.api.query.Query.MoreLikeThis request) {
     IndexSchema schema = compilation.schema;
     this.request = request;
-    analyzer =
-        request.analyzer() == null
-            ? schema.getIndexAnalyzer()
-            : schema.getAnalyzer(request.analyzer());
+    stopWords = Set.copyOf(request.selection().stopWords());
     compilation.countLeaf();
     for (String pattern :
         request.fields().isEmpty()
             ? IndexSettings.DEFAULT_FIELD.getValue(schema.getSettings())
             : request.fields()) {
       for (SchemaField field : schema.findFields(pattern)) {
-        if (PatternQueries.supportsPatterns(field)) {
-          textsByField.put(field.getPath(), listTexts(schema.listSourcePaths(field)));
-        } else if (!Wildcards.isPattern(pattern)) {
+        if (!PatternQueries.supportsPatterns(field) && !Wildcards.isPattern(pattern)) {
           throw WulanException.createIllegalArgument(
               "more_like_this only supports text/keyword fields: [" + pattern + "]");
+        } else if (PatternQueries.supportsPatterns(field) && paths.add(field.getPath())) {
+          Analyzer searchAnalyzer =
+              FieldMatch.selectAnalyzer(compilation, field, request.analyzer(), false);
+          countTerms(field, searchAnalyzer, request.texts(), textFrequencies);
+          for (JsonNode document : request.documents()) {
+            countTerms(
+                field,
+                field.getIndexAnalyzer().analyzer(),
+                SourcePaths.findTexts(document, schema.listSourcePaths(field)),
+                documentFrequencies);
+          }
         }
       }
     }
@@ -53,31 +80,75 @@ final class SimilarTextQuery extends Query {
 
   @Override
   public Query rewrite(IndexSearcher searcher) throws IOException {
+    return new BooleanQuery.Builder()
+        .add(selectTerms(searcher.getIndexReader(), documentFrequencies), Occur.SHOULD)
+        .add(selectTerms(searcher.getIndexReader(), textFrequencies), Occur.SHOULD)
+        .build();
+  }
+
+  /** Returns a query for the terms with the highest product of term frequency and IDF. */
+  private Query selectTerms(IndexReader reader, Map<Term, Integer> frequencies) throws IOException {
     var selection = request.selection();
-    MoreLikeThis selector = new MoreLikeThis(searcher.getIndexReader());
-    selector.setAnalyzer(analyzer);
-    selector.setFieldNames(textsByField.keySet().toArray(String[]::new));
-    selector.setMaxQueryTerms(selection.maxTermCount());
-    selector.setMinTermFreq(selection.minTermFrequency());
-    selector.setMinDocFreq(selection.minDocFrequency());
-    selector.setMaxDocFreq(selection.maxDocFrequency());
-    selector.setMinWordLen(selection.minWordLength());
-    selector.setMaxWordLen(selection.maxWordLength());
-    selector.setStopWords(Set.copyOf(selection.stopWords()));
-    selector.setBoost(selection.boostFactor() > 0);
-    selector.setBoostFactor(selection.boostFactor());
-    return MinimumShouldMatch.applyMinimum(
-        selector.like(textsByField), request.minimumShouldMatch());
+    ClassicSimilarity similarity = new ClassicSimilarity();
+    List<ScoredTerm> terms = new ArrayList<>();
+    for (Map.Entry<Term, Integer> entry : frequencies.entrySet()) {
+      int docFreq =
+          entry.getValue() < selection.minTermFrequency() ? 0 : reader.docFreq(entry.getKey());
+      if (docFreq >= Math.max(1, selection.minDocFrequency())
+          && docFreq <= selection.maxDocFrequency()) {
+        // A frequency counts deleted documents, so it can exceed the number of live ones.
+        float idf = similarity.idf(docFreq, Math.max(docFreq, reader.numDocs()));
+        terms.add(new ScoredTerm(entry.getKey(), entry.getValue() * idf));
+      }
+    }
+    terms.sort(Comparator.comparing(ScoredTerm::score).reversed().thenComparing(ScoredTerm::term));
+    List<ScoredTerm> selected =
+        terms.subList(
+            0,
+            Math.min(
+                terms.size(),
+                Math.min(selection.maxTermCount(), IndexSearcher.getMaxClauseCount())));
+    BooleanQuery.Builder anyTerm = new BooleanQuery.Builder();
+    for (ScoredTerm scored : selected) {
+      float boost = selection.boostFactor() * scored.score() / selected.getLast().score();
+      anyTerm.add(
+          Compilation.applyBoost(new TermQuery(scored.term()), boost > 0 ? boost : 1),
+          Occur.SHOULD);
+    }
+    return MinimumShouldMatch.applyMinimum(anyTerm.build(), request.minimumShouldMatch());
+  }
+
+  private void countTerms(
+      SchemaField field, Analyzer analyzer, List<String> texts, Map<Term, Integer> frequencies) {
+    var selection = request.selection();
+    for (String text : texts) {
+      try (TokenStream stream = analyzer.tokenStream(field.getPath(), text)) {
+        CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
+        stream.reset();
+        for (int count = 0; count < MAX_TOKEN_COUNT && stream.incrementToken(); count++) {
+          String word = term.toString();
+          if (word.length() >= selection.minWordLength()
+              && (selection.maxWordLength() == 0 || word.length() <= selection.maxWordLength())
+              && !stopWords.contains(word)) {
+            frequencies.merge(new Term(field.getPath(), word), 1, Integer::sum);
+          }
+        }
+        stream.end();
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
   }
 
   @Override
   public void visit(QueryVisitor visitor) {
+    paths.forEach(visitor::acceptField);
     visitor.visitLeaf(this);
   }
 
   @Override
   public String toString(String defaultField) {
-    return "more_like_this(" + textsByField.keySet() + ")";
+    return "more_like_this(" + paths + ")";
   }
 
   @Override
@@ -88,13 +159,5 @@ final class SimilarTextQuery extends Query {
   @Override
   public int hashCode() {
     return System.identityHashCode(this);
-  }
-
-  private List<Object> listTexts(List<String> sourcePaths) {
-    List<Object> texts = new ArrayList<>(request.texts());
-    request
-        .documents()
-        .forEach(document -> texts.addAll(SourcePaths.findTexts(document, sourcePaths)));
-    return texts;
   }
 }

@@ -41,38 +41,51 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
 
   @Override
   protected @Nullable Query newDefaultQuery(String text) {
-    return match.findQuery(fields, MultiMatchType.MOST_FIELDS, text, options, null);
+    return matchNoneIfUnmapped(
+        match.findQuery(fields, MultiMatchType.MOST_FIELDS, text, options, null));
   }
 
   @Override
   protected @Nullable Query newPhraseQuery(String text, int slop) {
-    return match.findQuery(
-        match.resolveFields(null, query.quoteFieldSuffix()),
-        MultiMatchType.PHRASE,
-        text,
-        options.withPhraseOptions(options.analyzer(), slop),
-        null);
+    return matchNoneIfUnmapped(
+        match.findQuery(
+            match.resolveFields(null, query.quoteFieldSuffix()),
+            MultiMatchType.PHRASE,
+            text,
+            options.withPhraseOptions(options.analyzer(), slop),
+            null));
   }
 
   @Override
   protected @Nullable Query newFuzzyQuery(String text, int editCount) {
     Fuzziness fuzziness = query.fuzziness().withFixedEdits(editCount);
-    return match.createPerField(
-        fields,
-        1,
-        field ->
-            compilation.patterns.createFuzzyQuery(
-                field, QuerySyntax.normalizeTerm(compilation, field, options, text), fuzziness));
+    return matchNoneIfUnmapped(
+        match.createPerField(
+            fields,
+            1,
+            field ->
+                compilation.patterns.createFuzzyQuery(
+                    field,
+                    QuerySyntax.normalizeTerm(compilation, field, options, text),
+                    fuzziness)));
   }
 
   @Override
   protected @Nullable Query newPrefixQuery(String text) {
-    return match.createPerField(
-        fields,
-        1,
-        field ->
-            QuerySyntax.findPrefixQuery(
-                compilation, field, options, text, query.analyzeWildcard(), null));
+    return matchNoneIfUnmapped(
+        match.createPerField(
+            fields,
+            1,
+            field ->
+                QuerySyntax.findPrefixQuery(
+                    compilation, field, options, text, query.analyzeWildcard(), null)));
+  }
+
+  /**
+   * A text without terms is no clause, but a text on no mapped field is one that can be negated.
+   */
+  private @Nullable Query matchNoneIfUnmapped(@Nullable Query clause) {
+    return fields.isEmpty() ? Compilation.MATCH_NONE : clause;
   }
 
   private static int parseFlags(String names) {

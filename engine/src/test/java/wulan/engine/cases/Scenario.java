@@ -14,7 +14,8 @@ import wulan.runtime.Json;
  * @param indices the documents of each index, and the body that creates it
  */
 public record Scenario(String name, List<Index> indices, List<Case> cases) {
-  private static final List<String> FILE_NAMES = List.of("listings", "sorting", "aggregations");
+  private static final List<String> FILE_NAMES =
+      List.of("listings", "sorting", "aggregations", "text", "values");
 
   /** Each document has its ID in the field {@code id}. */
   public record Index(String name, ObjectNode definition, List<ObjectNode> documents) {}

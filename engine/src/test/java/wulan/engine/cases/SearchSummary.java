@@ -11,19 +11,26 @@ import wulan.runtime.Json;
 public final class SearchSummary {
   private static final Map<String, String> SECTIONS_BY_POINTER =
       Map.of(
-          "/_score", "scores",
-          "/sort", "sort",
-          "/highlight", "highlight",
-          "/fields", "fields",
-          "/matched_queries", "matched");
+          "/_score",
+          "scores",
+          "/sort",
+          "sort",
+          "/highlight",
+          "highlight",
+          "/fields",
+          "fields",
+          "/_explanation",
+          "explanation",
+          "/matched_queries",
+          "matched");
 
   private SearchSummary() {}
 
   /**
    * Returns the {@code status} and {@code error} of a failure. Otherwise returns {@code total},
    * {@code failed}, {@code aggregations}, the sorted {@code ids}, and by ID the hits' {@code
-   * scores}, {@code sort} values, {@code highlight}, {@code fields} and {@code matched} queries.
-   * With a sort, {@code order} lists the IDs in rank order.
+   * scores}, {@code sort} values, {@code highlight}, {@code fields}, {@code explanation} and {@code
+   * matched} queries. With a sort, {@code order} lists the IDs in rank order.
    */
   public static ObjectNode summarizeResponse(JsonNode response) {
     ObjectNode summary = Json.createObject();

@@ -21,7 +21,7 @@ final class FunctionScoreParser {
     if (functionArray != null) {
       functions = JsonOptions.toList(functionArray, FunctionScoreParser::parseArrayElement);
     } else {
-      ScoreFunction function = findFunction(options, null);
+      ScoreFunction function = findFunction(options, null, null);
       functions = function == null ? List.of() : List.of(function);
     }
     Double minScore = options.findDouble("min_score");
@@ -38,7 +38,8 @@ final class FunctionScoreParser {
     JsonOptions options = new JsonOptions("function_score", json);
     JsonNode filter = options.findNode("filter");
     ScoreFunction function =
-        findFunction(options, filter == null ? null : QueryParser.parseQuery(filter));
+        findFunction(
+            options, filter == null ? null : parseFilter(filter), options.findString("_name"));
     options.checkFullyRead();
     if (function == null) {
       throw options.createFailure("an entry in [functions] is missing a function");
@@ -46,12 +47,25 @@ final class FunctionScoreParser {
     return function;
   }
 
-  private static @Nullable ScoreFunction findFunction(JsonOptions options, @Nullable Query filter) {
+  /** A document has to match every query of an array. */
+  private static Query parseFilter(JsonNode json) {
+    List<Query> queries = JsonOptions.toList(json, QueryParser::parseQuery);
+    return queries.size() == 1
+        ? queries.getFirst()
+        : new Query.Bool(queries, List.of(), List.of(), List.of(), null);
+  }
+
+  private static @Nullable ScoreFunction findFunction(
+      JsonOptions options, @Nullable Query filter, @Nullable String entryName) {
+    String functionName = entryName;
     List<Formula> formulas = new ArrayList<>();
     for (String name : List.of("gauss", "exp", "linear", "field_value_factor", "random_score")) {
       JsonNode body = options.findNode(name);
       if (body != null) {
         JsonOptions formulaOptions = new JsonOptions(name, body);
+        if (body.has("_name")) {
+          functionName = formulaOptions.findString("_name");
+        }
         formulas.add(parseFormula(name, formulaOptions));
         formulaOptions.checkFullyRead();
       }
@@ -64,7 +78,8 @@ final class FunctionScoreParser {
     return new ScoreFunction(
         filter,
         options.getFloat("weight", 1, Float.MAX_VALUE),
-        formulas.isEmpty() ? new ScoreFunction.Constant() : formulas.getFirst());
+        formulas.isEmpty() ? new ScoreFunction.Constant() : formulas.getFirst(),
+        functionName);
   }
 
   private static Formula parseFormula(String name, JsonOptions options) {

@@ -236,9 +236,15 @@ public final class JsonOptions {
         : createFailure(reason);
   }
 
-  private List<String> listUnreadKeys() {
+  /** Returns all keys in the order of the request, without marking them as read. */
+  List<String> listKeys() {
     List<String> keys = new ArrayList<>();
     object.fieldNames().forEachRemaining(keys::add);
+    return keys;
+  }
+
+  private List<String> listUnreadKeys() {
+    List<String> keys = listKeys();
     keys.removeAll(readKeys);
     return keys;
   }

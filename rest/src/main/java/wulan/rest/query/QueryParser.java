@@ -277,15 +277,19 @@ public final class QueryParser {
 
   private record Bound(@Nullable Object value, boolean inclusive) {}
 
+  /** As in OpenSearch, a later key replaces an earlier one on the same side. */
   private static Bound parseBound(
       JsonOptions options, String exclusiveKey, String plainKey, String inclusionKey) {
-    Bound bound = new Bound(options.findScalar(plainKey), options.getBoolean(inclusionKey, true));
-    for (String key : List.of(exclusiveKey, exclusiveKey + "e")) {
-      Object value = options.findScalar(key);
-      if (value != null && bound.value() != null) {
-        throw options.createFailure("[" + key + "] conflicts with another bound on the same side");
-      } else if (value != null) {
-        bound = new Bound(value, !key.equals(exclusiveKey));
+    String inclusiveKey = exclusiveKey + "e";
+    Bound bound = new Bound(null, true);
+    for (String key : options.listKeys()) {
+      if (key.equals(inclusionKey)) {
+        bound = new Bound(bound.value(), options.getBoolean(key, true));
+      } else if (key.equals(plainKey) && options.findScalar(key) != null) {
+        bound = new Bound(options.findScalar(key), bound.inclusive());
+      } else if ((key.equals(exclusiveKey) || key.equals(inclusiveKey))
+          && options.findScalar(key) != null) {
+        bound = new Bound(options.findScalar(key), !key.equals(exclusiveKey));
       }
     }
     return bound;

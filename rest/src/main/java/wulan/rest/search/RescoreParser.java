@@ -16,11 +16,9 @@ final class RescoreParser {
     List<Rescore.Stage> stages = JsonOptions.toList(json, RescoreParser::parseStage);
     if (stages.isEmpty()) {
       return null;
-    } else if (!hits.sort().isEmpty() || hits.fetch().explain()) {
+    } else if (!hits.sort().isEmpty()) {
       throw SearchBodyParser.createShardsFailure(
-          "Cannot use ["
-              + (hits.sort().isEmpty() ? "explain" : "sort")
-              + "] option in conjunction with [rescore].");
+          "Cannot use [sort] option in conjunction with [rescore].");
     }
     return new Rescore(
         stages,

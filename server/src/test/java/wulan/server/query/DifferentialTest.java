@@ -10,9 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,9 @@ class DifferentialTest {
   private static final String SINGLE_INDEX = "wulan-test-single-" + SEED;
   private static final String SHARDED_INDEX = "wulan-test-sharded-" + SEED;
 
+  private static final String ANALYSIS_INDEX = "wulan-test-analysis-" + SEED;
+  private static final String NUMBER_INDEX = "wulan-test-numbers-" + SEED;
+
   private static TestCluster cluster;
   private static SearchServer actualServer;
   private static SearchServer peer;
@@ -47,6 +51,14 @@ class DifferentialTest {
     for (SearchServer server : List.of(actualServer, peer)) {
       server.loadIndex(SINGLE_INDEX, RandomRequests.createIndexDefinition(1), documents);
       server.loadIndex(SHARDED_INDEX, RandomRequests.createIndexDefinition(4), documents);
+      server.loadIndex(
+          ANALYSIS_INDEX,
+          RandomAnalysisRequests.createIndexDefinition(),
+          new RandomAnalysisRequests(SEED).createDocuments());
+      server.loadIndex(
+          NUMBER_INDEX,
+          RandomNumberRequests.createIndexDefinition(),
+          IntStream.range(0, 60).mapToObj(new RandomNumberRequests(SEED)::createDocument).toList());
     }
   }
 
@@ -57,17 +69,27 @@ class DifferentialTest {
 
   @Test
   void matchesAndScoresAsThePeerDoes() {
-    compareSearches(SINGLE_INDEX, RandomRequests::createQuerySearch);
+    compareSearches(SINGLE_INDEX, new RandomRequests(SEED)::createQuerySearch);
   }
 
   @Test
   void aggregatesAsThePeerDoes() {
-    compareSearches(SHARDED_INDEX, RandomRequests::createAggregationSearch);
+    compareSearches(SHARDED_INDEX, new RandomRequests(SEED)::createAggregationSearch);
   }
 
   @Test
   void highlightsAsThePeerDoes() {
-    compareSearches(SINGLE_INDEX, RandomRequests::createHighlightSearch);
+    compareSearches(SINGLE_INDEX, new RandomRequests(SEED)::createHighlightSearch);
+  }
+
+  @Test
+  void searchesAnalyzedFieldsAsThePeerDoes() {
+    compareSearches(ANALYSIS_INDEX, new RandomAnalysisRequests(SEED)::createSearch);
+  }
+
+  @Test
+  void handlesExtremeNumbersAsThePeerDoes() {
+    compareSearches(NUMBER_INDEX, new RandomNumberRequests(SEED)::createSearch);
   }
 
   /** The engine's own tests run these cases on Wulan Search. */
@@ -97,37 +119,36 @@ class DifferentialTest {
     assertThat(String.join("\n", differences)).isEmpty();
   }
 
-  private static void compareSearches(
-      String index, Function<RandomRequests, ObjectNode> generator) {
-    RandomRequests requests = new RandomRequests(SEED);
-    List<String> differences = new ArrayList<>();
-    for (int i = 0; i < REQUEST_COUNT; i++) {
-      ObjectNode body = generator.apply(requests);
-      JsonNode expected = peer.summarizeSearch(index, body);
-      JsonNode actual = actualServer.summarizeSearch(index, body);
-      String difference;
-      if (expected.path("status").asInt() >= 500 || expected.path("failed").asInt() > 0) {
-        difference = actual.path("status").asInt() >= 500 ? actual.toString() : null;
-      } else if (expected.has("status") || actual.has("status")) {
-        difference =
-            expected.path("status").equals(actual.path("status"))
-                ? null
-                : "expected " + expected.path("error") + ", but was " + actual.path("error");
-      } else {
-        difference = JsonComparison.findDifference("", expected, actual, false);
-      }
-      if (difference != null) {
-        differences.add(body + "\n    " + difference);
-      }
-    }
-    differences.sort(Comparator.comparingInt(difference -> difference.indexOf('\n')));
+  private static void compareSearches(String index, Supplier<ObjectNode> generator) {
+    List<String> differences =
+        Stream.generate(generator).limit(REQUEST_COUNT).toList().parallelStream()
+            .flatMap(
+                body ->
+                    Stream.ofNullable(findDifference(index, body))
+                        .map(difference -> body + "\n    " + difference))
+            .sorted(Comparator.comparingInt(difference -> difference.indexOf('\n')))
+            .toList();
     assertThat(differences.size())
         .withFailMessage(
             "seed %d: %d of %d searches differ; the shortest:\n%s",
             SEED,
             differences.size(),
             REQUEST_COUNT,
-            String.join("\n", differences.subList(0, Math.min(25, differences.size()))))
+            String.join("\n", differences.subList(0, Math.min(200, differences.size()))))
         .isZero();
+  }
+
+  /** Describes how the two responses differ, or returns null if they do not. */
+  private static String findDifference(String index, ObjectNode body) {
+    JsonNode expected = peer.summarizeSearch(index, body);
+    JsonNode actual = actualServer.summarizeSearch(index, body);
+    if (expected.path("status").asInt() >= 500 || expected.path("failed").asInt() > 0) {
+      return actual.path("status").asInt() >= 500 ? actual.toString() : null;
+    } else if (expected.has("status") || actual.has("status")) {
+      return expected.path("status").equals(actual.path("status"))
+          ? null
+          : "expected " + expected.path("error") + ", but was " + actual.path("error");
+    }
+    return JsonComparison.findDifference("", expected, actual, false);
   }
 }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import wulan.runtime.Json;
@@ -13,7 +12,7 @@ import wulan.runtime.Json;
  * Generates documents, queries, sorts and aggregations for one mapping from a seed. It avoids the
  * cases in which OpenSearch contradicts itself, which docs/queries.md lists.
  */
-final class RandomRequests {
+final class RandomRequests extends RandomJson {
   private static final String INDEX_DEFINITION =
       """
       {"settings": {"number_of_shards": SHARD_COUNT, "number_of_replicas": 0, "refresh_interval": -1, "analysis": {
@@ -25,7 +24,7 @@ final class RandomRequests {
        "mappings": {"properties": {
          "id": {"type": "keyword"},
          "title": {"type": "text", "analyzer": "indexing", "search_analyzer": "searching"},
-         "body": {"type": "text"}, "note": {"type": "text"},
+         "body": {"type": "text"}, "note": {"type": "text", "term_vector": "with_positions_offsets"},
          "city": {"type": "keyword", "fields": {"folded": {"type": "keyword", "normalizer": "folded"}}},
          "tags": {"type": "keyword"}, "code": {"type": "keyword", "index": false},
          "price": {"type": "long"}, "sizes": {"type": "integer"}, "rating": {"type": "float"},
@@ -48,10 +47,8 @@ final class RandomRequests {
     "Z", "+07:00", "Europe/Berlin", "America/Sao_Paulo", "Asia/Kolkata"
   };
 
-  private final Random random;
-
   RandomRequests(long seed) {
-    random = new Random(seed);
+    super(seed);
   }
 
   static String createIndexDefinition(int shardCount) {
@@ -92,13 +89,18 @@ final class RandomRequests {
 
   /** Returns a search that returns every match, so that ties in score do not matter. */
   ObjectNode createQuerySearch() {
+    ObjectNode query = createQuery(2);
+    // If a fuzzy term expands to the term of another clause, OpenSearch scores both with the
+    // frequency of either one.
+    boolean hasArbitraryScores =
+        !query.has("fuzzy") && query.toString().matches(".*(fuzz|\\w~1).*");
     return createObject(
         "size",
         1000,
         "_source",
         false,
         "query",
-        createQuery(2),
+        hasArbitraryScores ? createCompound("constant_score", "filter", query) : query,
         "sort",
         random.nextInt(4) > 0 ? null : List.of(createSortKey(), "id"));
   }
@@ -114,14 +116,17 @@ final class RandomRequests {
   }
 
   ObjectNode createHighlightSearch() {
+    String type = pickChoice("unified", "unified", "plain", "fvh");
     ObjectNode options =
         createObject(
+            "type",
+            type,
             "fragment_size",
-            pickOrNull(pickChoice(0, 10, 30, 60)),
+            pickOrNull(type.equals("fvh") ? 20 : pickChoice(0, 10, 30, 60)),
             "number_of_fragments",
             pickOrNull(pickChoice(0, 1, 2)),
             "no_match_size",
-            pickOrNull(20),
+            type.equals("fvh") ? null : pickOrNull(20),
             "require_field_match",
             pickOrNull(false),
             "order",
@@ -136,11 +141,16 @@ final class RandomRequests {
         "sort",
         "id",
         "query",
-        createTextQuery(),
+        random.nextInt(5) > 0
+            ? createTextQuery()
+            : createCompound("bool", "should", generateList(3, this::createTextQuery)),
         "highlight",
         createObject(
             "fields",
-            createObject("title", options, "body", options, "note", options, "city", options)));
+            type.equals("fvh")
+                ? createObject("note", options)
+                : createObject(
+                    "title", options, "body", options, "note", options, "city", options)));
   }
 
   private ObjectNode createQuery(int depth) {
@@ -225,15 +235,15 @@ final class RandomRequests {
               pickOrNull(pickOrNull(pickChoice("AUTO", "1"))),
               "zero_terms_query",
               pickOrNull("all"));
-      case 2 -> createLeaf("match_phrase", field, "query", createText(3), "slop", pickOrNull(2));
+      case 2 -> createLeaf("match_phrase", field, "query", createPhrase(3), "slop", pickOrNull(2));
       case 3 ->
           createLeaf(
               "match_phrase_prefix",
               field,
               "query",
-              pickChoice("", createText(2) + " ") + word.substring(0, 2),
+              pickChoice("", createPhrase(2) + " ") + word.substring(0, 2),
               "slop",
-              field.equals("title") ? null : pickOrNull(1));
+              pickOrNull(1));
       case 4 ->
           createLeaf(
               "match_bool_prefix",
@@ -246,7 +256,7 @@ final class RandomRequests {
           createCompound(
               "multi_match",
               "query",
-              createText(3),
+              createPhrase(3),
               "fields",
               fields,
               "operator",
@@ -324,11 +334,13 @@ final class RandomRequests {
                 + pickChoice(
                     pickChoice(WORDS),
                     pickChoice(WORDS),
-                    '"' + createText(2) + '"' + pickChoice("", "~1"),
+                    '"' + createPhrase(2) + '"' + pickChoice("", "~1"),
                     pickChoice(WORDS).substring(0, 2) + "*",
                     pickChoice(WORDS) + "~1",
                     "(" + createText(2) + ")",
-                    isLuceneSyntax ? pickChoice("k?me*", "*", "[m TO n}", "meja^3") : "12");
+                    isLuceneSyntax
+                        ? pickChoice("k?me*", "/se[a-z]+/", "/m.*h/", "*", "[m TO n}", "meja^3")
+                        : "12");
     return String.join(
             isLuceneSyntax ? pickChoice(" ", " ", " AND ", " OR ") : pickChoice(" ", " | ", " + "),
             generateList(3, clause))
@@ -641,6 +653,12 @@ final class RandomRequests {
     return createObject("lat", -7 + random.nextDouble(), "lon", 106 + random.nextDouble());
   }
 
+  /** OpenSearch loses the gap of a stop word next to a synonym of several words. */
+  private String createPhrase(int maxWordCount) {
+    String text = createText(maxWordCount);
+    return text.matches(".*(cooker|nasi).*") ? text.replaceAll("\\b(dan|di)\\b", "baru") : text;
+  }
+
   private String createText(int maxWordCount) {
     return String.join(
         " ",
@@ -650,39 +668,5 @@ final class RandomRequests {
                 random.nextInt(12) > 0
                     ? pickChoice(WORDS)
                     : pickChoice("rice cooker", "penanak nasi")));
-  }
-
-  private ObjectNode createLeaf(String type, String field, Object... keysAndValues) {
-    return createObject(type, createObject(field, createCompound(type, keysAndValues).get(type)));
-  }
-
-  private ObjectNode createCompound(String type, Object... keysAndValues) {
-    return createObject(
-        type,
-        createObject(keysAndValues).setAll(createObject("boost", pickOrNull(pickOrNull(2.5)))));
-  }
-
-  /** Omits the keys whose value is null. */
-  private static ObjectNode createObject(Object... keysAndValues) {
-    ObjectNode object = Json.createObject();
-    for (int i = 0; i < keysAndValues.length; i += 2) {
-      if (keysAndValues[i + 1] != null) {
-        object.set((String) keysAndValues[i], Json.MAPPER.valueToTree(keysAndValues[i + 1]));
-      }
-    }
-    return object;
-  }
-
-  private <T> List<T> generateList(int maxCount, Supplier<T> supplier) {
-    return Stream.generate(supplier).limit(1L + random.nextInt(maxCount)).toList();
-  }
-
-  private <T> T pickOrNull(T value) {
-    return random.nextInt(3) == 0 ? value : null;
-  }
-
-  @SafeVarargs
-  private <T> T pickChoice(T... choices) {
-    return choices[random.nextInt(choices.length)];
   }
 }

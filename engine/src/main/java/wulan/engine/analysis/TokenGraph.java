@@ -1,0 +1,186 @@
+package wulan.engine.analysis;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tokens of a query's text. A token leads from one position to a later one, so that the
+ * alternatives of synonyms and split words are different paths from the first position to the last.
+ */
+public final class TokenGraph {
+  /**
+   * @param term null if a filter removed the token, which leaves a gap
+   */
+  private record Token(@Nullable BytesRef term, int endPosition) {}
+
+  /**
+   * One alternative of a section.
+   *
+   * @param terms one term for each position, or null for a gap
+   */
+  public record Path(List<@Nullable BytesRef> terms) {
+    public boolean isGap() {
+      return terms.stream().allMatch(Objects::isNull);
+    }
+
+    public NavigableMap<Integer, List<BytesRef>> getTermsByPosition() {
+      NavigableMap<Integer, List<BytesRef>> termsByPosition = new TreeMap<>();
+      for (int position = 0; position < terms.size(); position++) {
+        BytesRef term = terms.get(position);
+        if (term != null) {
+          termsByPosition.put(position, List.of(term));
+        }
+      }
+      return termsByPosition;
+    }
+  }
+
+  /** The synonyms of a position are one clause, so a query can have more tokens than clauses. */
+  private static final int MAX_TOKENS_PER_CLAUSE = 64;
+
+  private final NavigableMap<Integer, List<Token>> tokensByPosition = new TreeMap<>();
+  private final NavigableMap<Integer, List<BytesRef>> termsByPosition = new TreeMap<>();
+  private boolean hasLongerAlternatives;
+  private boolean endsWithToken;
+
+  private TokenGraph() {}
+
+  /** Analyzes {@code text} for a query in which only the terms of a synonym have to be adjacent. */
+  public static TokenGraph analyzeText(Analyzer analyzer, String field, String text) {
+    return readTokens(analyzer, field, text, false);
+  }
+
+  /**
+   * Analyzes {@code text} for a phrase. Lucene's synonym filters drop the gap of a stop word that
+   * precedes a synonym; the result keeps that gap unless {@code indexAnalyzer} drops it too.
+   */
+  public static TokenGraph analyzePhrase(
+      Analyzer analyzer, Analyzer indexAnalyzer, String field, String text) {
+    boolean indexDropsGaps =
+        indexAnalyzer instanceof ChainAnalyzer chain && chain.hasSynonymsAfterRemoval();
+    return readTokens(analyzer, field, text, !indexDropsGaps);
+  }
+
+  /** Returns the terms at each position that has any. */
+  public NavigableMap<Integer, List<BytesRef>> getTermsByPosition() {
+    return termsByPosition;
+  }
+
+  /** Returns whether alternatives have several positions, so that {@link #listSections} applies. */
+  public boolean hasLongerAlternatives() {
+    return hasLongerAlternatives;
+  }
+
+  /** Returns whether the last token ends the text; if not, the user has finished typing it. */
+  public boolean endsWithToken() {
+    return endsWithToken;
+  }
+
+  /**
+   * Splits the graph at the positions that every path passes, and returns the paths of each
+   * section. A gap is a section with one path. The first and last sections are no gaps.
+   */
+  public List<List<Path>> listSections() {
+    List<List<Path>> sections = new ArrayList<>();
+    for (int start = tokensByPosition.firstKey(); start <= termsByPosition.lastKey(); ) {
+      int end = start + 1;
+      for (int position = start; position < end; position++) {
+        for (Token token : tokensByPosition.getOrDefault(position, List.of())) {
+          end = Math.max(end, token.endPosition());
+        }
+      }
+      List<Path> paths = new ArrayList<>();
+      collectPaths(start, end, new ArrayList<>(), paths);
+      List<Path> termPaths = paths.stream().filter(path -> !path.isGap()).toList();
+      if (!termPaths.isEmpty() || !sections.isEmpty()) {
+        sections.add(termPaths.isEmpty() ? paths.subList(0, 1) : termPaths);
+      }
+      start = end;
+    }
+    return sections;
+  }
+
+  /** Throws if a query with {@code count} paths or terms exceeds the clause limit. */
+  public static void checkClauseCount(long count) {
+    if (count > IndexSearcher.getMaxClauseCount()) {
+      throw new IndexSearcher.TooManyClauses();
+    }
+  }
+
+  private void collectPaths(
+      int position, int end, List<@Nullable BytesRef> prefix, List<Path> paths) {
+    checkClauseCount(Math.max(paths.size(), prefix.size()));
+    if (position >= end) {
+      paths.add(new Path(new ArrayList<>(prefix)));
+      return;
+    }
+    List<Token> tokens =
+        tokensByPosition.getOrDefault(position, List.of(new Token(null, position + 1)));
+    for (Token token : tokens) {
+      prefix.add(token.term());
+      collectPaths(token.endPosition(), end, prefix, paths);
+      prefix.removeLast();
+    }
+  }
+
+  private static TokenGraph readTokens(
+      Analyzer analyzer, String field, String text, boolean keepsGapsBeforeSynonyms) {
+    Analyzer markingAnalyzer = analyzer;
+    boolean hasShingles = false;
+    if (analyzer instanceof ChainAnalyzer chain) {
+      markingAnalyzer = chain.getMarkingAnalyzer(keepsGapsBeforeSynonyms);
+      hasShingles = chain.hasShingles();
+    }
+    TokenGraph graph = new TokenGraph();
+    try (TokenStream stream = markingAnalyzer.tokenStream(field, text)) {
+      graph.addTokens(stream);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    // A shingle spans the positions of its words, but it is no alternative to them.
+    graph.hasLongerAlternatives &= !hasShingles;
+    return graph;
+  }
+
+  private void addTokens(TokenStream stream) throws IOException {
+    TermToBytesRefAttribute bytes = stream.getAttribute(TermToBytesRefAttribute.class);
+    PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
+    PositionLengthAttribute length = stream.addAttribute(PositionLengthAttribute.class);
+    OffsetAttribute offset = stream.addAttribute(OffsetAttribute.class);
+    TypeAttribute type = stream.addAttribute(TypeAttribute.class);
+    int position = -1;
+    int lastEndOffset = -1;
+    stream.reset();
+    for (int tokenCount = 0; stream.incrementToken(); tokenCount++) {
+      checkClauseCount(tokenCount / MAX_TOKENS_PER_CLAUSE);
+      position = Math.max(0, position + increment.getPositionIncrement());
+      hasLongerAlternatives |= length.getPositionLength() > 1;
+      BytesRef term = null;
+      if (!type.type().equals(RemovedTokenMarker.TYPE)) {
+        term = BytesRef.deepCopyOf(bytes.getBytesRef());
+        termsByPosition.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(term);
+        lastEndOffset = offset.endOffset();
+      }
+      tokensByPosition
+          .computeIfAbsent(position, _ -> new ArrayList<>(1))
+          .add(new Token(term, position + length.getPositionLength()));
+    }
+    stream.end();
+    endsWithToken = lastEndOffset == offset.endOffset();
+  }
+}
