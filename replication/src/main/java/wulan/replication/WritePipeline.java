@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.runtime.WulanException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -315,6 +316,12 @@ final class WritePipeline {
         updateMapping(write, needed, mappingVersion);
       } else if (write.listRemainingItems().isEmpty()) {
         acknowledgeWrite(write, entries.isEmpty());
+      } else if (context.scheduler.getNanos() >= write.call.lastPartNanos) {
+        failRemainingItems(
+            write,
+            WulanException.createRejection(
+                    "the request's [timeout] ended before this item was executed; send it again")
+                .getFailure());
       } else {
         queue.addLast(write);
       }

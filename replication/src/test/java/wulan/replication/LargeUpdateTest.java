@@ -82,6 +82,22 @@ final class LargeUpdateTest extends WriteTestBase {
   }
 
   @Test
+  void timeoutRejectsOnlyTheRemainingUpdates() {
+    indexLargeDocuments();
+    Reply<WriteResponse.Outcome> bulk = fixture.startWrite(primary, updates);
+    fixture.waitUntil(() -> countOperations() > DOCUMENT_COUNT);
+    List<String> results;
+    try (MemoryPool.Reservation others = MemoryPool.UPDATES.createReservation()) {
+      others.adjustBytes(2 * Limit.UPDATE_MEMORY.getValue());
+      results = awaitResults(bulk);
+    }
+
+    int writtenCount = (int) countOperations() - DOCUMENT_COUNT;
+    assertThat(results.subList(0, writtenCount)).containsOnly("UPDATED 2");
+    assertThat(results.subList(writtenCount, DOCUMENT_COUNT)).containsOnly("429");
+  }
+
+  @Test
   void shardsOfOneRequestDoNotRejectEachOther() {
     ShardId otherShard = new ShardId(new IndexUuid(8), 0);
     fixture.createIndex(otherShard, List.of(primary));

@@ -304,24 +304,24 @@ class LimitsTest {
   }
 
   @Test
-  void rejectsLaterUpdatesOfBulkThatRewritesTooManyBytes() {
+  void executesBulkThatRewritesMoreThanTheHeap() {
     assertSuccess(sendRequest("PUT", "/manuals", "{\"mappings\":{\"dynamic\":false}}"));
     sendRequest("PUT", "/manuals/_doc/1", "{\"data\":\"" + "x".repeat(MEGABYTE) + "\"}");
     String updates =
         joinItems(
             1_000, "", i -> "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{\"price\":" + i + "}}\n");
     List<Integer> statuses =
-        Json.parseJson(sendRequest("POST", "/manuals/_bulk", updates).body())
+        Json.parseJson(sendRequest("POST", "/manuals/_bulk?timeout=10m", updates).body())
             .path("items")
             .valueStream()
             .map(item -> item.at("/update/status").asInt())
             .toList();
-    assertThat(statuses).hasSize(1_000).containsOnly(200, 429).isSorted();
+    assertThat(statuses).hasSize(1_000).containsOnly(200);
     assertThat(
             Json.parseJson(sendRequest("GET", "/manuals/_source/1", "").body())
                 .path("price")
                 .asInt())
-        .isEqualTo(statuses.lastIndexOf(200));
+        .isEqualTo(999);
   }
 
   static Stream<Arguments> listRequestsWithLargeResponses() {
@@ -364,7 +364,7 @@ class LimitsTest {
   }
 
   @Test
-  void rejectsUpdatesOfManyShardsThatRewriteTooManyBytes() {
+  void executesUpdatesOfManyShardsThatRewriteMoreThanTheHeap() {
     assertSuccess(
         sendRequest(
             "PUT",
@@ -375,14 +375,11 @@ class LimitsTest {
     }
     String updates =
         joinItems(
-            4_000,
-            "",
-            i -> "{\"update\":{\"_id\":\"%d\"}}\n{\"doc\":{\"price\":%d}}\n".formatted(i % 40, i));
+            1_000, "", i -> "{\"update\":{\"_id\":\"%d\"}}\n{\"doc\":{\"price\":%d}}\n".formatted(i % 40, i));
     assertThat(
-            Json.parseJson(sendRequest("POST", "/catalogs/_bulk", updates).body())
+            Json.parseJson(sendRequest("POST", "/catalogs/_bulk?timeout=10m", updates).body())
                 .findValuesAsText("status"))
-        .hasSize(4_000)
-        .containsOnly("200", "429");
+        .hasSize(1_000).containsOnly("200");
     assertSuccess(sendRequest("DELETE", "/catalogs", ""));
   }
 
