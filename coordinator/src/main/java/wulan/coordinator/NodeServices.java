@@ -20,6 +20,7 @@ import wulan.master.protocol.MasterCalls;
 import wulan.master.service.MasterService;
 import wulan.master.shard.ShardSupervisor;
 import wulan.replication.DocumentProcessor;
+import wulan.replication.FilterCompiler;
 import wulan.replication.ReplicationOptions;
 import wulan.replication.ReplicationService;
 import wulan.replication.ShardStoreProvider;
@@ -44,6 +45,7 @@ public final class NodeServices {
   public record Storage(
       ShardStoreProvider stores,
       DocumentProcessor documents,
+      FilterCompiler filters,
       NodeSearcher searcher,
       ReplicationOptions options) {}
 
@@ -117,7 +119,13 @@ public final class NodeServices {
     } else {
       replication =
           new ReplicationService(
-              runtime, view, masterClient, storage.stores, storage.documents, storage.options);
+              runtime,
+              view,
+              masterClient,
+              storage.stores,
+              storage.documents,
+              storage.filters,
+              storage.options);
       ShardSearchCounter searchCounter = new ShardSearchCounter();
       SearchLoadReporter.startReporting(
           runtime.getLane(Lane.Kind.DATA).scheduler(), searchCounter, masterClient);

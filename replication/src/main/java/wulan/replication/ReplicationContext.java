@@ -30,6 +30,7 @@ final class ReplicationContext {
   final Disk disk;
   final ShardStoreProvider stores;
   final DocumentProcessor documents;
+  final FilterCompiler filters;
   final ReplicationOptions options;
   final NodeLog nodeLog;
   final BlockingExecutor writeExecutor;
@@ -58,6 +59,7 @@ final class ReplicationContext {
       MasterClient masterClient,
       ShardStoreProvider stores,
       DocumentProcessor documents,
+      FilterCompiler filters,
       ReplicationOptions options)
       throws IOException {
     this.identity = runtime.getIdentity();
@@ -70,6 +72,7 @@ final class ReplicationContext {
     this.disk = runtime.getDisk();
     this.stores = stores;
     this.documents = documents;
+    this.filters = filters;
     this.options = options;
     this.nodeLog = new NodeLog(runtime, options.segmentBytes());
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);

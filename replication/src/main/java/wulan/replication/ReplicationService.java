@@ -32,10 +32,12 @@ public final class ReplicationService {
       MasterClient masterClient,
       ShardStoreProvider stores,
       DocumentProcessor documents,
+      FilterCompiler filters,
       ReplicationOptions options)
       throws IOException {
     context =
-        new ReplicationContext(runtime, clusterView, masterClient, stores, documents, options);
+        new ReplicationContext(
+            runtime, clusterView, masterClient, stores, documents, filters, options);
     copies = new LocalCopies(context);
     wal = context.nodeLog.getWal();
     disk = runtime.getDisk();

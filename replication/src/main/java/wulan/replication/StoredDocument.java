@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,32 @@ public record StoredDocument(
     byte @Nullable [] source,
     long mappingVersion,
     long externalVersion,
-    long elapsedMillis) {
+    long elapsedMillis,
+    boolean format1) {
+  /** Creates a document of the current format. */
+  public StoredDocument(
+      long primaryTerm,
+      long seqNo,
+      long version,
+      boolean deleted,
+      @Nullable String routing,
+      byte @Nullable [] source,
+      long mappingVersion,
+      long externalVersion,
+      long elapsedMillis) {
+    this(
+        primaryTerm,
+        seqNo,
+        version,
+        deleted,
+        routing,
+        source,
+        mappingVersion,
+        externalVersion,
+        elapsedMillis,
+        false);
+  }
+
   public static StoredDocument fromOperation(Operation operation, boolean includeSource) {
     return new StoredDocument(
         operation.primaryTerm(),
@@ -29,7 +56,23 @@ public record StoredDocument(
         includeSource ? operation.source() : null,
         operation.mappingVersion(),
         operation.externalVersion(),
-        operation.elapsedMillis());
+        operation.elapsedMillis(),
+        operation.isFormat1());
+  }
+
+  /** Returns the operation that wrote this live document, whose source must have been read. */
+  Operation toOperation(String id) {
+    return new Operation(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        requireNonNull(source),
+        mappingVersion,
+        format1 ? 1 : 0,
+        externalVersion,
+        elapsedMillis);
   }
 
   /** Returns the length of {@code document}'s source, or 0 if either is null. */

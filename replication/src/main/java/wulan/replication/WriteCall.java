@@ -1,15 +1,15 @@
 package wulan.replication;
 
-import wulan.runtime.Nanos;
 import wulan.api.write.RefreshPolicy;
 import wulan.replication.protocol.WriteRequest;
+import wulan.runtime.Nanos;
 import wulan.runtime.ResponseBudget;
 
 /** What the shards of one {@link WriteRequest} share. It does not retain their items. */
 final class WriteCall {
   private static final long MAX_COMMIT_NANOS = Nanos.ofSeconds(5);
 
- final long requestId;
+  final long requestId;
   final RefreshPolicy refresh;
   final int requiredCopyCount;
   final long deadlineNanos;
@@ -28,6 +28,6 @@ final class WriteCall {
     this.refresh = request.refresh();
     this.requiredCopyCount = request.requiredCopyCount();
     this.deadlineNanos = deadlineNanos;
- this.lastPartNanos = deadlineNanos - Math.min(request.timeoutNanos() / 10, MAX_COMMIT_NANOS);
+    this.lastPartNanos = deadlineNanos - Math.min(request.timeoutNanos() / 10, MAX_COMMIT_NANOS);
   }
 }

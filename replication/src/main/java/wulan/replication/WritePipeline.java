@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.runtime.WulanException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,6 +18,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.MemoryPool;
 import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
 import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexState;
@@ -158,9 +158,11 @@ final class WritePipeline {
     resolving = true;
     List<PendingWrite> batch = takeBatch();
     long bytes = 0;
+    boolean filtered = false;
     Map<String, Operation> latestOperations = new HashMap<>();
     for (PendingWrite write : batch) {
       bytes += write.bytes;
+      filtered |= write.request.filter() != null;
       unapplied.copyLatest(write.listRemainingItems(), latestOperations);
     }
     IndexMetadata index = store.getIndex();
@@ -168,10 +170,13 @@ final class WritePipeline {
     long nowNanos = context.scheduler.getNanos();
     MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
     store.runTask(
-        bytes <= MAX_SHARED_TASK_BYTES ? context.lookupExecutor : context.writeExecutor,
+        bytes <= MAX_SHARED_TASK_BYTES && !filtered
+            ? context.lookupExecutor
+            : context.writeExecutor,
         shardStore ->
             new WriteResolver(
                     context.documents,
+                    context.filters,
                     new WriteResolver.ShardView(
                         group.shardId,
                         index,

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.api.write.WriteResult.Kind;
@@ -64,7 +65,11 @@ final class WriteResolver {
    */
   record BatchResult(List<Resolution> resolutions, boolean memoryExhausted) {}
 
+  /** What matching a query adds to the bytes read, so that other requests wait only briefly. */
+  private static final int MATCH_COST_BYTES = 16 << 10;
+
   private final DocumentProcessor documents;
+  private final FilterCompiler filters;
   private final ShardView shard;
   private final IndexMetadata index;
   private final long maxReadBytes;
@@ -79,11 +84,13 @@ final class WriteResolver {
   /** The batch ends once it has read {@code maxReadBytes} of stored sources. */
   WriteResolver(
       DocumentProcessor documents,
+      FilterCompiler filters,
       ShardView shard,
       long nextSeqNo,
       long maxReadBytes,
       MemoryPool.Reservation rewrittenBytes) {
     this.documents = documents;
+    this.filters = filters;
     this.shard = shard;
     this.index = shard.index();
     this.nextSeqNo = nextSeqNo;
@@ -117,6 +124,7 @@ final class WriteResolver {
     private final Map<String, Operation> operations = new HashMap<>();
     private final SortedMap<Integer, JsonNode> patches = new TreeMap<>();
     private long responseBytes;
+    private FilterCompiler.@Nullable Matcher matcher;
 
     /** Set once an item has a retryable failure, as when the response is full. */
     private @Nullable Failure rejection;
@@ -171,8 +179,15 @@ final class WriteResolver {
     }
 
     private @Nullable WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
-      StoredDocument latest = findLatest(item.id(), item.action() instanceof WriteItem.Update);
+      WriteFilter filter = write.request.filter();
+      StoredDocument latest =
+          findLatest(item.id(), filter != null || item.action() instanceof WriteItem.Update);
       StoredDocument live = latest == null || latest.deleted() ? null : latest;
+      if (filter != null && live == null) {
+        return new WriteResult.Success(Kind.NOOP, 0, -1, 0, 0, 0, null);
+      } else if (filter != null && live != null && !matchesFilter(filter, item.id(), live)) {
+        return createSuccess(item, Kind.NOOP, live);
+      }
       return switch (item.action()) {
         case WriteItem.Index(byte[] source) ->
             resolveWrite(item, itemIndex, latest, item.routing(), source);
@@ -196,6 +211,14 @@ final class WriteResolver {
               404, "document_missing_exception", "[" + item.id() + "]: document missing");
         }
       };
+    }
+
+    private boolean matchesFilter(WriteFilter filter, String id, StoredDocument live) {
+      if (matcher == null) {
+        matcher = filters.compileFilter(index, filter);
+      }
+      readBytes += MATCH_COST_BYTES;
+      return matcher.matchesDocument(live.toOperation(id));
     }
 
     /** Adds the source to the result of a recognized retry, if the document still has it. */
@@ -276,7 +299,6 @@ final class WriteResolver {
           item, getResultKind(item, existed), StoredDocument.fromOperation(operation, true));
     }
 
-    /** Ignores an expired tombstone, so that the answer does not depend on when merges run. */
     private byte @Nullable [] findLiveSource(String id) {
       try {
         StoredDocument latest = findLatest(id, true);
@@ -286,6 +308,7 @@ final class WriteResolver {
       }
     }
 
+    /** Ignores an expired tombstone, so that the answer does not depend on when merges run. */
     private @Nullable StoredDocument findLatest(String id, boolean includeSource)
         throws IOException {
       Operation operation = operations.get(id);

@@ -6,6 +6,7 @@ import wulan.replication.testing.FlatDocumentProcessor;
 import wulan.replication.testing.MemoryStore;
 import wulan.replication.testing.MemoryStoreProvider;
 import wulan.replication.testing.StoreModel;
+import wulan.replication.testing.TermFilterCompiler;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
@@ -44,7 +45,14 @@ final class DataNode {
     try {
       stores = new MemoryStoreProvider(machine, storeModel);
       service =
-          new ReplicationService(runtime, link, link, stores, new FlatDocumentProcessor(), OPTIONS);
+          new ReplicationService(
+              runtime,
+              link,
+              link,
+              stores,
+              new FlatDocumentProcessor(),
+              new TermFilterCompiler(),
+              OPTIONS);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

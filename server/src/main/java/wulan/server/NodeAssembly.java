@@ -15,6 +15,7 @@ import wulan.engine.document.SchemaTextAnalyzer;
 import wulan.engine.document.SchemaValidator;
 import wulan.engine.document.SourceProcessor;
 import wulan.engine.search.LuceneNodeSearcher;
+import wulan.engine.search.SourceMatcher;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.master.service.MasterService;
 import wulan.replication.ReplicationOptions;
@@ -72,6 +73,7 @@ final class NodeAssembly implements Closeable {
             : new NodeServices.Storage(
                 stores,
                 new SourceProcessor(schemas),
+                new SourceMatcher(schemas),
                 createSearcher(stores, schemas),
                 ReplicationOptions.createForHeap(heapBytes));
     services =

@@ -28,10 +28,7 @@ class DocumentApiTest {
   }
 
   private static JsonNode sendRequest(int expectedStatus, String method, String path, String body) {
-    TestCluster.Response response =
-        cluster.sendRequest(method, path, body == null ? null : body.replace('\'', '"'));
-    assertThat(response.status()).as(response.body()).isEqualTo(expectedStatus);
-    return response.parseJson();
+    return cluster.sendExpecting(expectedStatus, method, path, body);
   }
 
   private static List<Integer> listStatuses(JsonNode bulkResponse) {
@@ -216,19 +213,19 @@ class DocumentApiTest {
   }
 
   @Test
-  void keepsADocumentThatChangedAfterTheDeleteQueryMatchedIt() {
+  void keepsADocumentThatNoLongerMatchesTheDeleteQuery() {
     sendRequest(200, "PUT", "/renewed", "{'settings':{'refresh_interval':-1}}");
     sendRequest(201, "PUT", "/renewed/_doc/1?refresh", "{'expired':true}");
     sendRequest(200, "PUT", "/renewed/_doc/1", "{'expired':false}");
-    JsonNode response =
-        sendRequest(
-            409, "POST", "/renewed/_delete_by_query", "{'query':{'term':{'expired':true}}}");
-    assertThat(response.path("version_conflicts").asInt()).isEqualTo(1);
     assertThat(
             sendRequest(200, "GET", "/renewed/_doc/1?realtime=false", null)
                 .path("_version")
                 .asInt())
         .isEqualTo(1);
+    JsonNode response =
+        sendRequest(
+            200, "POST", "/renewed/_delete_by_query", "{'query':{'term':{'expired':true}}}");
+    assertThat(response.path("deleted").asInt()).isZero();
     assertThat(sendRequest(200, "GET", "/renewed/_doc/1", null).path("_version").asInt())
         .isEqualTo(2);
   }

@@ -375,11 +375,14 @@ class LimitsTest {
     }
     String updates =
         joinItems(
-            1_000, "", i -> "{\"update\":{\"_id\":\"%d\"}}\n{\"doc\":{\"price\":%d}}\n".formatted(i % 40, i));
+            1_000,
+            "",
+            i -> "{\"update\":{\"_id\":\"%d\"}}\n{\"doc\":{\"price\":%d}}\n".formatted(i % 40, i));
     assertThat(
             Json.parseJson(sendRequest("POST", "/catalogs/_bulk?timeout=10m", updates).body())
                 .findValuesAsText("status"))
-        .hasSize(1_000).containsOnly("200");
+        .hasSize(1_000)
+        .containsOnly("200");
     assertSuccess(sendRequest("DELETE", "/catalogs", ""));
   }
 

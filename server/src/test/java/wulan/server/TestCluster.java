@@ -154,6 +154,13 @@ public final class TestCluster implements AutoCloseable {
     return sendOk(0, method, path, body);
   }
 
+  /** Sends JSON in which single quotes stand for double quotes, and asserts the status. */
+  public JsonNode sendExpecting(int expectedStatus, String method, String path, String body) {
+    Response response = sendRequest(method, path, body == null ? null : body.replace('\'', '"'));
+    assertThat(response.status()).as(response.body()).isEqualTo(expectedStatus);
+    return response.parseJson();
+  }
+
   /** Waits until all running nodes have joined and every shard copy is in sync. */
   public void waitForGreen() {
     for (int index : runningNodes.keySet()) {

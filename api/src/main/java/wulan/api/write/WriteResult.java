@@ -22,7 +22,7 @@ public sealed interface WriteResult {
 
   /**
    * An acknowledged write. For {@code NOOP}, the numbers are those of the unchanged document and
-   * the copy counts are 0.
+   * the copy counts are 0. If a {@link WriteFilter} finds no document, the version is 0.
    *
    * @param totalCopyCount the configured number of copies
    * @param successfulCopyCount the copies that hold the write durably

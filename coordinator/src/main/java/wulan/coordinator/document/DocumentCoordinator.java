@@ -2,11 +2,13 @@ package wulan.coordinator.document;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
+import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.runtime.Callback;
@@ -14,6 +16,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterView;
@@ -66,6 +69,18 @@ public final class DocumentCoordinator {
    */
   public void writeDocuments(
       List<DocumentWrite> writes, WriteOptions options, Callback<List<WriteOutcome>> callback) {
+    writeDocuments(writes, options, Map.of(), callback);
+  }
+
+  /**
+   * Executes {@code writes}, subject to the {@code filters} that are keyed by their index. Filtered
+   * writes create no index.
+   */
+  void writeDocuments(
+      List<DocumentWrite> writes,
+      WriteOptions options,
+      Map<String, WriteFilter> filters,
+      Callback<List<WriteOutcome>> callback) {
     long byteCount = 0;
     for (DocumentWrite write : writes) {
       byteCount += ITEM_OVERHEAD_BYTES + countSourceBytes(write.action());
@@ -82,7 +97,7 @@ public final class DocumentCoordinator {
             state ->
                 autoCreator.createMissingIndices(
                     state,
-                    writes,
+                    filters.isEmpty() ? writes : List.of(),
                     deadlineNanos,
                     creationFailures ->
                         newIndexGate.awaitKnownIndices(
@@ -90,7 +105,8 @@ public final class DocumentCoordinator {
                             deadlineNanos,
                             admitted.onResult(
                                 _ ->
-                                    new WriteDispatch(context, deadlineNanos, options, admitted)
+                                    new WriteDispatch(
+                                            context, deadlineNanos, options, filters, admitted)
                                         .startWrites(writes, creationFailures))))));
   }
 
@@ -117,6 +133,13 @@ public final class DocumentCoordinator {
                 new MaintenanceDispatch(
                         context, deadlineNanos, new MaintenanceRequest.Refresh(), callback)
                     .startForReads(reads)));
+  }
+
+  /** Refreshes every copy of those of {@code shardIds} that exist. */
+  void refreshShardsById(List<ShardId> shardIds, Callback<Unit> callback) {
+    long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
+    new MaintenanceDispatch(context, deadlineNanos, new MaintenanceRequest.Refresh(), callback)
+        .startForShards(shardIds);
   }
 
   /**

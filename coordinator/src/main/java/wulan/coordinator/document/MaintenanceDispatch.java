@@ -8,6 +8,7 @@ import wulan.replication.protocol.MaintenanceResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.IndexResolver;
@@ -36,6 +37,17 @@ final class MaintenanceDispatch extends PrimaryDispatch<DocumentRead, Maintenanc
       IndexState index = context.clusterView().getState().getIndex(uuid);
       for (int number = 0; index != null && number < index.shards().size(); number++) {
         addShard(index.metadata(), number);
+      }
+    }
+    startDelivery();
+  }
+
+  /** Addresses those of {@code shardIds} that exist. */
+  void startForShards(List<ShardId> shardIds) {
+    for (ShardId shardId : shardIds) {
+      IndexState index = context.clusterView().getState().getIndex(shardId.index());
+      if (index != null) {
+        addShard(index.metadata(), shardId.number());
       }
     }
     startDelivery();

@@ -5,14 +5,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.search.FetchOptions;
-import wulan.api.search.Hit;
 import wulan.api.search.SearchResponse;
 import wulan.api.write.WriteResult;
 import wulan.coordinator.search.ContextId;
@@ -24,10 +22,11 @@ import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Units;
+import wulan.runtime.WulanException;
 
 /**
- * Turns every hit of a search into a write, one page at a time: {@code _reindex} and {@code
- * _delete_by_query}. Writes that were made before a failure stay. Single use; data loop only.
+ * Turns every hit of a search into a write, one page at a time: {@code _reindex} and the writes by
+ * query. Writes that were made before a failure stay. Single use; data loop only.
  */
 public final class ScrollWriter {
   private static final long INITIAL_BACKOFF_NANOS = Nanos.ofMillis(100);
@@ -41,7 +40,7 @@ public final class ScrollWriter {
    */
   public record Job(
       SearchRequest search,
-      Function<Hit, DocumentWrite> converter,
+      HitConverter converter,
       WriteOptions options,
       long keepAliveNanos,
       long maxDocumentCount,
@@ -51,6 +50,7 @@ public final class ScrollWriter {
   /**
    * What was done.
    *
+   * @param noopCount the hits whose document no longer matched
    * @param failedWrites the failures of the last page, which ended the job
    * @param abortCause the failure of a search or of a whole page, which ended the job
    */
@@ -60,6 +60,7 @@ public final class ScrollWriter {
       long createdCount,
       long updatedCount,
       long deletedCount,
+      long noopCount,
       int batchCount,
       long conflictCount,
       int retryCount,
@@ -81,6 +82,7 @@ public final class ScrollWriter {
   private long createdCount;
   private long updatedCount;
   private long deletedCount;
+  private long noopCount;
   private long conflictCount;
   private long throttledNanos;
   private long nextBatchNanos;
@@ -111,6 +113,10 @@ public final class ScrollWriter {
   }
 
   public void startScroll() {
+    job.converter().prepareSearch(job.search(), callback.onResult(_ -> openScroll()));
+  }
+
+  private void openScroll() {
     searchCoordinator.openScroll(
         job.search(),
         getKeepAliveNanos(),
@@ -123,7 +129,12 @@ public final class ScrollWriter {
   }
 
   private void handlePage(SearchResponse page) {
-    page.hits().hits().forEach(hit -> pendingWrites.add(job.converter().apply(hit)));
+    try {
+      page.hits().hits().forEach(hit -> pendingWrites.add(job.converter().convertHit(hit)));
+    } catch (WulanException failure) {
+      finishJob(failure.getFailure());
+      return;
+    }
     if (pendingWrites.isEmpty()) {
       finishJob(null);
     } else {
@@ -167,6 +178,7 @@ public final class ScrollWriter {
     documentCoordinator.writeDocuments(
         batch,
         job.options(),
+        job.converter().getFilters(),
         Callback.createCallback(
             outcomes -> {
               List<DocumentWrite> rejected = new ArrayList<>();
@@ -201,12 +213,15 @@ public final class ScrollWriter {
       case WriteResult.Success success -> {
         switch (success.kind()) {
           case CREATED -> createdCount++;
-          case UPDATED, NOOP -> updatedCount++;
+          case UPDATED -> updatedCount++;
+          case NOOP -> noopCount++;
           case DELETED, NOT_FOUND -> deletedCount++;
         }
       }
       case WriteResult.Failed(Failure failure) -> {
-        boolean conflict = failure.status() == 409;
+        // Only a concurrent delete makes the document of a hit missing.
+        boolean conflict =
+            failure.status() == 409 || failure.type().equals("document_missing_exception");
         conflictCount += conflict ? 1 : 0;
         if (!conflict || !job.proceedOnConflict()) {
           failedWrites.add(outcome);
@@ -228,6 +243,7 @@ public final class ScrollWriter {
         createdCount,
         updatedCount,
         deletedCount,
+        noopCount,
         batchCount,
         conflictCount,
         retryCount,

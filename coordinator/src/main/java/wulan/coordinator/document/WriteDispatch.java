@@ -12,6 +12,7 @@ import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.protocol.RequiredCopies;
@@ -38,6 +39,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private static final long MAX_REFRESH_WAIT_NANOS = Nanos.ofSeconds(30);
 
   private final WriteOptions options;
+  private final Map<String, WriteFilter> filters;
   private final Callback<List<WriteOutcome>> callback;
   private final long requestId;
   private int attemptCount;
@@ -48,9 +50,11 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       DispatchContext context,
       long deadlineNanos,
       WriteOptions options,
+      Map<String, WriteFilter> filters,
       Callback<List<WriteOutcome>> callback) {
     super(context, deadlineNanos);
     this.options = options;
+    this.filters = filters;
     this.callback = callback;
     requestId = context.scheduler().getRandom().nextLong() | 1;
     startNanos = context.scheduler().getNanos();
@@ -64,6 +68,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       DocumentWrite write = writes.get(i);
       try {
         IndexResolver.DocumentTarget target = resolveTarget(state, write, creationFailures);
+        checkFiltered(target, write);
         String id = write.id() != null ? write.id() : generateId();
         addItem(
             target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));
@@ -111,6 +116,14 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     return target;
   }
 
+  /** An alias can have replaced the index that a filtered write names. */
+  private void checkFiltered(IndexResolver.DocumentTarget target, DocumentWrite write) {
+    if (filters.containsKey(write.index())
+        && !target.index().metadata().name().equals(write.index())) {
+      throw IndexResolver.createIndexNotFound(write.index());
+    }
+  }
+
   private String generateId() {
     byte[] bytes = new byte[GENERATED_ID_BYTES];
     context.scheduler().getRandom().nextBytes(bytes);
@@ -149,7 +162,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               ++attemptCount,
               batch.possiblyExecuted,
               batch.knownCommitPoint,
-              batch.items));
+              batch.items,
+              filters.get(batch.index.name())));
     }
     return new WriteRequest(
         requestId,

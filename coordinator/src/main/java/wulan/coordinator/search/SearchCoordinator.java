@@ -97,6 +97,21 @@ public final class SearchCoordinator {
         });
   }
 
+  /** Returns the shards that a search of {@code scope} would use now. */
+  public void resolveShards(SearchScope scope, Callback<List<SearchedShard>> callback) {
+    admitSearch(
+        LEASE_TIMEOUT_NANOS,
+        callback,
+        (state, done) ->
+            done.onSuccess(
+                SearchTargets.resolveTargets(state, scope, filterParser).shards().stream()
+                    .map(
+                        shard ->
+                            new SearchedShard(
+                                shard.index().metadata(), shard.number(), shard.index().filter()))
+                    .toList()));
+  }
+
   /** Returns the next page, which has no hits after the last one. A failed page can be retried. */
   public void continueScroll(ContextId id, long keepAliveNanos, Callback<SearchResponse> callback) {
     callHomeNode(

@@ -1,5 +1,13 @@
 package wulan.engine.store;
 
+import java.util.List;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.util.BytesRef;
+import wulan.replication.Operation;
+
 /** The names of the Lucene fields that the store adds to each document. */
 public final class MetaFields {
   /** One UTF-8 term on each top-level document. */
@@ -18,4 +26,17 @@ public final class MetaFields {
   public static final String VERSION = "_version";
 
   private MetaFields() {}
+
+  /** Adds the fields of {@code operation} to {@code block}, which ends with the top level. */
+  public static void addFields(List<Document> block, Operation operation) {
+    Document root = block.getLast();
+    root.add(new StringField(ID, new BytesRef(operation.id()), Field.Store.NO));
+    root.add(new NumericDocValuesField(PRIMARY_TERM, operation.primaryTerm()));
+    root.add(new NumericDocValuesField(VERSION, operation.version()));
+    String routing = operation.routing();
+    if (routing != null) {
+      root.add(new StringField(ROUTING, new BytesRef(routing), Field.Store.NO));
+    }
+    block.forEach(level -> level.add(new NumericDocValuesField(SEQ_NO, operation.seqNo())));
+  }
 }

@@ -1,8 +1,10 @@
 package wulan.replication.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
+import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
@@ -40,6 +42,7 @@ public record WriteRequest(
    *     unknown outcome
    * @param knownCommitPoint a sequence number assigned before the first attempt. Send -1, until
    *     {@link WriteResponse.RetryUnverified} supplies one: a coordinator caches nothing
+   * @param filter applies to every item, or null
    */
   public record Shard(
       ShardId shardId,
@@ -47,5 +50,17 @@ public record WriteRequest(
       int attempt,
       boolean retry,
       long knownCommitPoint,
-      List<WriteItem> items) {}
+      List<WriteItem> items,
+      @Nullable WriteFilter filter) {
+    /** Creates a request without a filter. */
+    public Shard(
+        ShardId shardId,
+        long primaryTerm,
+        int attempt,
+        boolean retry,
+        long knownCommitPoint,
+        List<WriteItem> items) {
+      this(shardId, primaryTerm, attempt, retry, knownCommitPoint, items, null);
+    }
+  }
 }

@@ -83,7 +83,7 @@ record JobReport(
     json.put("deleted", sumCounts(parts, Summary::deletedCount))
         .put("batches", sumCounts(parts, Summary::batchCount))
         .put("version_conflicts", sumCounts(parts, Summary::conflictCount))
-        .put("noops", 0);
+        .put("noops", sumCounts(parts, Summary::noopCount));
     json.putObject("retries").put("bulk", sumCounts(parts, Summary::retryCount)).put("search", 0);
     long throttledMillis = sumCounts(parts, Summary::throttledMillis);
     long delayMillis = parts.stream().mapToLong(Summary::remainingDelayMillis).min().orElseThrow();

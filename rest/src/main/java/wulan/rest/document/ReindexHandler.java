@@ -11,6 +11,7 @@ import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.write.WriteItem;
+import wulan.coordinator.document.HitConverter;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
 import wulan.rest.http.Access;
@@ -31,8 +32,10 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
    * The {@code dest} object. {@code routing} is {@code keep}, {@code discard} or {@code =value}.
    */
   private record Destination(
-      String index, boolean createOnly, String versionType, String routing, boolean requireAlias) {
-    DocumentWrite toWrite(Hit hit) {
+      String index, boolean createOnly, String versionType, String routing, boolean requireAlias)
+      implements HitConverter {
+    @Override
+    public DocumentWrite convertHit(Hit hit) {
       HitContent content = requireNonNull(hit.content());
       byte[] source = requireNonNull(content.source());
       String newRouting =
@@ -65,8 +68,7 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
     request.getAuthorizer().authorizeRequest(Access.READ, search.scope().toIndexExpression());
     request.getAuthorizer().authorizeRequest(Access.WRITE, destination.index());
     Action job =
-        jobs.prepareJob(
-            request, body, search, destination::toWrite, "reindex", destination.index());
+        jobs.prepareJob(request, body, search, () -> destination, "reindex", destination.index());
     return callback -> {
       ClusterState state = clusterView.getState();
       IndexResolver.DocumentTarget target =

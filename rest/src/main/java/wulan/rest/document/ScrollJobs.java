@@ -5,16 +5,15 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
-import wulan.api.search.Hit;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.coordinator.document.DocumentCoordinator;
+import wulan.coordinator.document.HitConverter;
 import wulan.coordinator.document.ScrollWriter;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
@@ -46,7 +45,7 @@ record ScrollJobs(
       RestRequest request,
       JsonOptions body,
       SearchRequest search,
-      Function<Hit, DocumentWrite> converter,
+      Supplier<HitConverter> converters,
       String action,
       String target) {
     boolean waits = request.getBoolean("wait_for_completion", true);
@@ -74,7 +73,7 @@ record ScrollJobs(
       slices.add(
           new ScrollWriter.Job(
               sliceCount == 1 ? search : restrictToSlice(search, new Query.Slice(i, sliceCount)),
-              converter,
+              converters.get(),
               WriteParameters.parseOptions(request),
               Math.max(0, request.getNanos("scroll", Nanos.ofSeconds(300))),
               maxDocumentCount / sliceCount,

@@ -1,14 +1,10 @@
 package wulan.rest.document;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
-import wulan.api.search.Hit;
-import wulan.api.search.HitContent;
 import wulan.api.write.WriteItem;
+import wulan.coordinator.document.MatchRewriter;
 import wulan.coordinator.search.SearchRequest;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
@@ -21,7 +17,7 @@ import wulan.runtime.WulanException;
 
 /**
  * Serves {@code _delete_by_query}, or {@code _update_by_query}, which indexes each source again
- * with the current mapping. A document that changed after the search is a conflict, and is kept.
+ * with the current mapping.
  */
 record WriteByQueryHandler(ScrollJobs jobs, boolean deletes) implements RestHandler {
   @Override
@@ -44,24 +40,21 @@ record WriteByQueryHandler(ScrollJobs jobs, boolean deletes) implements RestHand
             SearchBodyParser.applySlice(query, body.findNode("slice")),
             body.findNode("sort"),
             request.getInt("scroll_size", ScrollJobs.DEFAULT_BATCH_SIZE),
-            deletes ? SourceFilter.NONE : SourceFilter.ALL);
+            SourceFilter.NONE);
     return jobs.prepareJob(
         request,
         body,
         search,
-        this::toWrite,
+        this::createRewriter,
         deletes ? "delete/byquery" : "update/byquery",
         request.getRequiredString("index"));
   }
 
-  private DocumentWrite toWrite(Hit hit) {
-    HitContent content = requireNonNull(hit.content());
-    return new DocumentWrite(
-        content.index(),
-        content.id(),
-        content.routing(),
-        deletes ? new WriteItem.Delete() : new WriteItem.Index(requireNonNull(content.source())),
-        new WriteItem.IfSeqNo(hit.seqNo(), content.primaryTerm()),
-        false);
+  private MatchRewriter createRewriter() {
+    return new MatchRewriter(
+        jobs.scheduler(),
+        jobs.searchCoordinator(),
+        jobs.documentCoordinator(),
+        deletes ? new WriteItem.Delete() : MatchRewriter.REINDEX);
   }
 }

@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.api.query.Query;
 import wulan.coordinator.NodeServices;
+import wulan.replication.testing.TermFilterCompiler;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
@@ -147,7 +148,11 @@ public final class SimulatedNode {
                 4 * shape.replication().maxInFlightBytes(),
                 dataNode
                     ? new NodeServices.Storage(
-                        engine, new FlatDocuments(), searcher, shape.replication())
+                        engine,
+                        new FlatDocuments(),
+                        new TermFilterCompiler(),
+                        searcher,
+                        shape.replication())
                     : null));
     services.getClusterService().getClusterView().addListener(observer::onStateApplied);
     return new NodeProcess(this, services, engine, searcher);

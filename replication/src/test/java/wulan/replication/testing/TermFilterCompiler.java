@@ -1,0 +1,17 @@
+package wulan.replication.testing;
+
+import wulan.api.query.Query;
+import wulan.api.write.WriteFilter;
+import wulan.replication.FilterCompiler;
+import wulan.runtime.Json;
+import wulan.state.IndexMetadata;
+
+/** Evaluates filters that are one term query on a top-level field. */
+public final class TermFilterCompiler implements FilterCompiler {
+  @Override
+  public Matcher compileFilter(IndexMetadata index, WriteFilter filter) {
+    Query.Term term = (Query.Term) filter.query();
+    return document ->
+        Json.parseJson(document.source()).path(term.field()).asText().equals(term.value());
+  }
+}

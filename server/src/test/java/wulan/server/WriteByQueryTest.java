@@ -1,0 +1,184 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes by query decide on the current version of each document. */
+class WriteByQueryTest {
+  private static final String SELLER_QUERY = "{'query':{'term':{'seller':'s1'}}}";
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 1);
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/kinds",
+        """
+        {'mappings':{'properties':{'title':{'type':'text'},'city':{'type':'keyword'},
+          'price':{'type':'long','index':false},'posted':{'type':'date'},'shop':{'type':'geo_point'},
+          'offers':{'type':'nested','properties':{'size':{'type':'keyword'},'stock':{'type':'long'}}}}}}""");
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/kinds/_bulk?refresh",
+        """
+        {'index':{'_id':'1','routing':'s1'}}
+        {'title':'sepeda lipat anak','city':'bogor','price':900,'posted':'2020-01-01','shop':[106.8,-6.2],\
+        'offers':[{'size':'L','stock':0},{'size':'M','stock':3}]}
+        {'index':{'_id':'2'}}
+        {'title':['sepeda','lipat'],'price':[5000,7],'posted':'2999-01-01','offers':[{'size':'L','stock':2}]}
+        {'index':{'_id':'3'}}
+        {'title':'motor bekas','city':'depok','shop':[110.4,-7.0]}
+        """);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'match_phrase':{'title':'sepeda lipat'}}",
+        "{'match':{'title':{'query':'motr','fuzziness':1}}}",
+        "{'match_phrase_prefix':{'title':'sepeda li'}}",
+        "{'query_string':{'query':'city:bo* OR bekas'}}",
+        "{'range':{'price':{'lt':1000}}}",
+        "{'range':{'posted':{'lt':'now-30d'}}}",
+        "{'geo_distance':{'distance':'5km','shop':[106.8,-6.2]}}",
+        "{'bool':{'must_not':{'exists':{'field':'city'}}}}",
+        "{'nested':{'path':'offers','query':{'query_string':{'query':'offers.size:L AND offers.stock:>0'}}}}",
+        "{'bool':{'must_not':{'nested':{'path':'offers','query':{'match_all':{}}}}}}",
+        "{'bool':{'should':[{'ids':{'values':['3']}},{'term':{'_routing':'s1'}}]}}",
+        "{'function_score':{'query':{'term':{'city':'depok'}},'random_score':{}}}",
+        "{'function_score':{'query':{'match':{'title':'motor'}},'min_score':0.3}}",
+        "{'more_like_this':{'like':'sepeda','fields':['title'],'min_term_freq':1,'min_doc_freq':2}}"
+      })
+  void writesWhatASearchFinds(String query) {
+    String body = "{'query':" + query + "}";
+    int expectedCount =
+        cluster.sendExpecting(200, "POST", "/kinds/_count", body).path("count").asInt();
+    assertThat(expectedCount).isBetween(1, 2);
+
+    JsonNode response =
+        cluster.sendExpecting(200, "POST", "/kinds/_update_by_query?refresh&slices=2", body);
+
+    assertThat(response.path("updated").asInt()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void seesEditsThatNoRefreshHasShown() {
+    createListings("stale", "{'refresh_interval':'1h'}");
+    cluster.sendExpecting(200, "POST", "/stale/_update/2", "{'doc':{'views':1}}");
+    cluster.sendExpecting(200, "POST", "/stale/_update/3", "{'doc':{'seller':'s2'}}");
+    cluster.sendExpecting(201, "PUT", "/stale/_doc/5", "{'seller':'s1'}");
+
+    JsonNode response = cluster.sendExpecting(200, "POST", "/stale/_delete_by_query", SELLER_QUERY);
+
+    assertThat(response.path("deleted").asInt()).isEqualTo(4);
+    assertThat(listIds("stale")).containsExactly("3");
+  }
+
+  @Test
+  void deleteDecidesOnEditsAfterItsSearch() throws Exception {
+    JsonNode response = editDuringJob("deleting", "deleting/_delete_by_query", SELLER_QUERY);
+
+    assertThat(readCounts(response, "deleted")).containsExactly(2, 2, 0);
+    assertThat(listIds("deleting")).containsExactly("3");
+  }
+
+  @Test
+  void updateThroughFilteredAliasKeepsEditsAfterItsSearch() throws Exception {
+    JsonNode response = editDuringJob("updating", "updating-s1/_update_by_query", "{}");
+
+    assertThat(readCounts(response, "updated")).containsExactly(2, 2, 0);
+    assertThat(listIds("updating")).containsExactly("1", "2", "3");
+    JsonNode edited = cluster.sendExpecting(200, "GET", "/updating/_doc/2", null);
+    assertThat(edited.path("_version").asInt()).isEqualTo(3);
+    assertThat(edited.at("/_source/views").asInt()).isOne();
+  }
+
+  @Test
+  void updatesTheDocumentsThatLackANewMultiField() {
+    createListings("remapped", "{}");
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/remapped/_mapping",
+        "{'properties':{'seller':{'type':'keyword','fields':{'text':{'type':'text'}}}}}");
+    String body = "{'query':{'bool':{'must_not':{'exists':{'field':'seller.text'}}}}}";
+
+    JsonNode response =
+        cluster.sendExpecting(200, "POST", "/remapped/_update_by_query?refresh", body);
+
+    assertThat(response.path("updated").asInt()).isEqualTo(4);
+    assertThat(cluster.sendExpecting(200, "POST", "/remapped/_count", body).path("count").asInt())
+        .isZero();
+  }
+
+  /**
+   * The job requires a second copy, so its writes wait until the index has no replica. Meanwhile
+   * listing 2 gets an edit and still matches, 3 no longer matches, and 4 is deleted.
+   */
+  private static JsonNode editDuringJob(String index, String path, String body) throws Exception {
+    createListings(index, "{'number_of_replicas':1}");
+    String parameters = "?wait_for_active_shards=all&wait_for_completion=false";
+    String taskPath =
+        "/_tasks/"
+            + cluster
+                .sendExpecting(200, "POST", "/" + path + parameters, body)
+                .path("task")
+                .asText();
+    TestCluster.waitUntil(
+        () -> cluster.sendOk("GET", taskPath, null).at("/task/status/batches").asInt() == 1);
+    cluster.sendExpecting(200, "POST", "/" + index + "/_update/2", "{'doc':{'views':1}}");
+    cluster.sendExpecting(200, "POST", "/" + index + "/_update/3", "{'doc':{'seller':'s2'}}");
+    cluster.sendExpecting(200, "DELETE", "/" + index + "/_doc/4", null);
+    cluster.sendExpecting(200, "PUT", "/" + index + "/_settings", "{'number_of_replicas':0}");
+    return cluster.sendOk("GET", taskPath + "?wait_for_completion=true", null).path("response");
+  }
+
+  private static void createListings(String index, String settings) {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + index,
+        """
+        {'settings':%s,'mappings':{'properties':{'seller':{'type':'keyword'}}},
+         'aliases':{'%s-s1':{'filter':{'term':{'seller':'s1'}}}}}"""
+            .formatted(settings, index));
+    for (int id = 1; id <= 4; id++) {
+      cluster.sendExpecting(
+          201, "PUT", "/" + index + "/_doc/" + id + "?refresh", "{'seller':'s1'}");
+    }
+  }
+
+  private static List<Integer> readCounts(JsonNode response, String writtenKey) {
+    return List.of(writtenKey, "noops", "version_conflicts").stream()
+        .map(key -> response.path(key).asInt())
+        .toList();
+  }
+
+  private static List<String> listIds(String index) {
+    cluster.sendExpecting(200, "POST", "/" + index + "/_refresh", null);
+    return cluster
+        .sendExpecting(200, "GET", "/" + index + "/_search", null)
+        .findValuesAsText("_id")
+        .stream()
+        .sorted()
+        .toList();
+  }
+}
