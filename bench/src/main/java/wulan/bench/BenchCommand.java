@@ -120,7 +120,9 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--visibility-bound",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "The time within which a write must be searchable. Default: 3s.")
+      description =
+          "The time within which a write must be searchable. Default: 3s, and no search may miss"
+              + " an acknowledged write if the indices report a default refresh_interval of 0s.")
   Duration visibilityBound = Benchmark.DEFAULT_VISIBILITY_BOUND;
 
   @Option(
@@ -284,6 +286,10 @@ public final class BenchCommand implements Callable<Integer> {
                 + " does not exist; run --phase load first");
       }
       benchmark.getModel().restoreState(stateFile);
+    }
+    if (!spec.commandLine().getParseResult().hasMatchedOption("--visibility-bound")
+        && loader.fetchImmediateVisibility()) {
+      benchmark.getModel().requireImmediateVisibility();
     }
     Instant start =
         startEpochSecond == null ? Instant.now() : Instant.ofEpochSecond(startEpochSecond);

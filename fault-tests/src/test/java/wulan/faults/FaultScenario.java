@@ -30,9 +30,7 @@ import wulan.server.launcher.NodeProcess;
  */
 @Execution(ExecutionMode.CONCURRENT)
 abstract class FaultScenario {
-  /**
-   * Longer than a read lease and a state lease plus drift, so that both expire during the fault.
-   */
+  /** Longer than a state lease plus drift, so that it expires during the fault. */
   static final Duration LONG_FAULT = Duration.ofSeconds(9);
 
   static final Duration SHORT_LOAD = Duration.ofSeconds(2);

@@ -172,7 +172,7 @@ final class SearchVisibilityTest {
   }
 
   @Test
-  void searchOfARestartedShardRemovesTheSilentCopy() {
+  void searchOfARestartedShardRemovesTheUnreachableCopy() {
     startShard(3);
     fixture.putDocument("a", "1");
     fixture.partitionNodes(primary, third);
@@ -182,12 +182,11 @@ final class SearchVisibilityTest {
     fixture.nodes.forEach(DataNode::startNode);
     fixture.runForMillis(20_000);
     assertThat(fixture.findPrimary()).isSameAs(primary);
-    assertThat(fixture.nodes).as("an idle shard keeps its copies").allMatch(fixture::isActive);
-
-    assertThat(searchDocument(replica, "a")).isEqualTo(REFUSED);
-    fixture.runForMillis(5000);
+    assertThat(fixture.isActive(replica)).isTrue();
+    assertThat(fixture.getCopy(third).isInSync()).as("an idle shard keeps its copies").isTrue();
 
     assertThat(searchDocument(replica, "a")).isEqualTo("1");
+    assertThat(fixture.getCopy(third).isInSync()).isFalse();
   }
 
   /** The copy has served before, so only the primary can keep it from serving stale data again. */

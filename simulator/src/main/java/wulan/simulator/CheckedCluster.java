@@ -72,7 +72,7 @@ final class CheckedCluster {
 
   CheckedCluster(Simulation simulation, ClusterShape shape) {
     this.simulation = simulation;
-    checker = new GuaranteeChecker();
+    checker = new GuaranteeChecker(simulation);
     cluster = new SimulatedCluster(simulation, shape, checker);
     health = new ClusterHealth(cluster);
     supervisor = new NodeSupervisor(cluster);

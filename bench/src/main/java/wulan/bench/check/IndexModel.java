@@ -29,12 +29,12 @@ public final class IndexModel {
   private final ListingGenerator generator;
   private final Partition partition;
   private final int index;
-  private final int visibilityBoundMillis;
   private final BitSet pendingSlots = new BitSet();
 
   /** Acknowledgements younger than the visibility bound, oldest first. */
   private final ArrayDeque<Acknowledgement> recentAcknowledgements = new ArrayDeque<>();
 
+  private int visibilityBoundMillis;
   private int slotCount;
   private int[] acknowledgedRevisions = {};
   private int[] bumpSeconds = {};
@@ -55,6 +55,10 @@ public final class IndexModel {
     for (int slot = 0; slot < slotCount; slot++) {
       bumpSeconds[slot] = generator.getLoadedBumpSecond(index, partition.getId(slot));
     }
+  }
+
+  synchronized void setVisibilityBoundMillis(int boundMillis) {
+    visibilityBoundMillis = boundMillis;
   }
 
   public synchronized int getSlotCount() {

@@ -24,6 +24,7 @@ public final class Model {
   private final Partition partition;
   private final List<IndexModel> indices;
   private final long originNanos = System.nanoTime();
+  private volatile boolean immediatelyVisible;
 
   /** Creates the model of a dataset directly after the load phase. */
   public Model(Dataset dataset, Partition partition, Duration visibilityBound) {
@@ -34,6 +35,16 @@ public final class Model {
         IntStream.range(0, dataset.indexCount())
             .mapToObj(index -> new IndexModel(generator, partition, index, boundMillis))
             .toList();
+  }
+
+  /** Makes a search stale if it misses any write that was acknowledged before it started. */
+  public void requireImmediateVisibility() {
+    immediatelyVisible = true;
+    indices.forEach(index -> index.setVisibilityBoundMillis(0));
+  }
+
+  public boolean isImmediatelyVisible() {
+    return immediatelyVisible;
   }
 
   public Dataset getDataset() {

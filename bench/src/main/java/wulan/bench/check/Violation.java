@@ -17,7 +17,7 @@ public record Violation(Reason reason, String description) {
     WRONG_ORDER,
     /** A total, a page length or a facet count. */
     WRONG_COUNT,
-    /** A hit that an acknowledged write replaced more than the visibility bound earlier. */
+    /** A search that misses a write acknowledged more than the visibility bound earlier. */
     STALE_HIT,
     /** An acknowledged write that is absent after the run. */
     LOST_WRITE

@@ -115,6 +115,20 @@ public final class Loader {
         .asText();
   }
 
+  /**
+   * Returns whether the first index has the default refresh interval, and the server reports it as
+   * 0s: a search then sees every acknowledged write.
+   */
+  public boolean fetchImmediateVisibility() {
+    String name = dataset.getIndexName(0);
+    JsonNode index =
+        client
+            .fetchJson(HttpCall.createCall("GET", "/" + name + "/_settings?include_defaults=true"))
+            .path(name);
+    return index.at("/settings/index/refresh_interval").isMissingNode()
+        && index.at("/defaults/index/refresh_interval").asText().equals("0s");
+  }
+
   /** Returns whether this generator's listings are all present and as the load phase wrote them. */
   public boolean isUnmodified() {
     refreshIndices();

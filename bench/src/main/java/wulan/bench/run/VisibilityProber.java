@@ -110,10 +110,21 @@ final class VisibilityProber {
       return false;
     }
     int revision = write.listing().revision();
-    if (!answer.getHits().isEmpty()) {
-      return answer.getHits().getFirst().listing().revision() >= revision;
+    if (answer.isPartial()) {
+      return false;
     }
     int slot = model.getPartition().findSlot(write.listing().id());
-    return !answer.isPartial() && model.getIndex(write.index()).mayBeAbsent(slot, revision);
+    boolean isVisible =
+        answer.getHits().isEmpty()
+            ? model.getIndex(write.index()).mayBeAbsent(slot, revision)
+            : answer.getHits().getFirst().listing().revision() >= revision;
+    if (!isVisible && model.isImmediatelyVisible()) {
+      run.measurement.recordViolation(
+          new Violation(
+              Violation.Reason.STALE_HIT,
+              "a search missed the acknowledged revision %d of listing %d"
+                  .formatted(revision, write.listing().id())));
+    }
+    return isVisible;
   }
 }

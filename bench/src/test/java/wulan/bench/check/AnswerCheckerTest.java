@@ -115,6 +115,14 @@ class AnswerCheckerTest {
   }
 
   @Test
+  void rejectsEveryReplacedHitIfWritesAreImmediatelyVisible() throws IOException {
+    model.requireImmediateVisibility();
+    index.acknowledgeWrite(index.beginEdit(page.getFirst().id(), 5).listing(), 1000);
+    assertThat(checkSearch(formatResponse(), 1001)).isEqualTo(Reason.STALE_HIT);
+    assertThat(checkSearch(formatResponse(), 1000)).isNull();
+  }
+
+  @Test
   void rejectsGetThatMissesAnAcknowledgedWrite() {
     Listing loaded = page.get(findPositionOfNextBump());
     Listing bumped = index.beginEdit(loaded.id(), 5).listing();

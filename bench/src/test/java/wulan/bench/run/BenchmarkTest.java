@@ -34,6 +34,8 @@ class BenchmarkTest {
 
   private final Map<String, ObjectNode> documents = new HashMap<>();
   private int writeCount;
+  private int searchCount;
+  private boolean missesFirstProbe;
 
   @Test
   void acceptsErrorsOfWritesThatWereApplied() throws IOException {
@@ -68,6 +70,12 @@ class BenchmarkTest {
     assertThat(runWithFault(200, false).getCount(Counter.LOST_WRITES)).isPositive();
   }
 
+  @Test
+  void detectsAProbeThatMissesAnAcknowledgedWrite() throws IOException {
+    missesFirstProbe = true;
+    assertThat(runWithFault(200, true).getCount(Counter.STALE_HITS)).isOne();
+  }
+
   private Measurement runWithFault(int faultStatus, boolean appliesFaultyWrite) throws IOException {
     ListingGenerator generator = new ListingGenerator(DATASET);
     for (int id = 0; id < DATASET.getListingsPerIndex(); id++) {
@@ -87,6 +95,7 @@ class BenchmarkTest {
                 Benchmark.Settings.createSettings(
                     clientSettings, DATASET, Traffic.parseMix("2:0:1", 1, false)));
         HttpClient client = new HttpClient(clientSettings)) {
+      benchmark.getModel().requireImmediateVisibility();
       Measurement measurement =
           benchmark.runSchedule(
               Schedule.createSchedule(400, Duration.ZERO, Duration.ofMillis(500)));
@@ -112,7 +121,8 @@ class BenchmarkTest {
           .forEach(requestedId -> describeDocument(requestedId.asText(), answers.addObject()));
     } else if (id.equals("_search")) {
       ObjectNode hit = response.putObject("hits").putArray("hits").addObject();
-      hit.putObject("_source").put("revision", Integer.MAX_VALUE); // Ends each visibility probe.
+      boolean isStale = missesFirstProbe && searchCount++ == 0;
+      hit.putObject("_source").put("revision", isStale ? -1 : Integer.MAX_VALUE);
     } else if (exchange.getRequestMethod().equals("GET")) {
       describeDocument(id, response);
     } else {

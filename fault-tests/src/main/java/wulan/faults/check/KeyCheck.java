@@ -39,6 +39,9 @@ final class KeyCheck {
   /** By end time; versions increase with time. */
   private final TreeMap<Long, LowerBound> committedBounds = new TreeMap<>();
 
+  /** The same for acknowledged writes only. */
+  private final TreeMap<Long, LowerBound> acknowledgedBounds = new TreeMap<>();
+
   /** The same for writes that were sent with {@code refresh}. */
   private final TreeMap<Long, LowerBound> refreshedBounds = new TreeMap<>();
 
@@ -80,16 +83,18 @@ final class KeyCheck {
    *
    * @param refreshStartMicros the latest start of a refresh that succeeded before the search
    *     started
+   * @param mayBeStale whether a removed copy may have answered, which misses unrefreshed writes
    */
-  void checkSearch(Call call, long refreshStartMicros, @Nullable Document hit) {
+  void checkSearch(Call call, long refreshStartMicros, boolean mayBeStale, @Nullable Document hit) {
     LowerBound committed = getBound(committedBounds, refreshStartMicros);
-    LowerBound refreshed = getBound(refreshedBounds, call.startMicros());
-    LowerBound bound = refreshed.version > committed.version ? refreshed : committed;
+    LowerBound written =
+        getBound(mayBeStale ? refreshedBounds : acknowledgedBounds, call.startMicros());
+    LowerBound bound = written.version > committed.version ? written : committed;
     if (hit != null && hit.revision().version() < bound.version) {
       violations.add(
           Violation.createViolation(
               Rule.STALE_SEARCH,
-              "a search missed a refreshed write (refresh started at " + refreshStartMicros + ")",
+              "a search missed a write (the last refresh started at " + refreshStartMicros + ")",
               bound.source,
               call,
               hit));
@@ -122,6 +127,7 @@ final class KeyCheck {
       }
       if (write.succeeded()) {
         raiseBound(committedBounds, write.call(), revision.version(), write);
+        raiseBound(acknowledgedBounds, write.call(), revision.version(), write);
       }
       if (write.succeeded() && write.refreshed()) {
         raiseBound(refreshedBounds, write.call(), revision.version(), write);

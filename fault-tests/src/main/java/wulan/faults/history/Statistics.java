@@ -12,7 +12,7 @@ import wulan.faults.history.Event.Write;
  *
  * @param failures the requests without a definite and complete answer; partial searches included
  * @param longestRefreshMicros of the refreshes and the writes with {@code refresh}, which wait for
- *     read leases after a failover and do not count as writes
+ *     the state lease of a removed copy and do not count as writes
  */
 public record Statistics(
     int requestCount,

@@ -90,6 +90,8 @@ final class OperationMix {
       client.sendMultiGet(Stream.generate(() -> chooseReadKey(random)).limit(BULK_SIZE).toList());
     } else if (percentile < 76) {
       client.sendScroll(chooseReadKey(random).group());
+    } else if (percentile < 82) {
+      otherClient.sendSearch(client.sendWrite(chooseEdit(random), "false").key().group(), random);
     } else {
       client.sendSearch(chooseReadKey(random).group(), random);
     }

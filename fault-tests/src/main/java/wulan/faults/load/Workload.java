@@ -82,7 +82,7 @@ public final class Workload implements AutoCloseable {
       executor.execute(
           () -> {
             while (!stopped) {
-              MetadataClient.pollState(new HttpSession(recording, node));
+              metadataClient.pollState(new HttpSession(recording, node));
               LockSupport.parkNanos(STATE_POLL_INTERVAL.toNanos());
             }
           });

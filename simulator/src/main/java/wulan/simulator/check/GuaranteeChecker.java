@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterObserver;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.history.ClientCall;
@@ -33,17 +34,23 @@ public final class GuaranteeChecker implements ClusterObserver {
   private final DurabilityChecker durability = new DurabilityChecker();
   private final DamageTracker damage;
   private final DiskChecker disks;
+  private final StaleReadTracker staleReads;
   private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Operation> operationsByToken = new HashMap<>();
 
-  public GuaranteeChecker() {
+  public GuaranteeChecker(Simulation simulation) {
     damage = new DamageTracker();
     disks = new DiskChecker(damage);
     states = new StateChecker(damage);
+    staleReads = new StaleReadTracker(simulation);
   }
 
   public ClusterState getLatestState() {
     return states.getLatestState();
+  }
+
+  public StaleReadTracker getStaleReads() {
+    return staleReads;
   }
 
   public DamageTracker getDamage() {
@@ -82,6 +89,7 @@ public final class GuaranteeChecker implements ClusterObserver {
   @Override
   public void onProcessStarted(NodeProcess process) {
     durability.addProcess(process);
+    staleReads.addProcess(process);
     disks.checkRestart(process);
   }
 

@@ -20,20 +20,22 @@ import wulan.simulator.history.SearchCall;
 import wulan.simulator.history.WriteCall;
 
 /**
- * Checks that each shard of a search is reported as failed, or contributes a committed and
- * refreshed snapshot (P4, P5).
+ * Checks that each shard of a search is reported as failed, or contributes a committed snapshot
+ * with every completed refresh and, unless the {@link StaleReadTracker} exempts it, every
+ * acknowledged write (P4, P5).
  */
 final class SearchChecker {
   private final ShardId shardId;
   private final ShardHistory history;
 
-  /** The sequence number that a search must include if it starts after a tick. */
-  private final NavigableMap<Long, Long> visibleSeqNosByTick = new TreeMap<>();
+  private final NavigableMap<Long, Long> acknowledgedSeqNosByTick = new TreeMap<>();
+
+  /** The sequence number that every search must include if it starts after a tick. */
+  private final NavigableMap<Long, Long> refreshedSeqNosByTick = new TreeMap<>();
 
   SearchChecker(ShardId shardId, ShardHistory history, ClientHistory clients) {
     this.shardId = shardId;
     this.history = history;
-    NavigableMap<Long, Long> acknowledgedSeqNosByTick = new TreeMap<>();
     for (WriteCall write : clients.listCalls(WriteCall.class)) {
       if (write.getResult() instanceof WriteResult.Success success
           && write.computeShardId(write.getItem().id()).equals(shardId)) {
@@ -42,7 +44,7 @@ final class SearchChecker {
     }
     for (RefreshCall refresh : clients.listCalls(RefreshCall.class)) {
       if (refresh.getShardId().equals(shardId)) {
-        visibleSeqNosByTick.merge(
+        refreshedSeqNosByTick.merge(
             refresh.getEndTick(),
             Math.max(
                 refresh.getWrittenSeqNo(),
@@ -79,7 +81,12 @@ final class SearchChecker {
               && Arrays.equals(operation.source(), content.source()),
           () -> "P4: the hit " + hit + " is repeated or was never committed: " + search);
     }
-    long minSeqNo = findMaxBefore(visibleSeqNosByTick, search.getStartTick());
+    long minSeqNo =
+        Math.max(
+            findMaxBefore(refreshedSeqNosByTick, search.getStartTick()),
+            search.mayBeStale(shardId)
+                ? -1
+                : findMaxBefore(acknowledgedSeqNosByTick, search.getStartTick()));
     checkCondition(
         history.hasSnapshot(seqNosById, minSeqNo),
         () ->

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,7 @@ import wulan.coordinator.search.SearchScope;
 import wulan.replication.StoredDocument;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.simulator.check.Checks;
 import wulan.simulator.check.GuaranteeChecker;
@@ -167,6 +170,7 @@ public final class DocumentClient {
             allowPartialResults,
             random.nextInt(8) == 0);
     long startTick = history.advanceTick();
+    Supplier<Set<ShardId>> staleShards = checker.getStaleReads().startSearch();
     history.sendRequest(
         process,
         "search",
@@ -176,7 +180,12 @@ public final class DocumentClient {
               response.failures().forEach(failure -> recordFailure(failure.reason()));
               history.addCall(
                   new SearchCall(
-                      index, startTick, history.advanceTick(), allowPartialResults, response));
+                      index,
+                      startTick,
+                      history.advanceTick(),
+                      allowPartialResults,
+                      response,
+                      staleShards.get()));
             },
             failure -> recordFailure(failure.getFailure())));
   }

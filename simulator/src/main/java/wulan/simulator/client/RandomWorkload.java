@@ -116,6 +116,14 @@ public final class RandomWorkload {
     addAction(5, 30, (process, index) -> documents.getDocuments(process, index, drawIds(3)));
     addAction(0, 20, this::searchIndex);
     addAction(
+        2,
+        15,
+        (process, index) ->
+            documents
+                .writeDocuments(process, index, drawIds(2), drawWriteOptions())
+                .getLast()
+                .runOnCompletion(() -> runOnSomeNodes(other -> searchIndex(other, index))));
+    addAction(
         0,
         8,
         (process, index) ->

@@ -3,6 +3,7 @@ package wulan.simulator.engine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
@@ -54,10 +55,16 @@ public final class MemorySearcher implements NodeSearcher {
   }
 
   private final MemoryEngine engine;
+  private Consumer<ShardId> readListener = _ -> {};
   private int openReaderCount;
 
   public MemorySearcher(MemoryEngine engine) {
     this.engine = engine;
+  }
+
+  /** {@code listener} sees the shard of every reader that a search acquires. */
+  public void setReadListener(Consumer<ShardId> listener) {
+    readListener = listener;
   }
 
   public int getOpenReaderCount() {
@@ -66,6 +73,7 @@ public final class MemorySearcher implements NodeSearcher {
 
   @Override
   public @Nullable ShardReader acquireReader(ShardId shardId) {
+    readListener.accept(shardId);
     List<Operation> documents = engine.findVisibleDocuments(shardId);
     return documents == null ? null : new Reader(documents);
   }

@@ -14,6 +14,7 @@ public final class WriteCall extends ClientCall {
   private final WriteItem item;
   private final @Nullable WriteCall predecessor;
   private @Nullable WriteResult result;
+  private Runnable onCompleted = () -> {};
 
   /** {@code predecessor} is the previous item of the same bulk request with the same document. */
   public WriteCall(
@@ -46,6 +47,12 @@ public final class WriteCall extends ClientCall {
       result = newResult;
       setEndTick(tick);
     }
+    onCompleted.run();
+  }
+
+  /** Runs {@code action} at the instant at which the client receives the result. */
+  public void runOnCompletion(Runnable action) {
+    onCompleted = action;
   }
 
   @Override

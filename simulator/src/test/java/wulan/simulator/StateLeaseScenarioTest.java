@@ -1,0 +1,231 @@
+package wulan.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.api.document.WriteOptions;
+import wulan.api.search.Hit;
+import wulan.api.search.SearchResponse;
+import wulan.api.write.WriteResult;
+import wulan.coordinator.search.Preference;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.simulation.SimulatedNetwork;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.fault.MessageKinds;
+import wulan.simulator.history.SearchCall;
+import wulan.simulator.history.WriteCall;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+
+/**
+ * When a copy answers searches, with one shard of two copies on five data nodes. Each test ends
+ * with all checks of a random run.
+ */
+class StateLeaseScenarioTest {
+  private static final List<String> IDS = List.of("a");
+
+  private final CheckedCluster checked =
+      new CheckedCluster(new Simulation(1), ClusterShape.createShape(5, 1));
+  private final SimulatedCluster cluster = checked.cluster;
+  private final Simulation simulation = checked.simulation;
+  private final SimulatedNetwork network = simulation.getNetwork();
+  private final List<IndexMetadata> indices = new ArrayList<>();
+  private final List<Runnable> repairs = new ArrayList<>();
+  private SimulatedNode primary;
+  private SimulatedNode replica;
+  private List<SimulatedNode> otherNodes;
+
+  @BeforeEach
+  void createIndex() {
+    checked.supervisor.superviseNodes();
+    checked.waitUntilGreen(_ -> true);
+    checked.admin.createIndex(
+        cluster.listMasters().getFirst().getProcess(),
+        checked.admin.describeIndex("listings", 1, 1, Settings.EMPTY),
+        indices::add);
+    checked.waitUntilGreen(_ -> true);
+    ShardRouting routing = getRouting();
+    for (ShardCopy copy : routing.copies()) {
+      SimulatedNode node = cluster.getNode(getState().getNode(copy.nodeId()).getAddress());
+      if (copy.allocationId() == routing.primaryAllocationId()) {
+        primary = node;
+      } else {
+        replica = node;
+      }
+    }
+    otherNodes =
+        cluster.listDataNodes().stream()
+            .filter(node -> node != primary && node != replica)
+            .toList();
+    assertThat(writeDocument(primary)).isZero();
+  }
+
+  @AfterEach
+  void verifyGuarantees() {
+    network.healPartitions();
+    repairs.forEach(Runnable::run);
+    checked.verifyGuarantees(() -> indices);
+  }
+
+  @Test
+  void survivingCopyAnswersWithoutAMasterAndWithoutItsPrimary() {
+    cluster.listMasters().forEach(this::stopNode);
+    stopNode(primary);
+
+    for (int second = 0; second < 30; second++) {
+      long startNanos = simulation.getNanos();
+      assertThat(searchCopy(replica, replica)).containsExactly(0L);
+      assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofMillis(10));
+      simulation.runFor(Nanos.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void survivingPrimaryAnswersWithoutAMasterAndWithoutItsReplica() {
+    cluster.listMasters().forEach(this::stopNode);
+    stopNode(replica);
+    simulation.runFor(Nanos.ofSeconds(30));
+
+    assertThat(searchCopy(otherNodes.getFirst(), primary)).containsExactly(0L);
+  }
+
+  /** A timer on the primary would complete the refresh while the replica still answers. */
+  @Test
+  void refreshWaitsWhileTheRemovedCopyRenewsItsLeaseFromNodesThatLackTheRemoval() {
+    isolateNodes(List.of(replica, otherNodes.get(0), otherNodes.get(1)));
+    assertThat(writeDocument(primary)).isOne();
+    AtomicBoolean refreshed = startRefresh();
+
+    simulation.runFor(Nanos.ofSeconds(10));
+    assertThat(searchCopy(replica, replica)).containsExactly(0L);
+    assertThat(refreshed).isFalse();
+
+    network.healPartitions();
+    simulation.runUntil(refreshed::get, Nanos.ofSeconds(4));
+  }
+
+  /** A firewall refuses connections as a killed process does, while the node answers on. */
+  @Test
+  void refreshAfterARefusedConnectionWaitsForTheLeaseOfTheRemovedCopy() {
+    replica.getMachine().resetConnections();
+    isolateNodes(List.of(replica));
+    assertThat(writeDocument(primary)).isOne();
+    AtomicBoolean refreshed = startRefresh();
+
+    simulation.runFor(Nanos.ofSeconds(1));
+    assertThat(searchCopy(replica, replica)).containsExactly(0L);
+    assertThat(refreshed).isFalse();
+
+    simulation.runUntil(refreshed::get, Nanos.ofSeconds(6));
+    assertThat(replica.getProcess().services().getClusterService().getStats().leaseValid())
+        .isFalse();
+  }
+
+  /** The replica cannot tell that no master exists that could have removed it. */
+  @Test
+  void copyWithoutAStateLeaseRefusesTheSearchOfANodeThatHasOne() {
+    cluster.listMasters().forEach(this::stopNode);
+    Cancellable filter =
+        network.addFilter(
+            (source, _, message) ->
+                !(source.equals(replica.getAddress())
+                    && MessageKinds.computeKind(message).endsWith("Poll")));
+    repairs.add(filter::cancelTask);
+    simulation.runFor(Nanos.ofSeconds(6));
+
+    sendSearch(primary, replica);
+    checked.waitUntilAnswered();
+
+    assertThat(checked.documents.takeFailures())
+        .singleElement()
+        .asString()
+        .contains("most data nodes");
+    assertThat(searchCopy(primary, primary)).containsExactly(0L);
+  }
+
+  @Test
+  void refreshAfterAnAcknowledgedRemovalNeedsNoMaster() {
+    stopNode(replica);
+    assertThat(writeDocument(primary)).isOne();
+    simulation.runFor(Nanos.ofSeconds(7));
+    cluster.listMasters().forEach(this::stopNode);
+
+    simulation.runUntil(startRefresh()::get, Nanos.ofMillis(100));
+  }
+
+  private void stopNode(SimulatedNode node) {
+    repairs.add(checked.supervisor.holdNode(node));
+    node.getMachine().losePower();
+  }
+
+  private void isolateNodes(List<SimulatedNode> nodes) {
+    network.partitionNetwork(
+        nodes.stream().map(SimulatedNode::getAddress).toList(),
+        cluster.listNodes().stream()
+            .filter(node -> !nodes.contains(node))
+            .map(SimulatedNode::getAddress)
+            .toList());
+  }
+
+  /** Returns the sequence number of the acknowledged write. */
+  private long writeDocument(SimulatedNode coordinator) {
+    WriteCall write =
+        checked
+            .documents
+            .indexDocuments(coordinator.getProcess(), indices.getFirst(), IDS, WriteOptions.DEFAULT)
+            .getFirst();
+    simulation.runUntil(() -> write.getResult() != null, Nanos.ofSeconds(20));
+    return ((WriteResult.Success) write.getResult()).seqNo();
+  }
+
+  private AtomicBoolean startRefresh() {
+    AtomicBoolean refreshed = new AtomicBoolean();
+    checked.documents.refreshShards(
+        primary.getProcess(), indices.getFirst(), IDS, () -> refreshed.set(true));
+    return refreshed;
+  }
+
+  /** Returns the sequence numbers of the hits of the copy on {@code holder}. */
+  private List<Long> searchCopy(SimulatedNode coordinator, SimulatedNode holder) {
+    int searchCount = listSearches().size();
+    sendSearch(coordinator, holder);
+    simulation.runUntil(() -> listSearches().size() > searchCount, Nanos.ofSeconds(20));
+    SearchResponse response = listSearches().getLast().getResponse();
+    assertThat(response.failures()).isEmpty();
+    return response.hits().hits().stream().map(Hit::seqNo).toList();
+  }
+
+  private void sendSearch(SimulatedNode coordinator, SimulatedNode holder) {
+    checked.documents.searchIndex(
+        coordinator.getProcess(),
+        indices.getFirst(),
+        Preference.parsePreference("_only_nodes:" + holder.getName()),
+        Nanos.ofSeconds(15),
+        true);
+  }
+
+  private List<SearchCall> listSearches() {
+    return checked.history.listCalls(SearchCall.class);
+  }
+
+  private ClusterState getState() {
+    return checked.checker.getLatestState();
+  }
+
+  private ShardRouting getRouting() {
+    return getState().getShard(new ShardId(indices.getFirst().uuid(), 0));
+  }
+}
