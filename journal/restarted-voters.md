@@ -58,3 +58,26 @@ Each rule was disabled in a scratch change.
 | the log comparison in a vote | 2 | 107 |
 | fsync before a follower's reply counts | 0 | 9 |
 | committing only through a current-term entry | 1 | 0 |
+
+## Quorums of witnesses
+
+Writing to any one data node and reading all of them failed in a fixed schedule: all nodes were killed, two of three
+masters and three of four data nodes came back with intact disks, and no master was elected in 120 s. At 400 nodes, a power
+failure that costs one master will probably cost a data node too. The rejection of fixed witnesses above was too quick: the
+set follows the online nodes, so only nodes that fail *together with* a master can stop commits.
+
+| option | restart with one master away | commits with one zone and its master lost |
+|---|---|---|
+| write to 1, read all (0.1.0) | needs every data node | continue |
+| majority of 4 witnesses | needs 2 of 4 | stop if the lost zone had two witnesses |
+| **write to f+1, read n-f, with f = min(ceil(n/3), floor((n-1)/2))** | tolerates f absent witnesses | continue |
+
+Spreading evenly is not enough when the zones are uneven: with 20 nodes in one zone and 1 in another, nine witnesses are
+eight and one. The set is therefore shrunk until a write quorum survives the loss of any zone or host.
+
+A mark goes to all witnesses at once. Choosing a quorum and trying others after a timeout needed more state, and nine
+small fsyncs a commit are cheap beside the data nodes' own.
+
+A model of the protocol found one more hole, which `WitnessQuorumTest` reproduces. A voter that was repaired from an old
+disk has also lost the marks that it held for the others, and a second old disk then looked current. The repaired voter now
+stores the other voters' sequence numbers as their marks before it is admitted.

@@ -40,6 +40,13 @@ public final class MarkStore {
   @TypeId(405)
   record StoreMark(long sequence) implements Request<Mark> {}
 
+  /**
+   * From a voter to its own node, whose disk may have lost the marks of the other voters: replaces
+   * them by the sequence numbers that those voters have reached. The reply follows the fsync.
+   */
+  @TypeId(420)
+  record RestoreMarks(SortedMap<NodeId, Long> sequences) implements Request<Unit> {}
+
   /** Reads the sender's mark, unless the sending process has stored it itself. */
   @TypeId(404)
   record ReadMark() implements Request<Mark> {}
@@ -70,6 +77,7 @@ public final class MarkStore {
     MarkStore store = new MarkStore(runtime);
     Rpc rpc = runtime.getLane(Lane.Kind.CONTROL).rpc();
     rpc.registerHandler(StoreMark.class, store::storeMark);
+    rpc.registerHandler(RestoreMarks.class, store::restoreMarks);
     rpc.registerHandler(
         ReadMark.class, (sender, _, reply) -> reply.onSuccess(store.getEarlierMark(sender)));
   }
@@ -107,13 +115,25 @@ public final class MarkStore {
 
   private void storeMark(NodeIdentity sender, StoreMark request, Callback<Mark> reply) {
     StoredMark highest =
-        marks.merge(
-            sender.id(),
-            new StoredMark(request.sequence(), sender.bootId()),
-            (known, received) -> received.sequence() > known.sequence() ? received : known);
+        raiseMark(sender.id(), new StoredMark(request.sequence(), sender.bootId()));
     Mark mark = new Mark(runtime.getIdentity().id(), highest.sequence());
     pendingReplies.put(sender.id(), () -> reply.onSuccess(mark));
     writeMarks();
+  }
+
+  private void restoreMarks(NodeIdentity sender, RestoreMarks request, Callback<Unit> reply) {
+    request
+        .sequences()
+        .forEach((voterId, sequence) -> raiseMark(voterId, new StoredMark(sequence, 0)));
+    pendingReplies.put(sender.id(), () -> reply.onSuccess(Unit.INSTANCE));
+    writeMarks();
+  }
+
+  private StoredMark raiseMark(NodeId voterId, StoredMark mark) {
+    return marks.merge(
+        voterId,
+        mark,
+        (known, received) -> received.sequence() > known.sequence() ? received : known);
   }
 
   private void writeMarks() {

@@ -1,5 +1,6 @@
 package wulan.consensus;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -10,107 +11,92 @@ import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 
-/** Stores one witness mark at a time, retrying until it is durable. Control loop only. */
+/**
+ * Stores one witness mark, retrying until it is durable. The mark goes to every witness, and also
+ * to the other voters once a witness has failed or is slow. Control loop only.
+ */
 final class MarkWriter {
   private static final long RETRY_NANOS = Nanos.ofMillis(100);
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(3);
-  private static final int WITNESSES_PER_RETRY = 4;
 
   private final Lane lane;
-  private int preferredWitnessIndex;
+  private final MarkTargets targets;
+  private final MarkStore.StoreMark request;
+  private final Runnable onStored;
+  private final Set<Member> remainingVoters;
+  private final Set<Member> confirmedWitnesses = new HashSet<>();
 
-  MarkWriter(Lane lane) {
+  /** The calls that are pending or have succeeded. */
+  private final Map<NodeAddress, Cancellable> calls = new LinkedHashMap<>();
+
+  private Cancellable retryTimer = () -> {};
+  private boolean retried;
+
+  private MarkWriter(Lane lane, MarkTargets targets, long sequence, Runnable onStored) {
     this.lane = lane;
-    // Different voters start at different witnesses.
-    lane.scheduler()
-        .executeTask(() -> preferredWitnessIndex = lane.scheduler().getRandom().nextInt(1 << 16));
+    this.targets = targets;
+    this.onStored = onStored;
+    request = new MarkStore.StoreMark(sequence);
+    remainingVoters = new LinkedHashSet<>(targets.otherVoters());
   }
 
-  /** Calls {@code onStored} once one witness, or every other voter, has {@code sequence}. */
-  void storeMark(MarkTargets targets, long sequence, Runnable onStored) {
+  /** Calls {@code onStored} once a write quorum, or every other voter, has {@code sequence}. */
+  static void storeMark(Lane lane, MarkTargets targets, long sequence, Runnable onStored) {
     if (targets.witnesses().isEmpty()) {
       onStored.run();
     } else {
-      new Attempt(targets, new MarkStore.StoreMark(sequence), onStored).startAttempt();
+      new MarkWriter(lane, targets, sequence, onStored).sendToWitnesses();
     }
   }
 
-  private final class Attempt {
-    private final MarkTargets targets;
-    private final MarkStore.StoreMark request;
-    private final Runnable onStored;
-    private final Set<Member> remainingVoters;
-    private final Map<NodeAddress, Cancellable> pendingCalls = new LinkedHashMap<>();
-    private Cancellable retryTimer = () -> {};
-    private int nextWitnessIndex = preferredWitnessIndex;
-    private boolean retried;
+  private void sendToWitnesses() {
+    targets.witnesses().forEach(witness -> sendMark(witness.address()));
+    retryTimer = lane.scheduler().scheduleTask(RETRY_NANOS, this::retryWrite);
+  }
 
-    Attempt(MarkTargets targets, MarkStore.StoreMark request, Runnable onStored) {
-      this.targets = targets;
-      this.request = request;
-      this.onStored = onStored;
-      remainingVoters = new LinkedHashSet<>(targets.otherVoters());
+  private void retryWrite() {
+    retried = true;
+    retryTimer.cancelTask();
+    if (remainingVoters.isEmpty()) {
+      // A sole voter does not depend on its witnesses.
+      finishWrite();
+      return;
     }
+    remainingVoters.forEach(voter -> sendMark(voter.address()));
+    sendToWitnesses();
+  }
 
-    void startAttempt() {
-      sendToNextWitness();
-      retryTimer = lane.scheduler().scheduleTask(RETRY_NANOS, this::retryAttempt);
+  private void sendMark(NodeAddress address) {
+    if (calls.containsKey(address)) {
+      return;
     }
+    Callback<MarkStore.Mark> callback =
+        Callback.createCallback(
+            mark -> handleReply(new Member(mark.holder(), address)),
+            _ -> {
+              calls.remove(address);
+              if (!retried) {
+                retryWrite();
+              }
+            });
+    calls.put(address, lane.rpc().callNode(address, request, TIMEOUT_NANOS, callback));
+  }
 
-    private void retryAttempt() {
-      retried = true;
-      retryTimer.cancelTask();
-      if (remainingVoters.isEmpty()) {
-        // A sole voter does not depend on its witnesses.
-        preferredWitnessIndex++;
-        finishAttempt();
-        return;
-      }
-      for (int i = 0; i < WITNESSES_PER_RETRY; i++) {
-        sendToNextWitness();
-      }
-      remainingVoters.forEach(voter -> sendMark(voter.address(), -1));
-      retryTimer = lane.scheduler().scheduleTask(RETRY_NANOS, this::retryAttempt);
+  private void handleReply(Member holder) {
+    // Another ID at a voter's address means that the voter's disk is gone, and is never read.
+    boolean wasVoter = remainingVoters.removeIf(voter -> voter.address().equals(holder.address()));
+    if (targets.witnesses().contains(holder)) {
+      confirmedWitnesses.add(holder);
     }
+    if (confirmedWitnesses.size() >= targets.writeQuorum()
+        || (wasVoter && remainingVoters.isEmpty())) {
+      finishWrite();
+    }
+  }
 
-    private void sendToNextWitness() {
-      int index = nextWitnessIndex++ % targets.witnesses().size();
-      sendMark(targets.witnesses().get(index).address(), index);
-    }
-
-    private void sendMark(NodeAddress address, int witnessIndex) {
-      if (pendingCalls.containsKey(address)) {
-        return;
-      }
-      Callback<MarkStore.Mark> callback =
-          Callback.createCallback(
-              mark -> handleReply(new Member(mark.holder(), address), witnessIndex),
-              _ -> {
-                pendingCalls.remove(address);
-                if (!retried) {
-                  retryAttempt();
-                }
-              });
-      pendingCalls.put(address, lane.rpc().callNode(address, request, TIMEOUT_NANOS, callback));
-    }
-
-    private void handleReply(Member holder, int witnessIndex) {
-      // Another ID at a voter's address means that the voter's disk is gone, and is never read.
-      boolean wasVoter =
-          remainingVoters.removeIf(voter -> voter.address().equals(holder.address()));
-      boolean isWitness = targets.witnesses().contains(holder);
-      if (isWitness && witnessIndex >= 0) {
-        preferredWitnessIndex = witnessIndex;
-      }
-      if (isWitness || (wasVoter && remainingVoters.isEmpty())) {
-        finishAttempt();
-      }
-    }
-
-    private void finishAttempt() {
-      retryTimer.cancelTask();
-      pendingCalls.values().forEach(Cancellable::cancelTask);
-      onStored.run();
-    }
+  private void finishWrite() {
+    retryTimer.cancelTask();
+    calls.values().forEach(Cancellable::cancelTask);
+    onStored.run();
   }
 }

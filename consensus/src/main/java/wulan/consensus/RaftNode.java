@@ -134,11 +134,13 @@ public final class RaftNode {
    * Chooses the nodes that hold this voter's marks. Ignored if they come from an entry before the
    * current term, or if none is left: the last witnesses stay.
    */
-  public void setWitnesses(long entryTerm, List<Member> candidates) {
-    List<Member> witnesses =
-        candidates.stream().filter(member -> !member.id().equals(localMember.id())).toList();
-    if (admission.isAdmitted() && entryTerm == storage.getTerm() && !witnesses.isEmpty()) {
-      storage.setWitnesses(witnesses);
+  public void setWitnesses(long entryTerm, List<WitnessCandidate> candidates) {
+    List<WitnessCandidate> otherNodes =
+        candidates.stream()
+            .filter(candidate -> !candidate.member().id().equals(localMember.id()))
+            .toList();
+    if (admission.isAdmitted() && entryTerm == storage.getTerm() && !otherNodes.isEmpty()) {
+      storage.setWitnesses(WitnessSet.selectWitnesses(otherNodes));
     }
   }
 

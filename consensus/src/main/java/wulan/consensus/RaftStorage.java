@@ -21,10 +21,10 @@ import wulan.runtime.Unit;
  */
 final class RaftStorage {
   private final NodeRuntime runtime;
+  private final Lane lane;
   private final Scheduler scheduler;
   private final BlockingExecutor executor;
   private final FrameFile<LogRecord> file;
-  private final MarkWriter markWriter;
   private final Runnable onDurable;
   private final RaftLog log = new RaftLog();
   private final boolean damaged;
@@ -35,7 +35,8 @@ final class RaftStorage {
 
   private MarkTargets targets = MarkTargets.NONE;
   private @Nullable MarkTargets previousTargets;
-  private List<Member> witnesses;
+  private WitnessSet witnesses;
+  private long syncedSequence;
 
   private long durableIndex;
   private long writtenIndex;
@@ -50,15 +51,15 @@ final class RaftStorage {
   RaftStorage(NodeRuntime runtime, Runnable onDurable) throws IOException {
     this.runtime = runtime;
     this.onDurable = onDurable;
-    Lane lane = runtime.getLane(Lane.Kind.CONTROL);
+    lane = runtime.getLane(Lane.Kind.CONTROL);
     scheduler = lane.scheduler();
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
-    markWriter = new MarkWriter(lane);
     file = openFile(runtime.getDisk());
     FrameFile.Content<LogRecord> content = file.readRecords();
     damaged = content.damaged();
     content.records().forEach(this::replayRecord);
-    witnesses = targets.witnesses();
+    witnesses = new WitnessSet(targets.witnesses(), targets.writeQuorum());
+    syncedSequence = sequence;
     // durableIndex stays 0 until the first write: the last record may lack its mark.
   }
 
@@ -105,6 +106,11 @@ final class RaftStorage {
     return sequence;
   }
 
+  /** Returns the sequence number of the last record on the disk, which no stored mark exceeds. */
+  long getSyncedSequence() {
+    return syncedSequence;
+  }
+
   /** Returns whether the file was corrupt at startup, so that durable records are missing. */
   boolean isDamaged() {
     return damaged;
@@ -136,7 +142,7 @@ final class RaftStorage {
     markDirty();
   }
 
-  void setWitnesses(List<Member> newWitnesses) {
+  void setWitnesses(WitnessSet newWitnesses) {
     if (!newWitnesses.equals(witnesses)) {
       witnesses = newWitnesses;
       markDirty();
@@ -205,7 +211,10 @@ final class RaftStorage {
           return Unit.INSTANCE;
         },
         Callback.createCallback(
-            _ -> markWriter.storeMark(markTargets, record.sequence(), this::completeWrite),
+            _ -> {
+              syncedSequence = record.sequence();
+              MarkWriter.storeMark(lane, markTargets, syncedSequence, this::completeWrite);
+            },
             failure -> runtime.haltNode("cannot write the Raft log: " + failure.getMessage())));
   }
 
@@ -213,10 +222,11 @@ final class RaftStorage {
     Configuration configuration = log.getConfiguration();
     MarkTargets newTargets =
         new MarkTargets(
-            witnesses,
+            witnesses.members(),
             configuration == null
                 ? List.of()
-                : configuration.listOtherVoters(runtime.getIdentity().id()));
+                : configuration.listOtherVoters(runtime.getIdentity().id()),
+            witnesses.writeQuorum());
     boolean targetsChange = previousTargets == null && !newTargets.equals(targets);
     if (targetsChange) {
       previousTargets = targets;

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,6 +22,7 @@ import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
 import wulan.runtime.codec.TypeId;
@@ -32,9 +34,10 @@ import wulan.runtime.codec.TypeId;
  * an old disk from a current one. It writes nothing and ignores Raft until either
  *
  * <ul>
- *   <li>another voter and all its witnesses hold no mark past its disk, which is then current; or
- *   <li>all other voters have answered. It then copies their newest log, adopts their highest term,
- *       and abstains in that term.
+ *   <li>another voter and a read quorum of its witnesses hold no mark past its disk, which is then
+ *       current; or
+ *   <li>all other voters have answered. It then restores the marks that it holds for them, copies
+ *       their newest log, adopts their highest term, and abstains in that term.
  * </ul>
  *
  * <p>A wiped voter or witness never answers. It is skipped if all the surviving ones have answered
@@ -50,6 +53,12 @@ final class VoterAdmission {
   /** A sole voter starts without its witnesses after this long, and goes on polling them. */
   private static final long SOLE_VOTER_WAIT_NANOS = Nanos.ofSeconds(5);
 
+  /**
+   * A read quorum suffices after this long. Until then every witness is awaited, because the one
+   * that a read quorum shares with a write quorum could have an old disk itself.
+   */
+  private static final long ALL_WITNESSES_WAIT_NANOS = Nanos.ofSeconds(2);
+
   private static final int FAST_POLL_COUNT = 100;
   private static final int SLOW_POLL_FACTOR = 10;
 
@@ -59,6 +68,7 @@ final class VoterAdmission {
   @TypeId(412)
   record Status(
       Member member,
+      long sequence,
       long term,
       LogPosition lastPosition,
       @Nullable Configuration configuration,
@@ -77,6 +87,7 @@ final class VoterAdmission {
   private final Set<List<Object>> pendingCalls = new HashSet<>();
   private final Set<NodeAddress> holdersWithLostMarks = new HashSet<>();
   private @Nullable LogCopy logCopy;
+  private boolean marksRestored;
   private boolean admitted;
   private long startNanos;
   private int pollCount;
@@ -118,7 +129,12 @@ final class VoterAdmission {
   private Status createStatus() {
     RaftLog log = storage.getLog();
     return new Status(
-        localMember, storage.getTerm(), log.getLastPosition(), log.getConfiguration(), masters);
+        localMember,
+        storage.getSyncedSequence(),
+        storage.getTerm(),
+        log.getLastPosition(),
+        log.getConfiguration(),
+        masters);
   }
 
   private void pollNodes() {
@@ -303,10 +319,19 @@ final class VoterAdmission {
           "restarted; waiting for the voters "
               + listAddresses(missingVoters)
               + (canMarksAdmit()
-                  ? ", or for the witness marks of one voter and all data nodes, of which "
+                  ? ", or for the witness marks of one voter and "
+                      + startTargets.getLast().getReadQuorum()
+                      + " of "
+                      + startTargets.getLast().witnesses().size()
+                      + " witnesses, of which "
                       + listAddresses(listUnreadHolders(startTargets))
-                      + " are missing"
+                      + " have not answered"
                   : "");
+      return false;
+    }
+    if (!marksRestored) {
+      waitReason = "restarted; storing the marks of the other voters";
+      restoreMarks(replies);
       return false;
     }
     long highestTerm = replies.stream().mapToLong(Status::term).max().orElseThrow();
@@ -348,6 +373,18 @@ final class VoterAdmission {
         && getHighestMark() <= startSequence;
   }
 
+  /** An old disk has also lost the marks that it held, on which another voter can rely later. */
+  private void restoreMarks(List<Status> replies) {
+    SortedMap<NodeId, Long> sequences = new TreeMap<>();
+    replies.forEach(status -> sequences.put(status.member().id(), status.sequence()));
+    sequences.remove(localMember.id());
+    pollPeer(
+        localMember.address(),
+        new MarkStore.RestoreMarks(sequences),
+        POLL_TIMEOUT_NANOS,
+        _ -> marksRestored = true);
+  }
+
   private void fetchLog(Status source) {
     NodeAddress address = source.member().address();
     pollPeer(
@@ -373,11 +410,10 @@ final class VoterAdmission {
 
   private boolean isDiskCurrent() {
     return canMarksAdmit()
-        && startTargets.stream()
-            .allMatch(
-                targets ->
-                    marks.keySet().containsAll(targets.witnesses())
-                        && targets.otherVoters().stream().anyMatch(marks::containsKey));
+        && startTargets.stream().allMatch(targets -> targets.isReadComplete(marks.keySet()))
+        && (lane.scheduler().getNanos() - startNanos > ALL_WITNESSES_WAIT_NANOS
+            || startTargets.stream()
+                .allMatch(targets -> marks.keySet().containsAll(targets.witnesses())));
   }
 
   private static List<NodeAddress> listAddresses(List<Member> members) {

@@ -160,6 +160,7 @@ class RaftDiskTest {
     group.voters.forEach(voter -> voter.machine.losePower());
     SimulatedMachine witness = group.witnesses.getLast();
     witness.killProcess();
+    group.witnesses.getFirst().killProcess();
     group.voters.subList(0, 2).forEach(Voter::startVoter);
     group.runSeconds(5);
     assertThat(group.voters.getFirst().raft.getStatus().description()).contains("witness-2");

@@ -10,8 +10,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -111,7 +112,7 @@ final class RaftGroup {
       for (LogEntry entry : entries) {
         assertThat(entry.index()).isEqualTo(++appliedIndex);
         recordCommit(entry);
-        executeAction(() -> raft.setWitnesses(entry.term(), List.copyOf(witnessMembers)));
+        executeAction(() -> raft.setWitnesses(entry.term(), listWitnessCandidates()));
       }
     }
 
@@ -138,7 +139,7 @@ final class RaftGroup {
   final List<SimulatedMachine> witnesses = new ArrayList<>();
   final List<LogEntry> committedEntries = new ArrayList<>();
   final Set<Long> leaderTerms = new HashSet<>();
-  private final Set<Member> witnessMembers = new LinkedHashSet<>();
+  private final Map<NodeAddress, Member> witnessMembers = new LinkedHashMap<>();
   private Configuration configuration;
   private boolean soleVoterForced;
 
@@ -160,7 +161,8 @@ final class RaftGroup {
 
   void startWitness(SimulatedMachine machine) {
     NodeRuntime runtime = machine.startProcess();
-    witnessMembers.add(new Member(runtime.getIdentity().id(), machine.getAddress()));
+    witnessMembers.put(
+        machine.getAddress(), new Member(runtime.getIdentity().id(), machine.getAddress()));
     try {
       MarkStore.registerHandlers(runtime);
     } catch (IOException exception) {
@@ -241,6 +243,13 @@ final class RaftGroup {
                                 + voter.raft.getStatus())
                     .collect(Collectors.joining("\n")))
         .isTrue();
+  }
+
+  /** Returns the latest node ID at each witness's address, as the cluster state would. */
+  private List<WitnessCandidate> listWitnessCandidates() {
+    return witnessMembers.values().stream()
+        .map(member -> new WitnessCandidate(member, ""))
+        .toList();
   }
 
   private static Set<NodeId> listVoterIds(Configuration configuration) {

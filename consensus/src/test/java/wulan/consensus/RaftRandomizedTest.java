@@ -21,7 +21,17 @@ class RaftRandomizedTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsCommittedEntriesAndRecovers(int seed) {
-    RaftGroup group = new RaftGroup(seed, seed % 4 == 0 ? 5 : 3, seed % 3);
+    runRandomFaults(seed, seed % 3);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsCommittedEntriesAndRecoversWithWitnessQuorums(int seed) {
+    runRandomFaults(seed, 3 + seed % 3);
+  }
+
+  private static void runRandomFaults(int seed, int witnessCount) {
+    RaftGroup group = new RaftGroup(seed, seed % 4 == 0 ? 5 : 3, witnessCount);
     SplittableRandom random = group.simulation.getRandom();
     // One disk is unreliable, since an entry is lost for certain when a quorum loses it.
     Voter unreliable = group.voters.getFirst();

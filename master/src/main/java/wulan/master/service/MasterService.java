@@ -13,6 +13,7 @@ import wulan.consensus.RaftListener;
 import wulan.consensus.RaftNode;
 import wulan.consensus.RaftStatus;
 import wulan.consensus.Snapshot;
+import wulan.consensus.WitnessCandidate;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.master.protocol.MasterCalls;
@@ -184,7 +185,7 @@ public final class MasterService {
     }
     if (state.nodes() != witnessedState.nodes() || state.term() != witnessedState.term()) {
       witnessedState = state;
-      List<Member> witnesses = listWitnesses(state);
+      List<WitnessCandidate> witnesses = listWitnesses(state);
       controlLoop.executeTask(() -> raft.setWitnesses(state.term(), witnesses));
     }
     if (committed.takeSnapshotDue()) {
@@ -203,14 +204,14 @@ public final class MasterService {
    * Returns the online data nodes. If all of them are masters, the other masters are added: one
    * failure could otherwise leave a voter with neither a witness nor all other voters.
    */
-  private static List<Member> listWitnesses(ClusterState state) {
+  private static List<WitnessCandidate> listWitnesses(ClusterState state) {
     List<NodeInfo> onlineNodes = state.nodes().values().stream().filter(NodeInfo::online).toList();
     List<NodeInfo> dataNodes = onlineNodes.stream().filter(NodeInfo::dataNode).toList();
     boolean onlyMastersHoldData =
         !dataNodes.isEmpty() && dataNodes.stream().allMatch(NodeInfo::masterEligible);
     return onlineNodes.stream()
         .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
-        .map(node -> new Member(node.getId(), node.getAddress()))
+        .map(node -> new WitnessCandidate(new Member(node.getId(), node.getAddress()), node.zone()))
         .toList();
   }
 
