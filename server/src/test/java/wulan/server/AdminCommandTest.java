@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AdminCommandTest {
   @TempDir Path directory;
 
-  private static int runAdmin(TestCluster cluster, String... arguments) {
+  static int runAdmin(TestCluster cluster, String... arguments) {
     return Wulan.createCommandLine()
         .execute(
             Stream.of(

@@ -53,6 +53,13 @@ public final class MetadataComponent implements MasterComponent {
       case CreateIndexRequest create ->
           applyOnce(builder, create.uuid().value(), () -> createIndex(state, create));
       case PutMappingRequest put -> putMapping(state, put).forEach(builder::applyChange);
+      case MetadataRequest.DeleteDanglingIndex(IndexUuid uuid) -> {
+        if (state.getIndex(uuid) != null) {
+          throw WulanException.createIllegalArgument("index [" + uuid + "] is not dangling");
+        } else if (!state.isIndexDeleted(uuid)) {
+          builder.applyChange(new StateChange.RemoveIndex(uuid));
+        }
+      }
       case MetadataRequest.DeleteIndices delete ->
           deleteIndices(state, delete).forEach(builder::applyChange);
       case MetadataRequest.UpdateIndexSettings update ->

@@ -67,8 +67,10 @@ public final class ShardDescriptions {
   /** Returns which files of a shard with a primary await an operator, or null if there are none. */
   public static @Nullable String explainRetainedFiles(ClusterState state, ShardId shardId) {
     ShardRouting routing = requireNonNull(state.getShard(shardId));
-    ShardCopy primary = routing.findActivePrimary(state);
-    List<String> names =
+    if (routing.retainedFiles().isEmpty()) {
+      return null;
+    }
+    ShardCopy primary = routing.findActivePrimary(state); List<String> names =
         routing.retainedFiles().stream()
             .filter(RetainedFiles::awaitsOperator)
             .map(files -> describeNode(state, files.nodeId()))

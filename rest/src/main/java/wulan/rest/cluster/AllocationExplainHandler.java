@@ -1,4 +1,8 @@
 package wulan.rest.cluster;
+import wulan.runtime.Callback;
+import wulan.master.shard.ShardDescriptions;
+import wulan.runtime.ShardId;
+import wulan.rest.admin.StoredShards;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -56,18 +60,36 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
                         if (includeDisks) {
                           renderDisks(json.putObject("cluster_info"), state, explanation, human);
                         }
-                        callback.onSuccess(RestResponse.ofJson(200, json));
+                        respondWithFiles(state, view.getShardId(), json, callback);
                       }));
         });
   }
 
-  private static CopyView selectCopy(ClusterState state, ObjectNode body) {
+  private void respondWithFiles(
+      ClusterState state, ShardId shardId, ObjectNode json, Callback<RestResponse> callback) {
+    String retainedFiles = ShardDescriptions.explainRetainedFiles(state, shardId);
+    if (retainedFiles != null) {
+      json.put("retained_files_explanation", retainedFiles);
+    }
+    StoredShards.fetchShards(
+        context,
+        Nodes.listOnlineDataNodes(state),
+        List.of(shardId.index()),
+        AdminContext.continueWith(
+            callback,
+            stored -> {
+              json.set("store_copies", StoreCopiesJson.renderCopies(state, shardId, stored));
+              callback.onSuccess(RestResponse.ofJson(200, json));
+            }));
+  }
+
+private static CopyView selectCopy(ClusterState state, ObjectNode body) {
     if (body.isEmpty()) {
       return CopyView.listCopies(
               state, IndexResolver.resolveIndices(state, List.of(), IndexOptions.LENIENT))
           .stream()
-          .filter(copy -> copy.state() == CopyView.State.UNASSIGNED)
-          .min(Comparator.comparing(copy -> !copy.primary()))
+          .filter(copy -> copy.state() == CopyView.State.UNASSIGNED || ShardDescriptions.explainRetainedFiles(state, copy.getShardId()) != null)
+          .min(Comparator.comparing((CopyView copy) -> copy.state() != CopyView.State.UNASSIGNED).thenComparing(copy -> !copy.primary()))
           .orElseThrow(
               () ->
                   WulanException.createIllegalArgument(

@@ -1,4 +1,5 @@
 package wulan.rest.cluster;
+import wulan.runtime.ShardId;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -155,7 +156,8 @@ public record HealthHandler(AdminContext context) implements RestHandler {
     } else if (health.status() == Health.Status.RED) {
       explainUnavailableShards(json.putArray("waiting_for"), state, indices);
     }
-    if (!level.equals("cluster")) {
+    explainRetainedFiles(json, state, indices);
+ if (!level.equals("cluster")) {
       ObjectNode indicesJson = json.putObject("indices");
       indices.forEach(
           index ->
@@ -177,6 +179,25 @@ public record HealthHandler(AdminContext context) implements RestHandler {
                     .put(
                         "reason",
                         ShardDescriptions.explainMissingPrimary(state, copy.getShardId())));
+  }
+
+  private static void explainRetainedFiles(ObjectNode json, ClusterState state, List<IndexState> indices) {
+    for (IndexState index : indices) {
+      for (int number = 0; number < index.shards().size(); number++) {
+        if (index.shards().get(number).retainedFiles().isEmpty()) {
+          continue;
+        }
+        String reason =
+            ShardDescriptions.explainRetainedFiles(state, new ShardId(index.metadata().uuid(), number));
+        if (reason != null && json.path("retained_files").size() < MAX_EXPLAINED_SHARDS) {
+          json.withArrayProperty("retained_files")
+              .addObject()
+              .put("index", index.metadata().name())
+              .put("shard", number)
+              .put("reason", reason);
+        }
+      }
+    }
   }
 
   private void renderIndex(ObjectNode json, ClusterState state, IndexState index, String level) {

@@ -1,4 +1,10 @@
 package wulan.rest.cluster;
+import wulan.replication.protocol.CopyStats;
+import wulan.state.NodeInfo;
+import org.jspecify.annotations.Nullable;
+import wulan.state.ShardRouting;
+import wulan.rest.admin.StoredShards;
+import wulan.runtime.Unit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,6 +32,8 @@ import wulan.state.shard.AcceptDataLossRequest;
 
 /** {@code POST /_cluster/reroute}. Commands are all parsed first, and then run one at a time. */
 public record RerouteHandler(AdminContext context) implements RestHandler {
+  /** A parsed command; {@code empty} is whether it is {@code allocate_empty_primary}. */
+  private record Command(MasterRequest request, boolean empty) {}
   @Override
   public Action prepareAction(RestRequest request) {
     ObjectNode body = request.getJsonBody();
@@ -50,7 +58,7 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
   }
 
   private void submitCommands(
-      Iterator<MasterRequest> commands,
+      Iterator<Command> commands,
       boolean acknowledged,
       long timeoutNanos,
       Callback<RestResponse> callback) {
@@ -58,15 +66,71 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
       callback.onSuccess(AdminContext.createAcknowledgement(acknowledged, Json.createObject()));
       return;
     }
-    context.submitUpdate(
-        commands.next(),
-        timeoutNanos,
-        callback.onResult(
-            result -> submitCommands(commands, acknowledged && result, timeoutNanos, callback)));
+    Command command = commands.next();
+    Runnable submit =
+        () ->
+            context.submitUpdate(
+                command.request,
+                timeoutNanos,
+                AdminContext.continueWith(
+                    callback,
+                    result -> submitCommands(commands, acknowledged && result, timeoutNanos, callback)));
+    if (command.request instanceof AcceptDataLossRequest override) {
+      checkChosenFiles(override, command.empty, AdminContext.continueWith(callback, _ -> submit.run()));
+    } else {
+      submit.run();
+    }
   }
 
-  private static MasterRequest parseCommand(ClusterState state, JsonNode json) {
-    var command = JsonFields.requireSingleField(json, "commands");
+  /** Asks the chosen node whether it has operations of the shard, as the command presumes. */
+  private void checkChosenFiles(AcceptDataLossRequest request, boolean empty, Callback<Unit> callback) {
+    ClusterState state = context.clusterView().getState();
+    NodeInfo node = state.getNode(request.nodeId());
+    ShardRouting routing = state.getShard(request.shardId());
+    ShardCopy copy = routing == null ? null : routing.findCopy(request.nodeId());
+    if (node == null || !node.online() || !node.dataNode() || (copy != null && copy.isActive(state))) {
+      callback.onSuccess(Unit.INSTANCE); // The master promotes no files in these cases.
+      return;
+    }
+    StoredShards.fetchShards(
+        context,
+        List.of(node),
+        List.of(request.shardId().index()),
+        callback.onResult(
+            stored -> {
+              WulanException refusal = findRefusal(node, request.shardId(), empty, stored);
+              if (refusal == null) {
+                callback.onSuccess(Unit.INSTANCE);
+              } else {
+                callback.onFailure(refusal);
+              }
+            }));
+  }
+
+  private static @Nullable WulanException findRefusal(
+      NodeInfo node, ShardId shardId, boolean empty, StoredShards stored) {
+    String subject = "node [" + node.name() + "] ";
+    CopyStats files = stored.findFiles(node.getId(), shardId);
+    boolean hasOperations = files != null && files.lastSeqNo() >= 0;
+    if (!stored.hasAnswered(node.getId()) || (files != null && files.phase() == CopyStats.Phase.OPENING)) {
+      return new WulanException(
+          503, "node_not_available_exception", subject + "has not reported its files yet; try again");
+    } else if (empty && hasOperations) {
+      return WulanException.createIllegalArgument(
+          subject
+              + "has files of the shard, which [allocate_empty_primary] (--empty) would replace;"
+              + " promote them with [allocate_stale_primary], or choose another node");
+    } else if (!empty && !hasOperations && (files == null || files.phase() != CopyStats.Phase.FAILED)) {
+      return WulanException.createIllegalArgument(
+          subject
+              + "has no operation of the shard; choose a node from [store_copies] in"
+              + " _cluster/allocation/explain, or use [allocate_empty_primary] (--empty)");
+    }
+    return null;
+  }
+
+  private static Command parseCommand(ClusterState state, JsonNode json) {
+var command = JsonFields.requireSingleField(json, "commands");
     String type = command.getKey();
     ObjectNode fields = JsonFields.requireObject(command.getValue(), type);
     IndexState index =
@@ -84,7 +148,7 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
           throw WulanException.createIllegalArgument(
               "[move] found no copy of the shard on [from_node]");
         }
-        return new MoveCopyRequest(shardId, source.allocationId(), resolveNode.apply("to_node"));
+        return new Command(new MoveCopyRequest(shardId, source.allocationId(), resolveNode.apply("to_node")), false);
       }
       case "allocate_stale_primary", "allocate_empty_primary" -> {
         JsonFields.checkKeys(fields, type, List.of("index", "shard", "node", "accept_data_loss"));
@@ -94,20 +158,12 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
                   + type
                   + "] can lose acknowledged writes; confirm by setting [accept_data_loss] to true");
         }
-        NodeId nodeId = resolveNode.apply("node");
-        boolean hasCopy = index.shards().get(shardId.number()).findCopy(nodeId) != null;
-        if (hasCopy != type.equals("allocate_stale_primary")) {
-          throw WulanException.createIllegalArgument(
-              "["
-                  + type
-                  + "] needs a node that holds "
-                  + (hasCopy ? "no" : "a")
-                  + " copy of the shard");
-        }
-        return new AcceptDataLossRequest(
-            shardId, nodeId, index.shards().get(shardId.number()).primaryTerm());
+        long term = index.shards().get(shardId.number()).primaryTerm();
+        return new Command(
+            new AcceptDataLossRequest(shardId, resolveNode.apply("node"), term),
+            type.equals("allocate_empty_primary"));
       }
-      default ->
+default ->
           throw WulanException.createIllegalArgument(
               "command must be move, allocate_stale_primary or allocate_empty_primary, but was ["
                   + type

@@ -8,11 +8,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import wulan.runtime.Json;
 
-/** Starts a shard whose in-sync copies are all gone. */
+/** Chooses one node's files as the content of a shard. */
 @Command(
     name = "accept-data-loss",
     description =
-        "Starts a shard that has no in-sync copy left. Acknowledged writes that the chosen copy lacks are lost for good.")
+        "Chooses one node's files as the content of a shard that has no primary, or has retained files. Acknowledged writes that they lack are lost for good.")
 final class AcceptDataLossCommand implements Callable<Integer> {
   @Mixin private AdminClient client = new AdminClient();
 
@@ -25,10 +25,10 @@ final class AcceptDataLossCommand implements Callable<Integer> {
   @Option(
       names = "--node",
       required = true,
-      description = "The node whose stale copy becomes the primary; with --empty, any data node.")
+      description = "The node whose files are chosen; _cluster/allocation/explain lists them in store_copies.")
   private String node = "";
 
-  @Option(names = "--empty", description = "Starts an empty primary on a node that holds no copy.")
+  @Option(names = "--empty", description = "Starts an empty primary on a node that has no files of the shard.")
   private boolean empty;
 
   @Override
@@ -43,7 +43,7 @@ final class AcceptDataLossCommand implements Callable<Integer> {
         .put("accept_data_loss", true);
     client.sendRequest("POST", "/_cluster/reroute", body);
     System.out.println(
-        "The primary of shard " + shard + " of " + index + " starts on " + node + ".");
+        "Shard " + shard + " of " + index + " continues from the copy on " + node + ".");
     return 0;
   }
 }

@@ -16,6 +16,10 @@ public sealed interface MetadataRequest extends MasterRequest {
   @TypeId(208)
   record DeleteIndices(List<IndexUuid> indices) implements MetadataRequest {}
 
+  /** Lets nodes delete their files of an index that the state lacks. */
+  @TypeId(4128)
+  record DeleteDanglingIndex(IndexUuid index) implements MetadataRequest {}
+
   /**
    * Changes dynamic settings on all of {@code indices}, or on none.
    *

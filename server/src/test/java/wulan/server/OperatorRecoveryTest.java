@@ -1,0 +1,201 @@
+package wulan.server;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import java.nio.file.Files;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.StandardCopyOption;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The commands that end a wait or give up data, on real nodes. Only node-1 and node-2 hold copies. */
+class OperatorRecoveryTest {
+  private static final String PRIMARY = "{\"index\":\"listings\",\"shard\":0,\"primary\":true}";
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private int listingCount;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new TestCluster(directory, 3, "--cluster-name", "production");
+    cluster.sendOk(
+        "PUT",
+        "/_cluster/settings",
+        "{\"persistent\":{\"cluster.routing.allocation.exclude._name\":\"node-0\"}}");
+    cluster.sendOk("PUT", "/listings", "{\"settings\":{\"number_of_shards\":1}}");
+    cluster.waitForGreen();
+    writeListings(10);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void copyOfAGracefulStopStartsAlone() throws IOException {
+    cluster.stopNodeGracefully(2);
+    cluster.stopNode(1);
+
+    cluster.startNode(2);
+
+    assertThat(countListings()).isEqualTo(10);
+  }
+
+  @Test
+  void healthNamesTheCommandThatEndsTheWaitForASecondCopy() throws Exception {
+    cluster.stopNode(1);
+    cluster.stopNode(2);
+    cluster.startNode(1);
+    JsonNode health = fetchHealth("wait_for_nodes=2", 1);
+    assertThat(health.path("cluster_name").asText()).isEqualTo("production");
+    assertThat(health.at("/waiting_for/0/reason").asText()).contains("`wulan admin forget node-2`");
+
+    assertThat(runAdmin("forget", "node-2")).isZero();
+
+    assertThat(countListings()).isEqualTo(10);
+  }
+
+  @Test
+  void lastCopyIsForgottenOnlyOnConfirmationAndCanStillBeChosen() throws Exception {
+    leaveOnlyStaleCopy();
+    assertThat(cluster.sendRequest("DELETE", "/_nodes/node-2", null).body()).contains("[listings][0]");
+    assertThat(runAdmin("forget", "node-2")).isEqualTo(1);
+    assertThat(runAdmin("forget", "node-2", "--accept-data-loss")).isZero();
+
+    cluster.startNode(2);
+
+    TestCluster.waitUntil(() -> listStoreCopies().equals(List.of("node-2 14", "node-1 9")));
+    assertThat(acceptDataLoss("node-0")).isEqualTo(1);
+    assertThat(acceptDataLoss("node-2", "--empty")).isEqualTo(1);
+    assertThat(acceptDataLoss("node-2")).isZero();
+    cluster.waitForGreen();
+    assertThat(countListings()).isEqualTo(15);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"node-2, 15", "node-1, 11"})
+  void copyThatReturnsAfterAnOverrideIsRetainedUntilAnOperatorChooses(String node, int expectedCount)
+      throws Exception {
+    leaveOnlyStaleCopy();
+    TestCluster.waitUntil(() -> acceptDataLoss("node-1") == 0);
+    writeListings(1);
+
+    cluster.startNode(2);
+
+    TestCluster.waitUntil(() -> fetchHealth("", 0).has("retained_files"));
+    assertThat(fetchHealth("", 0).at("/retained_files/0/reason").asText())
+        .contains("[node-2]", "accept-data-loss --index listings --shard 0 --node node-1");
+    assertThat(cluster.sendOk("GET", "/_cluster/allocation/explain", null).findValuesAsText("decider"))
+        .contains("retained_files");
+    assertThat(acceptDataLoss(node)).isZero();
+    cluster.waitForGreen();
+    assertThat(countListings()).isEqualTo(expectedCount);
+    assertThat(fetchHealth("", 0).has("retained_files")).isFalse();
+  }
+
+  @Test
+  void restoredMasterDeletesNothing(@TempDir Path backup) throws Exception {
+    cluster.stopNode(0);
+    copyDirectory(cluster.getDataDirectory(0), backup);
+    cluster.startNode(0);
+    cluster.waitForGreen();
+    cluster.sendOk("PUT", "/newer/_doc/1", "{}");
+    writeListings(5);
+    cluster.waitForGreen();
+    String uuid = cluster.sendOk("GET", "/newer", null).at("/newer/settings/index/uuid").asText();
+    for (int index = 0; index < 3; index++) {
+      cluster.stopNode(index);
+    }
+    IOUtils.rm(cluster.getDataDirectory(0));
+    copyDirectory(backup, cluster.getDataDirectory(0));
+
+    String dataDirectory = cluster.getDataDirectory(0).toString();
+    assertThat(
+            Wulan.createCommandLine()
+                .execute("admin", "force-master", "--data-dir", dataDirectory, "--accept-data-loss"))
+        .isZero();
+    for (int index = 0; index < 3; index++) {
+      cluster.startNode(index);
+    }
+
+    cluster.waitForGreen();
+    assertThat(countListings()).isEqualTo(15);
+    assertThat(cluster.sendOk("PUT", "/listings/_doc/a", "{}").path("_primary_term").asLong())
+        .isGreaterThan(1_000_000);
+    assertThat(cluster.sendOk("GET", "/_dangling", null).findValuesAsText("index_uuid"))
+        .containsExactly(uuid);
+    assertThat(cluster.sendRequest("DELETE", "/_dangling/" + uuid, null).status()).isEqualTo(400);
+    cluster.sendOk("DELETE", "/_dangling/" + uuid + "?accept_data_loss=true", null);
+    TestCluster.waitUntil(() -> countShardDirectories(1) == 1 && countShardDirectories(2) == 1);
+  }
+
+  /** Leaves node-1 running with 10 listings, and node-2, the only in-sync copy, stopped with 15. */
+  private void leaveOnlyStaleCopy() throws IOException {
+    cluster.stopNode(1);
+    writeListings(5);
+    cluster.stopNode(2);
+    cluster.startNode(1);
+    assertThat(fetchHealth("wait_for_nodes=2", 1).path("status").asText()).isEqualTo("red");
+  }
+
+  private void writeListings(int count) {
+    for (int i = 0; i < count; i++) {
+      cluster.sendOk("PUT", "/listings/_doc/" + listingCount++, "{}");
+    }
+  }
+
+  private int countListings() {
+    cluster.sendOk("GET", "/listings/_doc/0", null); // Waits for the primary.
+    JsonNode response = cluster.sendOk("GET", "/listings/_count", null);
+    assertThat(response.at("/_shards/failed").asInt()).isZero();
+    return response.path("count").asInt();
+  }
+
+  private JsonNode fetchHealth(String query, int nodeIndex) {
+    return cluster.sendOk(nodeIndex, "GET", "/_cluster/health?" + query, null);
+  }
+
+  private List<String> listStoreCopies() {
+    return cluster
+        .sendOk("POST", "/_cluster/allocation/explain", PRIMARY)
+        .path("store_copies")
+        .valueStream()
+        .map(copy -> copy.path("node_name").asText() + " " + copy.path("last_seq_no").asText())
+        .toList();
+  }
+
+  private long countShardDirectories(int nodeIndex) throws IOException {
+    try (Stream<Path> shards = Files.list(cluster.getDataDirectory(nodeIndex).resolve("shards"))) {
+      return shards.count();
+    }
+  }
+
+  private int acceptDataLoss(String node, String... options) {
+    return runAdmin(
+        Stream.concat(
+                Stream.of("accept-data-loss", "--index", "listings", "--shard", "0", "--node", node),
+                Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  private int runAdmin(String... arguments) {
+    return AdminCommandTest.runAdmin(cluster, arguments);
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+}
