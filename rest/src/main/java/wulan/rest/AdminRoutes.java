@@ -7,6 +7,7 @@ import wulan.rest.admin.NodeStats;
 import wulan.rest.cat.CatRoutes;
 import wulan.rest.cluster.AllocationExplainHandler;
 import wulan.rest.cluster.ClusterStateHandler;
+import wulan.rest.cluster.DanglingIndexRoutes;
 import wulan.rest.cluster.ForgetNodeHandler;
 import wulan.rest.cluster.GetClusterSettingsHandler;
 import wulan.rest.cluster.HealthHandler;
@@ -65,6 +66,7 @@ public final class AdminRoutes {
         .registerRoutes(router, "/_component_template");
     new TemplateRoutes(context, Template.Kind.LEGACY).registerRoutes(router, "/_template");
     registerClusterRoutes(router, context);
+    new DanglingIndexRoutes(context).registerRoutes(router);
     CatRoutes.registerRoutes(router, context, searches);
   }
 

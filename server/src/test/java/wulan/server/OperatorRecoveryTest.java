@@ -1,21 +1,25 @@
 package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.StandardCopyOption;
-import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The commands that end a wait or give up data, on real nodes. Only node-1 and node-2 hold copies. */
+/**
+ * The commands that end a wait or give up data, on real nodes. Only node-1 and node-2 hold copies.
+ */
 class OperatorRecoveryTest {
   private static final String PRIMARY = "{\"index\":\"listings\",\"shard\":0,\"primary\":true}";
 
@@ -67,7 +71,8 @@ class OperatorRecoveryTest {
   @Test
   void lastCopyIsForgottenOnlyOnConfirmationAndCanStillBeChosen() throws Exception {
     leaveOnlyStaleCopy();
-    assertThat(cluster.sendRequest("DELETE", "/_nodes/node-2", null).body()).contains("[listings][0]");
+    assertThat(cluster.sendRequest("DELETE", "/_nodes/node-2", null).body())
+        .contains("[listings][0]");
     assertThat(runAdmin("forget", "node-2")).isEqualTo(1);
     assertThat(runAdmin("forget", "node-2", "--accept-data-loss")).isZero();
 
@@ -83,8 +88,8 @@ class OperatorRecoveryTest {
 
   @ParameterizedTest
   @CsvSource({"node-2, 15", "node-1, 11"})
-  void copyThatReturnsAfterAnOverrideIsRetainedUntilAnOperatorChooses(String node, int expectedCount)
-      throws Exception {
+  void copyThatReturnsAfterAnOverrideIsRetainedUntilAnOperatorChooses(
+      String node, int expectedCount) throws Exception {
     leaveOnlyStaleCopy();
     TestCluster.waitUntil(() -> acceptDataLoss("node-1") == 0);
     writeListings(1);
@@ -94,7 +99,8 @@ class OperatorRecoveryTest {
     TestCluster.waitUntil(() -> fetchHealth("", 0).has("retained_files"));
     assertThat(fetchHealth("", 0).at("/retained_files/0/reason").asText())
         .contains("[node-2]", "accept-data-loss --index listings --shard 0 --node node-1");
-    assertThat(cluster.sendOk("GET", "/_cluster/allocation/explain", null).findValuesAsText("decider"))
+    assertThat(
+            cluster.sendOk("GET", "/_cluster/allocation/explain", null).findValuesAsText("decider"))
         .contains("retained_files");
     assertThat(acceptDataLoss(node)).isZero();
     cluster.waitForGreen();
@@ -121,7 +127,8 @@ class OperatorRecoveryTest {
     String dataDirectory = cluster.getDataDirectory(0).toString();
     assertThat(
             Wulan.createCommandLine()
-                .execute("admin", "force-master", "--data-dir", dataDirectory, "--accept-data-loss"))
+                .execute(
+                    "admin", "force-master", "--data-dir", dataDirectory, "--accept-data-loss"))
         .isZero();
     for (int index = 0; index < 3; index++) {
       cluster.startNode(index);
@@ -182,7 +189,8 @@ class OperatorRecoveryTest {
   private int acceptDataLoss(String node, String... options) {
     return runAdmin(
         Stream.concat(
-                Stream.of("accept-data-loss", "--index", "listings", "--shard", "0", "--node", node),
+                Stream.of(
+                    "accept-data-loss", "--index", "listings", "--shard", "0", "--node", node),
                 Stream.of(options))
             .toArray(String[]::new));
   }
@@ -194,7 +202,8 @@ class OperatorRecoveryTest {
   private static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(
+            path, target.resolve(source.relativize(path)), StandardCopyOption.REPLACE_EXISTING);
       }
     }
   }

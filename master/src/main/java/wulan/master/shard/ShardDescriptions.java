@@ -70,7 +70,8 @@ public final class ShardDescriptions {
     if (routing.retainedFiles().isEmpty()) {
       return null;
     }
-    ShardCopy primary = routing.findActivePrimary(state); List<String> names =
+    ShardCopy primary = routing.findActivePrimary(state);
+    List<String> names =
         routing.retainedFiles().stream()
             .filter(RetainedFiles::awaitsOperator)
             .map(files -> describeNode(state, files.nodeId()))

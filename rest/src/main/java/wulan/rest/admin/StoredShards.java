@@ -1,22 +1,23 @@
 package wulan.rest.admin;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.CopyStatsRequest;
 import wulan.replication.protocol.CopyStatsResponse;
+import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
-import java.util.List;
-import java.util.Map;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.state.NodeInfo;
-import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
 
 /**
  * The shard files on data nodes, whether or not the routing assigns them there.

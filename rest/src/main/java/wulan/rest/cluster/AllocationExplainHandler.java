@@ -1,8 +1,4 @@
 package wulan.rest.cluster;
-import wulan.runtime.Callback;
-import wulan.master.shard.ShardDescriptions;
-import wulan.runtime.ShardId;
-import wulan.rest.admin.StoredShards;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,16 +6,20 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import wulan.master.shard.ShardDescriptions;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyView;
 import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.Nodes;
+import wulan.rest.admin.StoredShards;
 import wulan.rest.cat.Quantity;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
+import wulan.runtime.Callback;
 import wulan.runtime.Disk;
 import wulan.runtime.Json;
+import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
@@ -83,13 +83,18 @@ public record AllocationExplainHandler(AdminContext context) implements RestHand
             }));
   }
 
-private static CopyView selectCopy(ClusterState state, ObjectNode body) {
+  private static CopyView selectCopy(ClusterState state, ObjectNode body) {
     if (body.isEmpty()) {
       return CopyView.listCopies(
               state, IndexResolver.resolveIndices(state, List.of(), IndexOptions.LENIENT))
           .stream()
-          .filter(copy -> copy.state() == CopyView.State.UNASSIGNED || ShardDescriptions.explainRetainedFiles(state, copy.getShardId()) != null)
-          .min(Comparator.comparing((CopyView copy) -> copy.state() != CopyView.State.UNASSIGNED).thenComparing(copy -> !copy.primary()))
+          .filter(
+              copy ->
+                  copy.state() == CopyView.State.UNASSIGNED
+                      || ShardDescriptions.explainRetainedFiles(state, copy.getShardId()) != null)
+          .min(
+              Comparator.comparing((CopyView copy) -> copy.state() != CopyView.State.UNASSIGNED)
+                  .thenComparing(copy -> !copy.primary()))
           .orElseThrow(
               () ->
                   WulanException.createIllegalArgument(

@@ -1,23 +1,24 @@
 package wulan.rest.cluster;
-import wulan.rest.http.Access;
-import wulan.rest.admin.AdminContext;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
-import java.util.function.Consumer;
-import wulan.rest.admin.IndexJson;
-import wulan.runtime.IndexUuid;
-import wulan.runtime.Json;
-import java.util.List;
-import wulan.state.admin.MetadataRequest;
-import wulan.rest.admin.Nodes;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.function.Consumer;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.IndexJson;
+import wulan.rest.admin.Nodes;
+import wulan.rest.admin.StoredShards;
+import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
-import wulan.rest.admin.StoredShards;
+import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.admin.MetadataRequest;
 
 /** Lists and deletes the files of indices that data nodes hold, but the cluster state lacks. */
 public record DanglingIndexRoutes(AdminContext context) {
@@ -57,22 +58,29 @@ public record DanglingIndexRoutes(AdminContext context) {
                             acknowledged ->
                                 callback.onSuccess(
                                     RestResponse.ofJson(
-                                        202, Json.createObject().put("acknowledged", acknowledged)))))));
+                                        202,
+                                        Json.createObject().put("acknowledged", acknowledged)))))));
   }
 
   private void fetchShards(
       ClusterState state, Callback<RestResponse> callback, Consumer<StoredShards> nextStep) {
     StoredShards.fetchShards(
-        context, Nodes.listOnlineDataNodes(state), List.of(), AdminContext.continueWith(callback, nextStep));
+        context,
+        Nodes.listOnlineDataNodes(state),
+        List.of(),
+        AdminContext.continueWith(callback, nextStep));
   }
 
   /** Accepts the UUID as the API shows it, and as nodes log it. */
   private IndexUuid resolveUuid(String text, StoredShards stored) {
     return stored.findDanglingIndices(context.clusterView().getState()).keySet().stream()
-        .filter(uuid -> text.equals(IndexJson.formatUuid(uuid.value())) || text.equals(uuid.toString()))
+        .filter(
+            uuid -> text.equals(IndexJson.formatUuid(uuid.value())) || text.equals(uuid.toString()))
         .findFirst()
         .orElseThrow(
-            () -> WulanException.createIllegalArgument("No dangling index found for UUID [" + text + "]"));
+            () ->
+                WulanException.createIllegalArgument(
+                    "No dangling index found for UUID [" + text + "]"));
   }
 
   private ObjectNode renderList(ClusterState state, StoredShards stored) {
@@ -82,7 +90,8 @@ public record DanglingIndexRoutes(AdminContext context) {
         .put("total", nodeCount)
         .put("successful", stored.responses().size())
         .put("failed", nodeCount - stored.responses().size());
-    ArrayNode indices = json.put("cluster_name", context.getClusterName()).putArray("dangling_indices");
+    ArrayNode indices =
+        json.put("cluster_name", context.getClusterName()).putArray("dangling_indices");
     // An index that was created during the request is only in the latest state.
     stored
         .findDanglingIndices(context.clusterView().getState())

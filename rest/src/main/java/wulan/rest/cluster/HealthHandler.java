@@ -1,5 +1,4 @@
 package wulan.rest.cluster;
-import wulan.runtime.ShardId;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,6 +16,7 @@ import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -157,7 +157,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       explainUnavailableShards(json.putArray("waiting_for"), state, indices);
     }
     explainRetainedFiles(json, state, indices);
- if (!level.equals("cluster")) {
+    if (!level.equals("cluster")) {
       ObjectNode indicesJson = json.putObject("indices");
       indices.forEach(
           index ->
@@ -181,14 +181,16 @@ public record HealthHandler(AdminContext context) implements RestHandler {
                         ShardDescriptions.explainMissingPrimary(state, copy.getShardId())));
   }
 
-  private static void explainRetainedFiles(ObjectNode json, ClusterState state, List<IndexState> indices) {
+  private static void explainRetainedFiles(
+      ObjectNode json, ClusterState state, List<IndexState> indices) {
     for (IndexState index : indices) {
       for (int number = 0; number < index.shards().size(); number++) {
         if (index.shards().get(number).retainedFiles().isEmpty()) {
           continue;
         }
         String reason =
-            ShardDescriptions.explainRetainedFiles(state, new ShardId(index.metadata().uuid(), number));
+            ShardDescriptions.explainRetainedFiles(
+                state, new ShardId(index.metadata().uuid(), number));
         if (reason != null && json.path("retained_files").size() < MAX_EXPLAINED_SHARDS) {
           json.withArrayProperty("retained_files")
               .addObject()

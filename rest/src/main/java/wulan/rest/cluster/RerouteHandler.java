@@ -1,19 +1,16 @@
 package wulan.rest.cluster;
-import wulan.replication.protocol.CopyStats;
-import wulan.state.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import wulan.state.ShardRouting;
-import wulan.rest.admin.StoredShards;
-import wulan.runtime.Unit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.protocol.CopyStats;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.Nodes;
+import wulan.rest.admin.StoredShards;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
@@ -21,12 +18,15 @@ import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexResolver;
 import wulan.state.IndexState;
 import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
 import wulan.state.admin.MoveCopyRequest;
 import wulan.state.shard.AcceptDataLossRequest;
 
@@ -34,6 +34,7 @@ import wulan.state.shard.AcceptDataLossRequest;
 public record RerouteHandler(AdminContext context) implements RestHandler {
   /** A parsed command; {@code empty} is whether it is {@code allocate_empty_primary}. */
   private record Command(MasterRequest request, boolean empty) {}
+
   @Override
   public Action prepareAction(RestRequest request) {
     ObjectNode body = request.getJsonBody();
@@ -74,21 +75,27 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
                 timeoutNanos,
                 AdminContext.continueWith(
                     callback,
-                    result -> submitCommands(commands, acknowledged && result, timeoutNanos, callback)));
+                    result ->
+                        submitCommands(commands, acknowledged && result, timeoutNanos, callback)));
     if (command.request instanceof AcceptDataLossRequest override) {
-      checkChosenFiles(override, command.empty, AdminContext.continueWith(callback, _ -> submit.run()));
+      checkChosenFiles(
+          override, command.empty, AdminContext.continueWith(callback, _ -> submit.run()));
     } else {
       submit.run();
     }
   }
 
   /** Asks the chosen node whether it has operations of the shard, as the command presumes. */
-  private void checkChosenFiles(AcceptDataLossRequest request, boolean empty, Callback<Unit> callback) {
+  private void checkChosenFiles(
+      AcceptDataLossRequest request, boolean empty, Callback<Unit> callback) {
     ClusterState state = context.clusterView().getState();
     NodeInfo node = state.getNode(request.nodeId());
     ShardRouting routing = state.getShard(request.shardId());
     ShardCopy copy = routing == null ? null : routing.findCopy(request.nodeId());
-    if (node == null || !node.online() || !node.dataNode() || (copy != null && copy.isActive(state))) {
+    if (node == null
+        || !node.online()
+        || !node.dataNode()
+        || (copy != null && copy.isActive(state))) {
       callback.onSuccess(Unit.INSTANCE); // The master promotes no files in these cases.
       return;
     }
@@ -112,15 +119,20 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
     String subject = "node [" + node.name() + "] ";
     CopyStats files = stored.findFiles(node.getId(), shardId);
     boolean hasOperations = files != null && files.lastSeqNo() >= 0;
-    if (!stored.hasAnswered(node.getId()) || (files != null && files.phase() == CopyStats.Phase.OPENING)) {
+    if (!stored.hasAnswered(node.getId())
+        || (files != null && files.phase() == CopyStats.Phase.OPENING)) {
       return new WulanException(
-          503, "node_not_available_exception", subject + "has not reported its files yet; try again");
+          503,
+          "node_not_available_exception",
+          subject + "has not reported its files yet; try again");
     } else if (empty && hasOperations) {
       return WulanException.createIllegalArgument(
           subject
               + "has files of the shard, which [allocate_empty_primary] (--empty) would replace;"
               + " promote them with [allocate_stale_primary], or choose another node");
-    } else if (!empty && !hasOperations && (files == null || files.phase() != CopyStats.Phase.FAILED)) {
+    } else if (!empty
+        && !hasOperations
+        && (files == null || files.phase() != CopyStats.Phase.FAILED)) {
       return WulanException.createIllegalArgument(
           subject
               + "has no operation of the shard; choose a node from [store_copies] in"
@@ -130,7 +142,7 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
   }
 
   private static Command parseCommand(ClusterState state, JsonNode json) {
-var command = JsonFields.requireSingleField(json, "commands");
+    var command = JsonFields.requireSingleField(json, "commands");
     String type = command.getKey();
     ObjectNode fields = JsonFields.requireObject(command.getValue(), type);
     IndexState index =
@@ -148,7 +160,9 @@ var command = JsonFields.requireSingleField(json, "commands");
           throw WulanException.createIllegalArgument(
               "[move] found no copy of the shard on [from_node]");
         }
-        return new Command(new MoveCopyRequest(shardId, source.allocationId(), resolveNode.apply("to_node")), false);
+        return new Command(
+            new MoveCopyRequest(shardId, source.allocationId(), resolveNode.apply("to_node")),
+            false);
       }
       case "allocate_stale_primary", "allocate_empty_primary" -> {
         JsonFields.checkKeys(fields, type, List.of("index", "shard", "node", "accept_data_loss"));
@@ -163,7 +177,7 @@ var command = JsonFields.requireSingleField(json, "commands");
             new AcceptDataLossRequest(shardId, resolveNode.apply("node"), term),
             type.equals("allocate_empty_primary"));
       }
-default ->
+      default ->
           throw WulanException.createIllegalArgument(
               "command must be move, allocate_stale_primary or allocate_empty_primary, but was ["
                   + type

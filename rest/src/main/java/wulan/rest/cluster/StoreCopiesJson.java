@@ -1,20 +1,22 @@
 package wulan.rest.cluster;
-import java.util.ArrayList;
+
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import wulan.state.ClusterState;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.Comparator;
-import wulan.replication.protocol.CopyStats;
-import wulan.runtime.Json;
 import java.util.List;
 import java.util.Locale;
+import wulan.replication.protocol.CopyStats;
+import wulan.rest.admin.StoredShards;
+import wulan.runtime.Json;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import wulan.state.RetainedFiles;
 import wulan.state.ShardCopy;
-import wulan.runtime.ShardId;
 import wulan.state.ShardRouting;
-import wulan.rest.admin.StoredShards;
-import static java.util.Objects.requireNonNull;
 
 /** Renders which nodes have files of a shard, for an operator who must choose among them. */
 final class StoreCopiesJson {
@@ -48,7 +50,8 @@ final class StoreCopiesJson {
       } else {
         json.put("state", "node_offline");
         if (retained != null) {
-          json.put("last_primary_term", retained.lastTerm()).put("last_seq_no", retained.lastSeqNo());
+          json.put("last_primary_term", retained.lastTerm())
+              .put("last_seq_no", retained.lastSeqNo());
         }
       }
       entries.add(json);

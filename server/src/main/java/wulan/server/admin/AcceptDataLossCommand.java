@@ -25,10 +25,13 @@ final class AcceptDataLossCommand implements Callable<Integer> {
   @Option(
       names = "--node",
       required = true,
-      description = "The node whose files are chosen; _cluster/allocation/explain lists them in store_copies.")
+      description =
+          "The node whose files are chosen; _cluster/allocation/explain lists them in store_copies.")
   private String node = "";
 
-  @Option(names = "--empty", description = "Starts an empty primary on a node that has no files of the shard.")
+  @Option(
+      names = "--empty",
+      description = "Starts an empty primary on a node that has no files of the shard.")
   private boolean empty;
 
   @Override

@@ -43,7 +43,8 @@ public final class DamageTracker {
 
   /**
    * Returns the shards that reached the documented limit: a disk that was rolled back without a
-   * trace may have been promoted, because no intact in-sync copy was left.
+   * trace may have been promoted, because no intact in-sync copy was left, or because none was
+   * active and a second in-sync disk was bad too.
    */
   public Set<ShardId> getRolledBackShards() {
     return Collections.unmodifiableSet(rolledBackShards);
@@ -66,18 +67,25 @@ public final class DamageTracker {
     }
     for (IndexState index : state.indices().values()) {
       for (int number = 0; number < index.shards().size(); number++) {
-        examineShard(new ShardId(index.metadata().uuid(), number), index.shards().get(number));
+        examineShard(
+            state, new ShardId(index.metadata().uuid(), number), index.shards().get(number));
       }
     }
   }
 
-  private void examineShard(ShardId shardId, ShardRouting routing) {
-    if (routing.primaryTerm() == 0 || routing.copies().stream().anyMatch(this::isIntact)) {
-      return;
+  private void examineShard(ClusterState state, ShardId shardId, ShardRouting routing) {
+    List<ShardCopy> damaged =
+        routing.copies().stream().filter(copy -> copy.isInSync() && !isIntact(copy)).toList();
+    boolean lost = routing.primaryTerm() > 0 && routing.copies().stream().noneMatch(this::isIntact);
+    boolean hidesDamage =
+        damaged.stream()
+            .anyMatch(copy -> !detectabilityByBootId.getOrDefault(copy.getInSyncBootId(), true));
+    boolean electsAmongBadDisks =
+        damaged.size() > 1 && routing.listActiveCopies(state).stream().noneMatch(this::isIntact);
+    if (lost) {
+      lostShards.add(shardId);
     }
-    lostShards.add(shardId);
-    if (routing.copies().stream()
-        .anyMatch(copy -> !detectabilityByBootId.getOrDefault(copy.getInSyncBootId(), true))) {
+    if (hidesDamage && (lost || electsAmongBadDisks)) {
       rolledBackShards.add(shardId);
     }
   }
