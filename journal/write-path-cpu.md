@@ -42,6 +42,10 @@ A fixed interval limits 8 clients that wait for each answer to about 600 writes/
 - Chosen: every 2 s, a probe of 150 ms at half the interval. If the arrival rate follows the delay, the
   clients are sequential and pacing stays off. Eight such clients got 4,510, 3,419 and 3,886 writes/s
   with pacing disabled, and 3,017, 3,664 and 3,945 with it enabled.
+- Changed when the two fsyncs began to run in series: an unpaced write then took about 4.7 ms in the
+  simulation, so a probe at 5 ms no longer slowed sequential clients, and pacing turned on in every
+  second cycle. 13 of 16 seeds kept less than 85% of their throughput. While pacing is off, the probe
+  now uses the full interval, and 20 of 20 seeds pass.
 
 ## What is left
 

@@ -11,9 +11,10 @@ import wulan.state.ClusterState;
  * fsyncs, frames and thread wake-ups. See journal/write-path-cpu.md. Data loop only.
  *
  * <p>Pacing would throttle clients that send a write only after the previous answer. To tell them
- * from an independent stream of writes, each cycle begins with a short probe at half the interval,
- * and pacing is on only while the arrival rate does not depend on the delay. Cycles follow the wall
- * clock, so that the nodes of a cluster probe together; a wrong clock costs only speed.
+ * from an independent stream of writes, each cycle begins with a short probe at another interval:
+ * the full one while pacing is off, and half of it while pacing is on. Pacing is on only while the
+ * arrival rate does not depend on the delay. Cycles follow the wall clock, so that the nodes of a
+ * cluster probe together; a wrong clock costs only speed.
  */
 final class WritePacer {
   private static final long CYCLE_MILLIS = 2000;
@@ -69,7 +70,8 @@ final class WritePacer {
 
   long getIntervalNanos() {
     if (advanceCycle() && probing) {
-      return maxIntervalNanos / 2;
+      // Half the interval would not delay clients whose writes take about that long unpaced.
+      return pacing ? maxIntervalNanos / 2 : maxIntervalNanos;
     }
     return pacing ? maxIntervalNanos : 0;
   }

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Nanos;
 import wulan.state.Settings;
@@ -16,11 +18,12 @@ import wulan.state.StateChange;
 
 /** Pacing saves fsyncs under independent writes, and spares clients that wait for each answer. */
 final class WritePacerTest {
-  private final ShardFixture fixture = new ShardFixture(5, 2);
-  private final DataNode primary = fixture.nodes.getFirst();
+  private ShardFixture fixture;
+  private DataNode primary;
 
   @Test
   void independentWritesShareFsyncs() {
+    startShard(5);
     sendIndependentWrites(8);
     ReplicationStats before = primary.service.getStats();
 
@@ -31,8 +34,10 @@ final class WritePacerTest {
         .isLessThan((after.writtenOperationCount() - before.writtenOperationCount()) / 5);
   }
 
-  @Test
-  void sequentialClientsKeepMostOfTheirThroughput() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 5})
+  void sequentialClientsKeepMostOfTheirThroughput(long seed) {
+    startShard(seed);
     sendIndependentWrites(8);
     countSequentialWrites(5);
     int adaptiveCount = countSequentialWrites(4);
@@ -42,6 +47,11 @@ final class WritePacerTest {
         builder -> builder.applyChange(new StateChange.PutSettings(settings, Settings.EMPTY)));
 
     assertThat(adaptiveCount).isGreaterThan(countSequentialWrites(4) * 85 / 100);
+  }
+
+  private void startShard(long seed) {
+    fixture = new ShardFixture(seed, 2);
+    primary = fixture.nodes.getFirst();
   }
 
   private void sendIndependentWrites(int seconds) {
