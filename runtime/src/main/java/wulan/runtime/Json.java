@@ -1,5 +1,6 @@
 package wulan.runtime;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -22,6 +23,11 @@ public final class Json {
   private static final int MAX_STORED_DEPTH = 256;
 
   private static final int HEAP_BYTES_PER_NODE = 80;
+
+  /** The parts of Jackson's messages that name its own options, which a client cannot change. */
+  private static final Pattern PARSER_ADVICE =
+      Pattern.compile(
+          ": enable `?Json[\\w.]+`? to allow|, from `Stream\\w+\\.\\w+\\(\\)`| \\(not recognized as one since [^)]*\\)");
 
   public static final ObjectMapper MAPPER =
       new ObjectMapper(
@@ -108,8 +114,11 @@ public final class Json {
     return new WulanException(
         400,
         "json_parse_exception",
-        reason.replace(
-            "`StreamReadConstraints.getMaxNestingDepth()`", Limit.JSON_DEPTH.toString()));
+        PARSER_ADVICE
+            .matcher(
+                reason.replace(
+                    "`StreamReadConstraints.getMaxNestingDepth()`", Limit.JSON_DEPTH.toString()))
+            .replaceAll(""));
   }
 
   private static JsonNode readTree(ObjectMapper mapper, byte[] bytes, int offset, int length) {

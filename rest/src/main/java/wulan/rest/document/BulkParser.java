@@ -1,5 +1,6 @@
 package wulan.rest.document;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -14,7 +15,7 @@ import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 
 /**
- * Splits a bulk body into items. Byte order marks, carriage returns and blank lines are skipped.
+ * Splits a bulk body into items. Byte order marks, carriage returns, blank lines and lines that start with {@code //} are skipped.
  *
  * <p>A malformed action line fails the whole request, because the lines after it can no longer be
  * paired. Any other defect fails only its own item. Single use.
@@ -90,7 +91,7 @@ final class BulkParser {
     }
   }
 
-  /** Moves to the next line that is not blank; returns false at the end of the body. */
+  /** Moves to the next line that is neither blank nor a comment; returns false at the end of the body. */
   private boolean advanceLine() {
     while (nextOffset < body.length) {
       lineNumber++;
@@ -106,18 +107,25 @@ final class BulkParser {
       while (lineStart < lineEnd && isWhitespace(body[lineEnd - 1])) {
         lineEnd--;
       }
-      if (lineStart < lineEnd) {
-        if (nextOffset > body.length) {
+      if (lineStart < lineEnd && !isComment()) { if (nextOffset > body.length) {
           // As in OpenSearch, so that a truncated upload writes nothing.
           throw WulanException.createIllegalArgument(
               "The bulk request must be terminated by a newline [\\n], but line ["
                   + lineNumber
-                  + "] has none");
+                  + "] has none" + (hasCarriageReturn() ? "; a carriage return [\\r] alone does not end a line" : ""));
         }
         return true;
       }
     }
     return false;
+  }
+
+  private boolean hasCarriageReturn() {
+    return IntStream.range(lineStart, lineEnd).anyMatch(offset -> body[offset] == '\r');
+  }
+
+  private boolean isComment() {
+    return lineEnd - lineStart >= 2 && body[lineStart] == '/' && body[lineStart + 1] == '/';
   }
 
   /** Tells a missing document from a blank line between an action and its document. */

@@ -56,6 +56,7 @@ class BulkParserTest {
     return Stream.of(
         body -> body,
         body -> body.replace("\n", "\r\n"),
+ body -> "// exported\n" + body.replace("\n", "\n // next\n"),
         body -> "\uFEFF" + body,
         body -> "\n" + body.replace("\n", " \r\n\t\n") + " ",
         body -> body.replace("\n{\"delete", "\n\uFEFF{\"delete"));
@@ -129,5 +130,11 @@ class BulkParserTest {
     } catch (WulanException failure) {
       assertThat(failure.getFailure().status()).isEqualTo(400);
     }
+  }
+
+  @Test
+  void namesCarriageReturnsAsTheCauseOfAMissingNewline() {
+    assertThatThrownBy(() -> describeItems(CLEAN_BODY.replace('\n', '\r')))
+        .hasMessageContaining("a carriage return [\\r] alone does not end a line");
   }
 }
