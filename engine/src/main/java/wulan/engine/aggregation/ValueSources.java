@@ -28,12 +28,14 @@ final class ValueSources {
     } else if (field == null) {
       return missing == null ? Kind.UNMAPPED : usage == Usage.NUMBERS ? Kind.DOUBLE : Kind.STRING;
     }
-    return switch (field.getType()) {
-      case KEYWORD, TEXT -> Kind.STRING;
+    return switch (field.getType().getFamily()) {
+      case STRING -> Kind.STRING;
       case IP -> Kind.IP;
       case DATE -> Kind.DATE;
       case BOOLEAN -> Kind.BOOLEAN;
-      default -> field.getType().isFloatingPoint() ? Kind.DOUBLE : Kind.LONG;
+      case FLOATING_POINT -> Kind.DOUBLE;
+      case INTEGRAL, GEO_POINT -> Kind.LONG;
+      case BINARY, CONTAINER, ALIAS -> throw field.createTypeMismatch("doc values");
     };
   }
 
@@ -59,13 +61,13 @@ final class ValueSources {
                   + "]."
               : "Can't load fielddata on [" + path + "] because it has no doc values.");
     }
-    boolean isNumber = type.isNumeric() || type == FieldType.DATE || type == FieldType.BOOLEAN;
+
     boolean isSupported =
         switch (usage) {
-          case NUMBERS, DATES -> isNumber;
+          case NUMBERS, DATES -> type.hasSortableLongs();
           case POINTS -> type == FieldType.GEO_POINT;
-          case KEYS -> type != FieldType.GEO_POINT && type != FieldType.BINARY;
-          case HASHES, PRESENCE -> type != FieldType.BINARY;
+          case KEYS -> type.isOrdered();
+          case HASHES, PRESENCE -> type.isOrdered() || type == FieldType.GEO_POINT;
         };
     if (!isSupported) {
       throw WulanException.createIllegalArgument(

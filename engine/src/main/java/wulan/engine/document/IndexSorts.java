@@ -15,7 +15,6 @@ import wulan.state.IndexSettings;
 import wulan.state.Setting;
 import wulan.state.Settings;
 import wulan.state.mapping.FieldMapping;
-import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
 
 /** Compiles the {@code index.sort.*} settings. */
@@ -58,11 +57,8 @@ final class IndexSorts {
 
   private static SortField createSortField(
       FieldMapping field, boolean descending, boolean useMaximum, boolean missingIsHighest) {
-    if (!field.hasDocValues()
-        || field.type() == FieldType.TEXT
-        || field.type() == FieldType.GEO_POINT) {
-      throw WulanException.createIllegalArgument(
-          "docvalues not found for index sort field:[" + field.path() + "]");
+    if (!field.hasDocValues()) {
+      throw createMissingDocValues(field);
     }
     SortedNumericSelector.Type selector =
         useMaximum ? SortedNumericSelector.Type.MAX : SortedNumericSelector.Type.MIN;
@@ -94,14 +90,20 @@ final class IndexSorts {
               descending,
               selector,
               missingIsHighest ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
-      default ->
+      case LONG, BOOLEAN, DATE ->
           new SortedNumericSortField(
               field.path(),
               SortField.Type.LONG,
               descending,
               selector,
               missingIsHighest ? Long.MAX_VALUE : Long.MIN_VALUE);
+      case TEXT, BINARY, GEO_POINT, OBJECT, NESTED, ALIAS -> throw createMissingDocValues(field);
     };
+  }
+
+  private static WulanException createMissingDocValues(FieldMapping field) {
+    return WulanException.createIllegalArgument(
+        "docvalues not found for index sort field:[" + field.path() + "]");
   }
 
   private static List<String> getChoices(

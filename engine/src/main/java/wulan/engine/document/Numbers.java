@@ -39,11 +39,11 @@ final class Numbers {
                 + " characters, but had "
                 + text.length());
       }
-      return switch (type) {
-        case DOUBLE -> encodeFloatingPoint(type, Double.parseDouble(text));
-        case FLOAT, HALF_FLOAT -> encodeFloatingPoint(type, Float.parseFloat(text));
-        default -> checkRange(type, parseIntegral(type, text, truncate));
-      };
+      if (!type.isFloatingPoint()) {
+        return checkRange(type, parseIntegral(type, text, truncate));
+      }
+      return encodeFloatingPoint(
+          type, type == FieldType.DOUBLE ? Double.parseDouble(text) : Float.parseFloat(text));
     } catch (NumberFormatException _) {
       throw hasDigitGroups(text)
           ? createAmbiguityError(text)
@@ -52,26 +52,15 @@ final class Numbers {
   }
 
   static long checkRange(FieldType type, long value) {
-    long narrowed =
-        switch (type) {
-          case INTEGER -> (int) value;
-          case SHORT -> (short) value;
-          case BYTE -> (byte) value;
-          default -> value;
-        };
-    if (narrowed != value) {
+    int unusedBitCount = Long.SIZE - type.getBitCount();
+    if ((value << unusedBitCount) >> unusedBitCount != value) {
       throw createRangeError(type, Long.toString(value));
     }
     return value;
   }
 
   static long encodeFloatingPoint(FieldType type, double value) {
-    double rounded =
-        switch (type) {
-          case FLOAT -> (float) value;
-          case HALF_FLOAT -> Float.float16ToFloat(Float.floatToFloat16((float) value));
-          default -> value;
-        };
+    double rounded = type.roundValue(value);
     if (!Double.isFinite(rounded)) {
       throw WulanException.createIllegalArgument(
           "[" + type.getTypeName() + "] supports only finite values, but got [" + value + "]");

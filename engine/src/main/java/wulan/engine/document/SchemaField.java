@@ -148,21 +148,9 @@ public final class SchemaField {
   }
 
   private static boolean canIgnoreMalformed(FieldType type) {
-    return switch (type) {
-      case LONG,
-          INTEGER,
-          SHORT,
-          BYTE,
-          DOUBLE,
-          FLOAT,
-          HALF_FLOAT,
-          BOOLEAN,
-          DATE,
-          IP,
-          BINARY,
-          GEO_POINT ->
-          true;
-      case TEXT, KEYWORD, OBJECT, NESTED, ALIAS -> false;
+    return switch (type.getFamily()) {
+      case INTEGRAL, FLOATING_POINT, BOOLEAN, DATE, IP, BINARY, GEO_POINT -> true;
+      case STRING, CONTAINER, ALIAS -> false;
     };
   }
 
@@ -255,10 +243,10 @@ public final class SchemaField {
    * Returns the term of a text (unanalyzed), keyword (normalized), boolean or ip value; else a 400.
    */
   public BytesRef toTerm(String text) {
-    return switch (getType()) {
+    return switch (getType().getFamily()) {
       case BOOLEAN -> new BytesRef(toSortableLong(text) == 1 ? "T" : "F");
       case IP -> encodeAddress(text);
-      default ->
+      case STRING, INTEGRAL, FLOATING_POINT, DATE, BINARY, GEO_POINT, CONTAINER, ALIAS ->
           normalized ? indexAnalyzer.analyzer().normalize(getPath(), text) : new BytesRef(text);
     };
   }
@@ -268,10 +256,14 @@ public final class SchemaField {
    * an integer is dropped. A malformed or out-of-range value is a 400.
    */
   public long toSortableLong(String text) {
-    return switch (getType()) {
+    return switch (getType().getFamily()) {
       case DATE -> dateFormat.parseMillis(text);
       case BOOLEAN -> parseBoolean(text);
-      default -> applyScaling(Numbers.parseSortableLong(getType(), text, true));
+      case INTEGRAL, FLOATING_POINT ->
+          applyScaling(Numbers.parseSortableLong(getType(), text, true));
+      case STRING, IP, BINARY, GEO_POINT, CONTAINER, ALIAS ->
+          throw WulanException.createIllegalArgument(
+              "field [" + getPath() + "] of type [" + getType().getTypeName() + "] has no numbers");
     };
   }
 
@@ -287,17 +279,21 @@ public final class SchemaField {
     return switch (getType()) {
       case DOUBLE -> NumericUtils.sortableLongToDouble(sortableLong);
       case FLOAT, HALF_FLOAT -> NumericUtils.sortableIntToFloat((int) sortableLong);
-      default -> (double) sortableLong;
+      case LONG, INTEGER, SHORT, BYTE, BOOLEAN, DATE -> (double) sortableLong;
+      // An aggregation that only counts values also converts term IDs and encoded points.
+      case TEXT, KEYWORD, IP, GEO_POINT -> (double) sortableLong;
+      case BINARY, OBJECT, NESTED, ALIAS -> throw createTypeMismatch("doc values");
     };
   }
 
   /** Returns a sortable long as a response shows it: a Long, Double, Boolean or formatted date. */
   public Object formatValue(long sortableLong) {
-    return switch (getType()) {
+    return switch (getType().getFamily()) {
       case DATE -> dateFormat.formatMillis(sortableLong);
       case BOOLEAN -> sortableLong != 0;
-      case DOUBLE, FLOAT, HALF_FLOAT -> toDouble(sortableLong);
-      default -> sortableLong;
+      case FLOATING_POINT -> toDouble(sortableLong);
+      case INTEGRAL, GEO_POINT -> sortableLong;
+      case STRING, IP, BINARY, CONTAINER, ALIAS -> throw createTypeMismatch("numbers");
     };
   }
 

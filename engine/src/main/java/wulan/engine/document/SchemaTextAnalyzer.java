@@ -9,7 +9,6 @@ import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
-import wulan.state.mapping.FieldType;
 
 /** Serves {@code _analyze} from the schema of an index. Thread-safe. */
 public final class SchemaTextAnalyzer implements TextAnalyzer {
@@ -41,7 +40,7 @@ public final class SchemaTextAnalyzer implements TextAnalyzer {
         || request.normalizer() != null) {
       return report.analyzeWithComponents();
     }
-    if (field.getType() != FieldType.TEXT && field.getType() != FieldType.KEYWORD) {
+    if (!field.getType().isString()) {
       throw WulanException.createIllegalArgument(
           "Can't process field ["
               + request.field()

@@ -2,6 +2,12 @@ package wulan.engine.document;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.FloatNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourcePaths;
@@ -44,7 +50,7 @@ public final class SourceFieldReader {
         JsonNode effectiveValue = value.isNull() ? field.nullValue : value;
         try {
           if (effectiveValue != null && effectiveValue.asText().length() <= field.ignoreAbove) {
-            addValue(values, effectiveValue);
+            values.add(convertValue(effectiveValue));
           }
         } catch (WulanException _) {
           // The source was validated, so indexing skipped this value too, as with ignore_malformed.
@@ -54,28 +60,35 @@ public final class SourceFieldReader {
     return values;
   }
 
-  private void addValue(ArrayNode values, JsonNode value) {
+  /** Throws a 400 for a value that was not indexed. */
+  private JsonNode convertValue(JsonNode value) {
     String text = value.asText();
-    switch (field.getType()) {
-      case TEXT, BINARY -> values.add(text);
-      case KEYWORD, IP -> values.add(field.formatValue(field.toTerm(text)));
-      case DATE -> values.add(dateFormat.formatMillis(field.toSortableLong(text)));
-      case BOOLEAN -> values.add(text.equals("true"));
+    if (value.isContainerNode() && field.getType() != FieldType.GEO_POINT) {
+      throw WulanException.createIllegalArgument("expected a value, but found an object");
+    }
+    return switch (field.getType()) {
+      case TEXT, BINARY -> TextNode.valueOf(text);
+      case KEYWORD, IP -> TextNode.valueOf(field.formatValue(field.toTerm(text)));
+      case DATE -> TextNode.valueOf(dateFormat.formatMillis(field.toSortableLong(text)));
+      case BOOLEAN -> BooleanNode.valueOf(!text.isEmpty() && field.toSortableLong(text) == 1);
+      case LONG, INTEGER, SHORT, BYTE -> {
+        if (field.ignoreMalformed && value.isTextual() && Numbers.hasDigitGroups(text)) {
+          throw Numbers.createAmbiguityError(text);
+        }
+        yield LongNode.valueOf(field.toSortableLong(text));
+      }
       case FLOAT, HALF_FLOAT -> {
         field.toSortableLong(text); // Refuses the values that were not indexed.
-        values.add(Float.parseFloat(text));
+        yield FloatNode.valueOf(Float.parseFloat(text));
       }
-      case DOUBLE -> values.add(field.toDouble(field.toSortableLong(text)));
+      case DOUBLE -> DoubleNode.valueOf(field.toDouble(field.toSortableLong(text)));
       case GEO_POINT -> {
         GeoPoint point = GeoPoint.parsePoint(value);
-        values
-            .addObject()
-            .put("type", "Point")
-            .putArray("coordinates")
-            .add(point.lon())
-            .add(point.lat());
+        ObjectNode json = Json.createObject().put("type", "Point");
+        json.putArray("coordinates").add(point.lon()).add(point.lat());
+        yield json;
       }
-      default -> values.add(field.toSortableLong(text));
-    }
+      case OBJECT, NESTED, ALIAS -> throw field.createTypeMismatch("a value");
+    };
   }
 }

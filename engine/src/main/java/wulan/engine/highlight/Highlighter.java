@@ -16,7 +16,6 @@ import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.IndexSettings;
-import wulan.state.mapping.FieldType;
 
 /** Highlights the matches of one query in the sources of one index. Used by one thread. */
 public final class Highlighter {
@@ -44,7 +43,7 @@ public final class Highlighter {
                     + field.getPath()
                     + "] should be indexed with term vector with position offsets to be used with fast vector highlighter");
           }
-        } else if (field.getType() == FieldType.TEXT || field.getType() == FieldType.KEYWORD) {
+        } else if (field.getType().isString()) {
           String name =
               Wildcards.isPattern(options.pattern()) ? field.getPath() : options.pattern();
           highlightersByField.put(name, createHighlighter(schema, field, options, fieldQuery));

@@ -145,8 +145,7 @@ final class MultiFieldMatch {
       return field == null ? List.of() : List.of(field);
     }
     return compilation.schema.findFields(pattern).stream()
-        .filter(
-            field -> field.getType() != FieldType.GEO_POINT && field.getType() != FieldType.BINARY)
+        .filter(field -> field.getType().isOrdered())
         .filter(
             field ->
                 field.isIndexed() || (field.hasDocValues() && field.getType() != FieldType.TEXT))

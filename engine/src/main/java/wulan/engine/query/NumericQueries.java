@@ -57,14 +57,10 @@ public final class NumericQueries {
 
   /** Returns the number that a floating-point field holds for {@code number}, if it is in range. */
   public static double roundValue(SchemaField field, double number) {
-    return switch (field.getType()) {
-      case FLOAT -> (float) number;
-      case HALF_FLOAT -> Float.float16ToFloat(Float.floatToFloat16((float) number));
-      default ->
-          Double.isFinite(number)
-              ? field.toDouble(field.toSortableLong(Double.toString(number)))
-              : number;
-    };
+    // Only a double can have a scaling factor.
+    return field.getType() == FieldType.DOUBLE && Double.isFinite(number)
+        ? field.toDouble(field.toSortableLong(Double.toString(number)))
+        : field.getType().roundValue(number);
   }
 
   /** Returns the number that a range query with {@code bound} compares the field's values with. */

@@ -58,7 +58,7 @@ final class PatternQueries {
   }
 
   static boolean supportsPatterns(SchemaField field) {
-    return field.getType() == FieldType.TEXT || field.getType() == FieldType.KEYWORD;
+    return field.getType().isString();
   }
 
   Query createFuzzyQuery(SchemaField field, String value, Fuzziness fuzziness) {

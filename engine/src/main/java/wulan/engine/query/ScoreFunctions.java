@@ -235,10 +235,11 @@ final class ScoreFunctions {
   }
 
   private static double parseLength(SchemaField field, String name, String text) {
-    return switch (field.getType()) {
+    return switch (field.getType().getFamily()) {
       case DATE -> (double) TimeUnit.NANOSECONDS.toMillis(Units.parseNanos(name, text));
       case GEO_POINT -> Distances.parseMeters(text, "m");
-      default -> Double.parseDouble(text);
+      case INTEGRAL, FLOATING_POINT, BOOLEAN -> Double.parseDouble(text);
+      case STRING, IP, BINARY, CONTAINER, ALIAS -> throw field.createTypeMismatch("a distance");
     };
   }
 
@@ -284,11 +285,7 @@ final class ScoreFunctions {
 
   private static SchemaField getNumericField(Compilation compilation, String path) {
     SchemaField field = compilation.schema.findField(path);
-    if (field == null
-        || !field.hasDocValues()
-        || !(field.getType().isNumeric()
-            || field.getType() == FieldType.DATE
-            || field.getType() == FieldType.BOOLEAN)) {
+    if (field == null || !field.hasDocValues() || !field.getType().hasSortableLongs()) {
       throw WulanException.createIllegalArgument(
           "a score function needs a mapped number or date field with doc values, but ["
               + path

@@ -40,11 +40,12 @@ final class ValueQueries {
   Query createTermQuery(SchemaField field, Object value) {
     checkSearchable(field);
     String text = value.toString();
-    return switch (field.getType()) {
-      case TEXT, KEYWORD -> createTermQuery(field, field.toTerm(text));
+    return switch (field.getType().getFamily()) {
+      case STRING -> createTermQuery(field, field.toTerm(text));
       case DATE -> createRangeQuery(field, new Range("", value, value, true, true, null, null));
       case IP -> createAddressQuery(field, text);
-      default -> createTermsQuery(field, List.of(value));
+      case INTEGRAL, FLOATING_POINT, BOOLEAN -> createTermsQuery(field, List.of(value));
+      case GEO_POINT, BINARY, CONTAINER, ALIAS -> throw createTypeFailure(field, "term");
     };
   }
 
@@ -64,13 +65,13 @@ final class ValueQueries {
     checkSearchable(field);
     String path = field.getPath();
     List<String> texts = values.stream().map(Object::toString).toList();
-    return switch (field.getType()) {
+    return switch (field.getType().getFamily()) {
       case BOOLEAN -> {
         LongSummaryStatistics flags =
             texts.stream().mapToLong(field::toSortableLong).summaryStatistics();
         yield NumericQueries.createRangeQuery(field, flags.getMin(), flags.getMax());
       }
-      case TEXT, KEYWORD -> {
+      case STRING -> {
         List<BytesRef> terms = texts.stream().map(field::toTerm).toList();
         if (!field.isIndexed()) {
           yield SortedSetDocValuesField.newSlowSetQuery(path, terms);
@@ -84,15 +85,15 @@ final class ValueQueries {
         values.forEach(value -> anyValue.add(createTermQuery(field, value), Occur.SHOULD));
         yield new ConstantScoreQuery(anyValue.build());
       }
-      case GEO_POINT, BINARY -> throw createTypeFailure(field, "term");
-      default -> NumericQueries.createSetQuery(field, texts);
+      case GEO_POINT, BINARY, CONTAINER, ALIAS -> throw createTypeFailure(field, "term");
+      case INTEGRAL, FLOATING_POINT -> NumericQueries.createSetQuery(field, texts);
     };
   }
 
   Query createRangeQuery(SchemaField field, Range range) {
     checkSearchable(field);
-    return switch (field.getType()) {
-      case TEXT, KEYWORD, IP ->
+    return switch (field.getType().getFamily()) {
+      case STRING, IP ->
           createTermRangeQuery(
               field,
               range.lower() == null ? null : field.toTerm(range.lower().toString()),
@@ -100,8 +101,8 @@ final class ValueQueries {
               range.includeLower(),
               range.includeUpper());
       case DATE -> createDateRangeQuery(field, range);
-      case GEO_POINT, BINARY -> throw createTypeFailure(field, "range");
-      default -> NumericQueries.createRangeQuery(field, range);
+      case GEO_POINT, BINARY, CONTAINER, ALIAS -> throw createTypeFailure(field, "range");
+      case INTEGRAL, FLOATING_POINT, BOOLEAN -> NumericQueries.createRangeQuery(field, range);
     };
   }
 

@@ -27,9 +27,13 @@ final class DocValueReader {
     SortColumn.checkDocValues(field);
     this.field = field;
     FieldType type = field.getType();
-    if (type == FieldType.BINARY) {
+    if (!type.isOrdered() && type != FieldType.GEO_POINT) {
       throw WulanException.createIllegalArgument(
-          "[docvalue_fields] does not support the binary field [" + field.getPath() + "]");
+          "[docvalue_fields] does not support the "
+              + type.getTypeName()
+              + " field ["
+              + field.getPath()
+              + "]");
     } else if (format == null) {
       formatter = type == FieldType.GEO_POINT ? DocValueReader::formatPoint : field::formatValue;
     } else if (type == FieldType.DATE) {
@@ -50,7 +54,7 @@ final class DocValueReader {
   /** Returns the document's values in ascending order. */
   List<Object> readValues(LeafReader reader, int doc) throws IOException {
     List<Object> result = new ArrayList<>();
-    if (SortColumn.hasTermValues(field)) {
+    if (field.getType().hasTermValues()) {
       SortedSetDocValues values = DocValues.getSortedSet(reader, field.getPath());
       for (int count = values.advanceExact(doc) ? values.docValueCount() : 0; count > 0; count--) {
         result.add(field.formatValue(values.lookupOrd(values.nextOrd())));

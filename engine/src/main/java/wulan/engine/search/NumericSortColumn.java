@@ -72,7 +72,10 @@ record NumericSortColumn(
         case INTEGER, SHORT, BYTE, BOOLEAN -> INT;
         case FLOAT, HALF_FLOAT -> FLOAT;
         case DOUBLE -> DOUBLE;
-        default -> LONG;
+        case LONG, DATE -> LONG;
+        case TEXT, KEYWORD, IP, BINARY, GEO_POINT, OBJECT, NESTED, ALIAS ->
+            throw new IllegalArgumentException(
+                "type must be a number, a date or a boolean, but was " + type);
       };
     }
 

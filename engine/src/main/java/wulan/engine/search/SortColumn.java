@@ -88,9 +88,9 @@ sealed interface SortColumn
           400,
           "query_shard_exception",
           "No mapping found for [" + key.field() + "] in order to sort on");
-    } else if (type.isNumeric() || type == FieldType.DATE || type == FieldType.BOOLEAN) {
+    } else if (type.hasSortableLongs()) {
       return NumericSortColumn.ofField(key, type, field, compiler);
-    } else if (field != null && !hasTermValues(field)) {
+    } else if (field != null && !type.hasTermValues()) {
       throw WulanException.createIllegalArgument(
           "cannot sort on field [" + key.field() + "] of type [" + type.getTypeName() + "]");
     } else if (key.numericType() != null
@@ -101,12 +101,6 @@ sealed interface SortColumn
               + "] is not");
     }
     return new KeywordSortColumn(key, field);
-  }
-
-  /** Returns whether the doc values of {@code field} are terms instead of numbers. */
-  static boolean hasTermValues(SchemaField field) {
-    FieldType type = field.getType();
-    return type == FieldType.KEYWORD || type == FieldType.TEXT || type == FieldType.IP;
   }
 
   /** Throws a 400 unless {@code field} has doc values. */

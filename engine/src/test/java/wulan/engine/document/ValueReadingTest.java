@@ -1,14 +1,18 @@
 package wulan.engine.document;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.document.TestSchemas.SCHEMAS;
 import static wulan.engine.document.TestSchemas.assertRefusal;
 import static wulan.engine.document.TestSchemas.createIndex;
 import static wulan.engine.document.TestSchemas.toBytes;
+import static wulan.engine.document.TestSchemas.toJson;
 import static wulan.engine.document.TestSchemas.validateWrite;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.DocValuesType;
@@ -16,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
 
 /** Values are indexed as what they mean, ignored on request, or refused with the reason. */
@@ -34,6 +39,11 @@ class ValueReadingTest {
     return SourceIndexer.parseDocuments(
             SCHEMAS.getSchema(index), "1", toBytes(source), format1, Long.MAX_VALUE)
         .getLast();
+  }
+
+  private static JsonNode readFieldValues(IndexMetadata index, String path, String source) {
+    IndexSchema schema = SCHEMAS.getSchema(index);
+    return new SourceFieldReader(schema, schema.findField(path), null).readValues(toJson(source));
   }
 
   private static List<Long> listNumbers(Document document, String field) {
@@ -85,6 +95,7 @@ class ValueReadingTest {
     assertThat(listNumbers(current, "day"))
         .containsExactly(Instant.parse("2026-03-01T00:00:00Z").toEpochMilli());
     assertThat(listNumbers(current, "lenient")).isEmpty();
+    assertThat(readFieldValues(INDEX, "lenient", source)).isEmpty();
     assertThat(current.getValues(IndexSchema.IGNORED_FIELD)).containsExactly("lenient");
     assertThat(listNumbers(replayed, "day"))
         .containsExactly(Instant.parse("+20260301-01-01T00:00:00Z").toEpochMilli());
@@ -104,6 +115,9 @@ class ValueReadingTest {
       assertThat(validateWrite(index, null, source)).isSameAs(index);
       Document document = indexSource(index, source, false);
       assertThat(document.getFields("v")).isEmpty();
+      if (!type.equals("binary")) {
+        assertThat(readFieldValues(index, "v", source)).isEmpty();
+      }
       assertThat(document.getValues(IndexSchema.IGNORED_FIELD)).containsOnly("v");
       assertThat(listNumbers(document, "after")).containsExactly(7L);
     }
@@ -120,6 +134,26 @@ class ValueReadingTest {
     assertThat(validateWrite(index, null, source)).isSameAs(index);
     Document document = indexSource(index, source, false);
     assertThat(document.getFields("v")).hasSize(1);
+    assertThat(readFieldValues(index, "v", source)).hasToString("[\"x\"]");
     assertThat(document.getValues(IndexSchema.IGNORED_FIELD)).containsOnly("v");
+  }
+
+  @Test
+  void namesNoOptionOfTheJsonParser() {
+    Map.of(
+            "NaN",
+            "Non-standard token 'NaN'",
+            "1 // comment\n",
+            "maybe a (non-standard) comment?",
+            "'" + "1".repeat(20_100_000) + "'",
+            "exceeds the maximum allowed (20000000)")
+        .forEach(
+            (value, expectedEnd) ->
+                assertThatThrownBy(() -> validateWrite(INDEX, null, "{'weight':" + value + "}"))
+                    .isInstanceOfSatisfying(
+                        WulanException.class,
+                        failure ->
+                            assertThat(failure.getFailure().cause().reason())
+                                .endsWith(expectedEnd)));
   }
 }

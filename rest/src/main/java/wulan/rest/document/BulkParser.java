@@ -1,6 +1,5 @@
 package wulan.rest.document;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -9,13 +8,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 
 /**
- * Splits a bulk body into items. Byte order marks, carriage returns, blank lines and lines that start with {@code //} are skipped.
+ * Splits a bulk body into items. Byte order marks, carriage returns, blank lines and lines that
+ * start with {@code //} are skipped.
  *
  * <p>A malformed action line fails the whole request, because the lines after it can no longer be
  * paired. Any other defect fails only its own item. Single use.
@@ -91,7 +92,10 @@ final class BulkParser {
     }
   }
 
-  /** Moves to the next line that is neither blank nor a comment; returns false at the end of the body. */
+  /**
+   * Moves to the next line that is neither blank nor a comment; returns false at the end of the
+   * body.
+   */
   private boolean advanceLine() {
     while (nextOffset < body.length) {
       lineNumber++;
@@ -107,12 +111,16 @@ final class BulkParser {
       while (lineStart < lineEnd && isWhitespace(body[lineEnd - 1])) {
         lineEnd--;
       }
-      if (lineStart < lineEnd && !isComment()) { if (nextOffset > body.length) {
+      if (lineStart < lineEnd && !isComment()) {
+        if (nextOffset > body.length) {
           // As in OpenSearch, so that a truncated upload writes nothing.
           throw WulanException.createIllegalArgument(
               "The bulk request must be terminated by a newline [\\n], but line ["
                   + lineNumber
-                  + "] has none" + (hasCarriageReturn() ? "; a carriage return [\\r] alone does not end a line" : ""));
+                  + "] has none"
+                  + (hasCarriageReturn()
+                      ? "; a carriage return [\\r] alone does not end a line"
+                      : ""));
         }
         return true;
       }

@@ -56,7 +56,7 @@ class BulkParserTest {
     return Stream.of(
         body -> body,
         body -> body.replace("\n", "\r\n"),
- body -> "// exported\n" + body.replace("\n", "\n // next\n"),
+        body -> "// exported\n" + body.replace("\n", "\n // next\n"),
         body -> "\uFEFF" + body,
         body -> "\n" + body.replace("\n", " \r\n\t\n") + " ",
         body -> body.replace("\n{\"delete", "\n\uFEFF{\"delete"));

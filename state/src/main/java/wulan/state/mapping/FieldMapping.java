@@ -63,18 +63,19 @@ public record FieldMapping(
 
   /** Returns whether the field has postings or points. */
   public boolean isIndexed() {
-    return switch (type) {
-      case BINARY, OBJECT, NESTED, ALIAS -> false;
-      default -> getBoolean("index", true);
+    return switch (type.getFamily()) {
+      case BINARY, CONTAINER, ALIAS -> false;
+      case STRING, INTEGRAL, FLOATING_POINT, BOOLEAN, DATE, IP, GEO_POINT ->
+          getBoolean("index", true);
     };
   }
 
   /** Returns whether the field has doc values. Those of a text field hold its analyzed terms. */
   public boolean hasDocValues() {
-    return switch (type) {
-      case BINARY, OBJECT, NESTED, ALIAS -> false;
-      case TEXT -> getBoolean("fielddata", false);
-      default -> getBoolean("doc_values", true);
+    return switch (type.getFamily()) {
+      case BINARY, CONTAINER, ALIAS -> false;
+      case STRING, INTEGRAL, FLOATING_POINT, BOOLEAN, DATE, IP, GEO_POINT ->
+          type == FieldType.TEXT ? getBoolean("fielddata", false) : getBoolean("doc_values", true);
     };
   }
 

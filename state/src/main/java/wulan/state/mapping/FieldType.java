@@ -2,49 +2,79 @@ package wulan.state.mapping;
 
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Invariants;
 import wulan.runtime.codec.TypeId;
 
-/** The type of a mapped field. The lower-case name is the one that a mapping uses. */
+/**
+ * The type of a mapped field. The lower-case name is the one that a mapping uses. A switch over the
+ * types or their families has no {@code default}, so that the compiler finds each one that a new
+ * constant affects.
+ */
 public enum FieldType {
   @TypeId(0)
-  TEXT,
+  TEXT(Family.STRING),
   @TypeId(1)
-  KEYWORD,
+  KEYWORD(Family.STRING),
   @TypeId(2)
-  LONG,
+  LONG(Family.INTEGRAL, 64),
   @TypeId(3)
-  INTEGER,
+  INTEGER(Family.INTEGRAL, 32),
   @TypeId(4)
-  SHORT,
+  SHORT(Family.INTEGRAL, 16),
   @TypeId(5)
-  BYTE,
+  BYTE(Family.INTEGRAL, 8),
   @TypeId(6)
-  DOUBLE,
+  DOUBLE(Family.FLOATING_POINT, 64),
   @TypeId(7)
-  FLOAT,
+  FLOAT(Family.FLOATING_POINT, 32),
   @TypeId(8)
-  HALF_FLOAT,
+  HALF_FLOAT(Family.FLOATING_POINT, 16),
   @TypeId(9)
-  BOOLEAN,
+  BOOLEAN(Family.BOOLEAN),
   @TypeId(10)
-  DATE,
+  DATE(Family.DATE),
   @TypeId(11)
-  IP,
+  IP(Family.IP),
   @TypeId(12)
-  BINARY,
+  BINARY(Family.BINARY),
   @TypeId(13)
-  GEO_POINT,
+  GEO_POINT(Family.GEO_POINT),
   @TypeId(14)
-  OBJECT,
+  OBJECT(Family.CONTAINER),
   @TypeId(15)
-  NESTED,
+  NESTED(Family.CONTAINER),
   @TypeId(16)
-  ALIAS;
+  ALIAS(Family.ALIAS);
 
-  private final String typeName = name().toLowerCase(Locale.ROOT);
+  /** The types that most code treats alike. */
+  public enum Family {
+    STRING,
+    INTEGRAL,
+    FLOATING_POINT,
+    BOOLEAN,
+    DATE,
+    IP,
+    BINARY,
+    GEO_POINT,
+    CONTAINER,
+    ALIAS
+  }
 
   /** A {@code double} whose values are rounded by its {@code scaling_factor}. */
   public static final String SCALED_FLOAT = "scaled_float";
+
+  private final String typeName = name().toLowerCase(Locale.ROOT);
+  private final Family family;
+  private final int bitCount;
+
+  FieldType(Family family) {
+    this(family, Long.SIZE);
+  }
+
+  FieldType(Family family, int bitCount) {
+    this.family = family;
+    this.bitCount = bitCount;
+  }
 
   public static @Nullable FieldType findByName(String typeName) {
     for (FieldType type : values()) {
@@ -59,12 +89,36 @@ public enum FieldType {
     return typeName;
   }
 
+  public Family getFamily() {
+    return family;
+  }
+
+  /** Returns the width of a numeric type. */
+  public int getBitCount() {
+    return bitCount;
+  }
+
+  /** Returns the nearest number that a floating-point type holds, which can be infinite. */
+  public double roundValue(double value) {
+    Invariants.checkInvariant(isFloatingPoint(), "%s is not a floating-point type", this);
+    return switch (bitCount) {
+      case Float.SIZE -> (float) value;
+      case Short.SIZE -> Float.float16ToFloat(Float.floatToFloat16((float) value));
+      default -> value;
+    };
+  }
+
+  /** Returns whether the type is {@code text} or {@code keyword}. */
+  public boolean isString() {
+    return family == Family.STRING;
+  }
+
   public boolean isIntegral() {
-    return this == LONG || this == INTEGER || this == SHORT || this == BYTE;
+    return family == Family.INTEGRAL;
   }
 
   public boolean isFloatingPoint() {
-    return this == DOUBLE || this == FLOAT || this == HALF_FLOAT;
+    return family == Family.FLOATING_POINT;
   }
 
   public boolean isNumeric() {
@@ -73,6 +127,29 @@ public enum FieldType {
 
   /** Returns whether the field has properties instead of values. */
   public boolean isContainer() {
-    return this == OBJECT || this == NESTED;
+    return family == Family.CONTAINER;
+  }
+
+  /**
+   * Returns whether doc values are longs in the order of the values: numbers, dates and booleans.
+   */
+  public boolean hasSortableLongs() {
+    return switch (family) {
+      case INTEGRAL, FLOATING_POINT, BOOLEAN, DATE -> true;
+      case STRING, IP, BINARY, GEO_POINT, CONTAINER, ALIAS -> false;
+    };
+  }
+
+  /** Returns whether doc values are terms. */
+  public boolean hasTermValues() {
+    return switch (family) {
+      case STRING, IP -> true;
+      case INTEGRAL, FLOATING_POINT, BOOLEAN, DATE, BINARY, GEO_POINT, CONTAINER, ALIAS -> false;
+    };
+  }
+
+  /** Returns whether values have an order, so that they can be matched, sorted and grouped. */
+  public boolean isOrdered() {
+    return hasSortableLongs() || hasTermValues();
   }
 }

@@ -1,7 +1,10 @@
 package wulan.state.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.FloatNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
@@ -53,21 +56,23 @@ public final class StoredFields {
   }
 
   private static void addValue(ObjectNode fields, FieldMapping field, JsonNode value) {
-    ArrayNode values = fields.withArrayProperty(field.path());
-    switch (field.type()) {
-      case LONG, INTEGER, SHORT, BYTE -> values.add(value.asLong());
-      case DOUBLE -> values.add(value.asDouble());
-      case FLOAT, HALF_FLOAT -> values.add((float) value.asDouble());
-      case BOOLEAN -> values.add(value.asBoolean());
-      case TEXT, KEYWORD -> values.add(value.asText());
-      default -> {
+    fields.withArrayProperty(field.path()).add(convertValue(field, value));
+  }
+
+  private static JsonNode convertValue(FieldMapping field, JsonNode value) {
+    return switch (field.type()) {
+      case LONG, INTEGER, SHORT, BYTE -> LongNode.valueOf(value.asLong());
+      case DOUBLE -> DoubleNode.valueOf(value.asDouble());
+      case FLOAT, HALF_FLOAT -> FloatNode.valueOf((float) value.asDouble());
+      case BOOLEAN -> BooleanNode.valueOf(value.asBoolean());
+      case TEXT, KEYWORD -> TextNode.valueOf(value.asText());
+      case DATE -> {
         DateFormat format = field.getDateFormat();
-        boolean date = field.type() == FieldType.DATE && format.matchesText(value.asText());
-        values.add(
-            date
-                ? TextNode.valueOf(format.formatMillis(format.parseMillis(value.asText())))
-                : value);
+        yield format.matchesText(value.asText())
+            ? TextNode.valueOf(format.formatMillis(format.parseMillis(value.asText())))
+            : value;
       }
-    }
+      case IP, BINARY, GEO_POINT, OBJECT, NESTED, ALIAS -> value;
+    };
   }
 }
