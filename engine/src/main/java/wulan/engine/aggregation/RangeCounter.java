@@ -14,6 +14,9 @@ import wulan.engine.query.NumericQueries.SortableRange;
  * Counts whole document sets into ranges: the fast path of a range facet on a single-valued field.
  */
 final class RangeCounter {
+  /** Filtering a block by one range costs as much as reading the values of this many documents. */
+  private static final int DOCS_PER_FILTERED_BLOCK = 2;
+
   private final String field;
   private final SortableRange[] ranges;
 
@@ -28,12 +31,27 @@ final class RangeCounter {
     if (column == null || !column.isSingleValued()) {
       return column == null;
     }
-    Workspace workspace = Workspace.getCurrent();
+    DocSet copy = Workspace.getCurrent().acquireCopy(docs);
+    if (column.getBounds() == Column.Bounds.RANGE
+        && docs.isDense(DOCS_PER_FILTERED_BLOCK * ranges.length)) {
+      for (int i = 0; i < ranges.length; i++) {
+        if (ranges[i].min() <= ranges[i].max()) {
+          column.retainRange(copy.copyFrom(docs), ranges[i].min(), ranges[i].max());
+          counts[i] += copy.countDocs();
+        }
+      }
+    } else {
+      column.retainPresent(copy);
+      countValues(column, copy, counts);
+    }
+    Workspace.getCurrent().returnSet(copy);
+    return true;
+  }
+
+  private void countValues(Column column, DocSet docs, long[] counts) {
     Cancellation cancellation = Cancellation.getCurrent();
-    DocSet presentDocs = workspace.acquireCopy(docs);
-    column.retainPresent(presentDocs);
-    Workspace.Batch batch = workspace.acquireBatch();
-    DocCursor cursor = batch.cursor.resetCursor(presentDocs);
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    DocCursor cursor = batch.cursor.resetCursor(docs);
     for (int count = cursor.readValues(column); count > 0; count = cursor.readValues(column)) {
       cancellation.countSteps(ranges.length);
       for (int i = 0; i < ranges.length; i++) {
@@ -42,9 +60,7 @@ final class RangeCounter {
         }
       }
     }
-    workspace.returnBatch(batch);
-    workspace.returnSet(presentDocs);
-    return true;
+    Workspace.getCurrent().returnBatch(batch);
   }
 
   /** Has no branch, which would be mispredicted, and which would keep the loop from vectorizing. */

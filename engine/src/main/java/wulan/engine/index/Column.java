@@ -84,27 +84,43 @@ public abstract class Column {
     boolean hasBounds = getBounds() == Bounds.RANGE;
     for (int block = docs.getStart(); block < docs.getEnd(); block++) {
       if (words[block] != 0) {
-        long blockMin = hasBounds ? getBlockMin(block) : Long.MIN_VALUE;
-        long blockMax = hasBounds ? getBlockMax(block) : Long.MAX_VALUE;
-        if (blockMin > max || blockMax < min) {
-          words[block] = 0;
-        } else if (blockMin < min || blockMax > max) {
-          words[block] = matchRange(block, words[block], min, max);
-        }
+        boolean isOutside = hasBounds && (getBlockMin(block) > max || getBlockMax(block) < min);
+        words[block] = isOutside ? 0 : matchRange(block, words[block], min, max);
       }
     }
   }
 
-  /** Returns the bits of {@code word}, documents with values, that have one in the range. */
-  protected long matchRange(int block, long word, long min, long max) {
+  /**
+   * Returns the bits of {@code word}, documents of {@code block} with values, that have one from
+   * {@code min} to {@code max}, inclusive. {@code min} is at most {@code max}.
+   */
+  public long matchRange(int block, long word, long min, long max) {
     return matchValues(block, word, value -> value >= min && value <= max);
   }
 
   /**
-   * Returns the bits of {@code word}, documents of {@code block} with values, that have one which
-   * satisfies {@code predicate}.
+   * Keeps in {@code docs}, which all have values, those with one that satisfies {@code predicate}.
    */
-  public final long matchValues(int block, long word, LongPredicate predicate) {
+  public final void retainMatching(DocSet docs, LongPredicate predicate) {
+    long[] words = docs.getWords();
+    if (!isSingleValued()) {
+      for (int block = docs.getStart(); block < docs.getEnd(); block++) {
+        words[block] = matchValues(block, words[block], predicate);
+      }
+      return;
+    }
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    DocCursor cursor = batch.cursor.resetCursor(docs);
+    for (int count = cursor.readValues(this); count > 0; count = cursor.readValues(this)) {
+      for (int i = 0; i < count; i++) {
+        int doc = cursor.docs[i];
+        words[doc >> DocSet.BLOCK_SHIFT] ^= (predicate.test(cursor.values[i]) ? 0L : 1L) << doc;
+      }
+    }
+    Workspace.getCurrent().returnBatch(batch);
+  }
+
+  private long matchValues(int block, long word, LongPredicate predicate) {
     long matches = 0;
     boolean singleValued = isSingleValued();
     for (long remaining = word; remaining != 0; remaining &= remaining - 1) {
@@ -124,16 +140,23 @@ public abstract class Column {
    * terms, and each of {@code docs} has a value.
    */
   public void countOrdinals(DocSet docs, int[] counts) {
-    long[] words = docs.getWords();
-    boolean singleValued = isSingleValued();
-    for (int block = docs.getStart(); block < docs.getEnd(); block++) {
-      for (long word = words[block]; word != 0; word &= word - 1) {
-        int doc = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(word);
-        int index = findValueIndex(doc);
-        for (int end = index + (singleValued ? 1 : getValueCount(doc)); index < end; index++) {
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    DocCursor cursor = batch.cursor.resetCursor(docs);
+    for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
+      if (isSingleValued()) {
+        readValues(cursor.docs, count, cursor.values);
+        for (int i = 0; i < count; i++) {
+          counts[(int) cursor.values[i]]++;
+        }
+        continue;
+      }
+      for (int i = 0; i < count; i++) {
+        int index = findValueIndex(cursor.docs[i]);
+        for (int end = index + getValueCount(cursor.docs[i]); index < end; index++) {
           counts[(int) getValue(index)]++;
         }
       }
     }
+    Workspace.getCurrent().returnBatch(batch);
   }
 }

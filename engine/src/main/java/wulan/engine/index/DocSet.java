@@ -53,7 +53,12 @@ public final class DocSet {
   }
 
   public DocSet copyFrom(DocSet other) {
-    resetSpan(other.start, other.end);
+    return copyBlocks(other, other.start, other.end);
+  }
+
+  /** Makes this the blocks {@code [fromBlock, toBlock)} of {@code other}, which are in its span. */
+  public DocSet copyBlocks(DocSet other, int fromBlock, int toBlock) {
+    resetSpan(fromBlock, toBlock);
     System.arraycopy(other.words, start, words, start, end - start);
     return this;
   }
@@ -107,6 +112,11 @@ public final class DocSet {
       count += Long.bitCount(words[block]);
     }
     return count;
+  }
+
+  /** Returns whether the span has on average at least {@code docsPerBlock} members in a block. */
+  public boolean isDense(int docsPerBlock) {
+    return countDocs() >= (long) docsPerBlock * (end - start);
   }
 
   /** Returns the lowest member from {@code doc} on, or {@link DocIdSetIterator#NO_MORE_DOCS}. */

@@ -145,22 +145,31 @@ public final class SegmentReader extends LeafReader {
   }
 
   @Override
-  public @Nullable FloatVectorValues getFloatVectorValues(String field) {
-    return null;
+  public FloatVectorValues getFloatVectorValues(String field) {
+    throw createVectorFailure(field);
   }
 
   @Override
-  public @Nullable ByteVectorValues getByteVectorValues(String field) {
-    return null;
+  public ByteVectorValues getByteVectorValues(String field) {
+    throw createVectorFailure(field);
   }
 
   @Override
   public void searchNearestVectors(
-      String field, float[] target, KnnCollector collector, AcceptDocs docs) {}
+      String field, float[] target, KnnCollector collector, AcceptDocs docs) {
+    throw createVectorFailure(field);
+  }
 
   @Override
   public void searchNearestVectors(
-      String field, byte[] target, KnnCollector collector, AcceptDocs docs) {}
+      String field, byte[] target, KnnCollector collector, AcceptDocs docs) {
+    throw createVectorFailure(field);
+  }
+
+  private static UnsupportedOperationException createVectorFailure(String field) {
+    return new UnsupportedOperationException(
+        "a segment has no vectors, but [" + field + "] was requested");
+  }
 
   @Override
   public TermVectors termVectors() {

@@ -84,13 +84,23 @@ final class BooleanScorer extends CompositeScorer {
         scores[i] = Double.doubleToRawLongBits(sums[i]) < 0 ? NO_MATCH : (float) sums[i];
       }
     } else {
-      sumScores(required, context, docs, count, buffers);
+      // Only matches are scored, because a function can fail on another document.
+      int[] matchedDocs = buffers.integers;
+      int[] indexes = buffers.indexes;
+      int matchCount = 0;
       for (int i = 0; i < count; i++) {
-        scores[i] = (float) sums[i] + 0f;
+        scores[i] = NO_MATCH;
+        indexes[matchCount] = i;
+        matchedDocs[matchCount] = docs[i];
+        matchCount += matches.containsDoc(docs[i]) ? 1 : 0;
       }
-      sumScores(optional, context, docs, count, buffers);
-      for (int i = 0; i < count; i++) {
-        scores[i] = matches.containsDoc(docs[i]) ? scores[i] + (float) sums[i] : NO_MATCH;
+      sumScores(required, context, matchedDocs, matchCount, buffers);
+      for (int i = 0; i < matchCount; i++) {
+        scores[indexes[i]] = (float) sums[i] + 0f;
+      }
+      sumScores(optional, context, matchedDocs, matchCount, buffers);
+      for (int i = 0; i < matchCount; i++) {
+        scores[indexes[i]] += (float) sums[i];
       }
     }
     context.workspace.returnBatch(buffers);
@@ -108,7 +118,7 @@ final class BooleanScorer extends CompositeScorer {
     double[] sums = buffers.sums;
     Arrays.fill(sums, 0, count, -0.0);
     for (ScoringMatcher clause : clauses) {
-      if (clause.getMaxScore() != NO_MATCH) {
+      if (count > 0 && clause.getMaxScore() != NO_MATCH) {
         clause.computeScores(context, docs, count, clauseScores);
         for (int i = 0; i < count; i++) {
           sums[i] += Math.max(clauseScores[i], -0f);

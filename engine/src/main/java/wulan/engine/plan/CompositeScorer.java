@@ -44,6 +44,11 @@ abstract class CompositeScorer extends ScoringMatcher {
   }
 
   @Override
+  final boolean isUnionOfLeaves() {
+    return isPureDisjunction() && children.stream().allMatch(ScoringMatcher::isUnionOfLeaves);
+  }
+
+  @Override
   final void collectLeaves(List<Leaf> leaves) {
     for (ScoringMatcher child : children) {
       child.collectLeaves(leaves);

@@ -21,7 +21,7 @@ import wulan.runtime.WulanException;
 
 /** Any other clause: Lucene evaluates it, on the candidates only. */
 final class LuceneMatcher extends ScoringMatcher.Leaf {
-  /** A document whose score is an error. It fails the search only if the whole query matches it. */
+  /** A document whose score is an error. It fails the search only if the score is needed. */
   private record ScoreFailure(int doc, WulanException exception) {}
 
   /** Beyond this many, the failures of a segment share the last one's exception. */
@@ -133,16 +133,10 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
   void resetMaxScore(PlanContext context, DocSet matches) {
     maxScore = NO_MATCH;
     for (int i = 0; i < matchCount; i++) {
-      int doc = matchedDocs[i];
-      if (matches.containsDoc(doc)) {
-        if (Float.isNaN(matchedScores[i])) {
-          throw failures.stream()
-              .filter(failure -> failure.doc() == doc)
-              .findFirst()
-              .orElse(failures.getLast())
-              .exception();
-        }
-        maxScore = Math.max(maxScore, matchedScores[i]);
+      if (matches.containsDoc(matchedDocs[i])) {
+        // A failure is never skipped, so that it does not depend on the order of the documents.
+        float score = matchedScores[i];
+        maxScore = Math.max(maxScore, Float.isNaN(score) ? Float.POSITIVE_INFINITY : score);
       }
     }
   }
@@ -154,6 +148,17 @@ final class LuceneMatcher extends ScoringMatcher.Leaf {
       index = SortedDocs.findIndex(matchedDocs, index, matchCount, 1, docs[i]);
       scores[i] =
           index < matchCount && matchedDocs[index] == docs[i] ? matchedScores[index] : NO_MATCH;
+      if (Float.isNaN(scores[i])) {
+        throw findFailure(docs[i]);
+      }
     }
+  }
+
+  private WulanException findFailure(int doc) {
+    return failures.stream()
+        .filter(failure -> failure.doc() == doc)
+        .findFirst()
+        .orElse(failures.getLast())
+        .exception();
   }
 }

@@ -22,6 +22,7 @@ import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
 import wulan.engine.column.ColumnQuery;
+import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.store.MetaFields;
 
 /** Converts Lucene queries to matchers. One instance counts the clauses of one plan. */
@@ -41,6 +42,7 @@ final class MatcherFactory {
     return switch (query) {
       case TermQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ -> true;
       case BoostQuery boosted -> isReaderIndependent(boosted.getQuery());
+      case CombinedScoreQuery combined -> isReaderIndependent(combined.getQuery());
       case ConstantScoreQuery constant -> isReaderIndependent(constant.getQuery());
       case BooleanQuery bool ->
           bool.clauses().stream().allMatch(clause -> isReaderIndependent(clause.query()));
@@ -59,6 +61,8 @@ final class MatcherFactory {
       case TermQuery term -> new TermFilter(term.getTerm());
       case ConstantScoreQuery constant -> createFilter(constant.getQuery());
       case BoostQuery boosted -> createFilter(boosted.getQuery());
+      case CombinedScoreQuery combined when combined.keepsAllMatches() ->
+          createFilter(combined.getQuery());
       case ColumnQuery column ->
           switch (column.getCondition()) {
             case ColumnQuery.Range range -> new RangeFilter(column.getField(), range);
@@ -103,6 +107,8 @@ final class MatcherFactory {
           new DisjunctionMaxScorer(
               createScorers(disjunction.getDisjuncts(), boost),
               disjunction.getTieBreakerMultiplier());
+      case CombinedScoreQuery combined when combined.keepsAllMatches() ->
+          new FunctionScorer(createScorer(combined.getQuery(), boost), combined.getCombination());
       default -> new LuceneMatcher(query, true, boost);
     };
   }

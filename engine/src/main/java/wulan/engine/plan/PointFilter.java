@@ -1,9 +1,9 @@
 package wulan.engine.plan;
 
-import java.util.function.LongPredicate;
 import org.apache.lucene.index.PointValues.Relation;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 
 /** Matches the points in an area. Only the blocks whose box crosses its edge are read. */
 abstract class PointFilter extends ColumnFilter {
@@ -24,21 +24,18 @@ abstract class PointFilter extends ColumnFilter {
   @Override
   final void retainMatchingValues(Column column, DocSet docs) {
     column.retainPresent(docs);
-    boolean hasBoxes = column.getBounds() == Column.Bounds.BOX;
-    LongPredicate predicate = this::containsPoint;
+    DocSet inside = Workspace.getCurrent().acquireEmptySet(docs);
     long[] words = docs.getWords();
-    for (int block = docs.getStart(); block < docs.getEnd(); block++) {
+    boolean hasBoxes = column.getBounds() == Column.Bounds.BOX;
+    for (int block = docs.getStart(); hasBoxes && block < docs.getEnd(); block++) {
       if (words[block] != 0) {
-        Relation relation =
-            hasBoxes
-                ? relateBox(column.getBlockMin(block), column.getBlockMax(block))
-                : Relation.CELL_CROSSES_QUERY;
-        if (relation == Relation.CELL_OUTSIDE_QUERY) {
-          words[block] = 0;
-        } else if (relation == Relation.CELL_CROSSES_QUERY) {
-          words[block] = column.matchValues(block, words[block], predicate);
-        }
+        Relation relation = relateBox(column.getBlockMin(block), column.getBlockMax(block));
+        inside.getWords()[block] = relation == Relation.CELL_INSIDE_QUERY ? words[block] : 0;
+        words[block] = relation == Relation.CELL_CROSSES_QUERY ? words[block] : 0;
       }
     }
+    column.retainMatching(docs, this::containsPoint);
+    docs.unionSet(inside);
+    Workspace.getCurrent().returnSet(inside);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
@@ -30,6 +31,9 @@ public final class QueryPlan {
   /** Up to this many matches are all scored, which costs less than pruning. */
   private static final int MAX_UNPRUNED_COUNT = 24;
 
+  /** The matches of a leaf are scored in windows that start at about this many and then double. */
+  private static final int FIRST_WINDOW_DOC_COUNT = 128;
+
   private static final IndexSearcher EMPTY_SEARCHER = createEmptySearcher();
 
   private final PlanContext context;
@@ -41,6 +45,30 @@ public final class QueryPlan {
   private @Nullable Query shardDependentQuery;
 
   private Matcher root = BooleanFilter.matchAny(List.of());
+
+  /**
+   * The root without a scorer that matches exactly the documents of its leaves, or else the root.
+   */
+  private Matcher rootAfterLeaves = root;
+
+  /** Set while {@link #findCandidates} runs. */
+  private @Nullable CandidateFilter candidateFilter;
+
+  /** Runs after the root's postings, and before its other clauses. */
+  private final Matcher candidateClause =
+      new Matcher() {
+        @Override
+        Cost getCost() {
+          return Cost.RANGE;
+        }
+
+        @Override
+        void retainMatches(PlanContext unused, DocSet docs) throws IOException {
+          if (candidateFilter != null) {
+            candidateFilter.retainCandidates(docs);
+          }
+        }
+      };
 
   /** Null if every match has {@link #constantScore}. */
   private @Nullable ScoringMatcher scorer;
@@ -60,12 +88,11 @@ public final class QueryPlan {
     context = new PlanContext(globalStatistics, searcherFactory);
     MatcherFactory factory = new MatcherFactory();
     if (!scored) {
-      root = factory.createFilter(query);
-      return;
+      addFilter(query, factory);
     }
-    Query scoredQuery = separateFilters(query, factory);
+    Query scoredQuery = scored ? separateFilters(query, factory) : null;
     if (scoredQuery == null) {
-      buildRoot(new ConstantScorer(BooleanFilter.matchAll(List.of()), 0));
+      root = createConjunction(null);
     } else if (MatcherFactory.isReaderIndependent(scoredQuery)) {
       // Rewriting merges and flattens clauses, which changes how scores are rounded.
       buildRoot(factory.createScorer(EMPTY_SEARCHER.rewrite(scoredQuery), 1));
@@ -85,13 +112,65 @@ public final class QueryPlan {
 
   /** Sets {@code docs} to the matches among the live top-level documents of a segment. */
   public void findMatches(int segmentIndex, DocSet docs) throws IOException {
-    context.bindSegment(segmentIndex);
-    docs.resetSpan(0, DocSet.countBlocks(context.segment.getIndex().getMaxDoc()));
-    root.narrowSpan(context, docs);
-    if (docs.getStart() < docs.getEnd()) {
+    if (findSpan(segmentIndex, docs)) {
       context.segment.fillSearchableDocs(docs);
       retainMatches(segmentIndex, docs);
     }
+  }
+
+  /** As {@link #findMatches}, without the matches that {@code filter} removes. */
+  public void findCandidates(int segmentIndex, DocSet docs, CandidateFilter filter)
+      throws IOException {
+    candidateFilter = filter;
+    findMatches(segmentIndex, docs);
+    candidateFilter = null;
+  }
+
+  /**
+   * As {@link #findMatches}, but may leave out the matches that score below {@code minScore}. If
+   * only terms score, a candidate needs one of the best terms, because the others together do not
+   * reach that score.
+   */
+  public void findCandidates(int segmentIndex, DocSet docs, float minScore) throws IOException {
+    if (scorer == null && constantScore < minScore) {
+      docs.resetSpan(0, 0);
+    } else if (scorer == null || !leaves.stream().allMatch(TermScorer.class::isInstance)) {
+      findMatches(segmentIndex, docs);
+    } else if (findSpan(segmentIndex, docs)) {
+      resetMaxScores(docs);
+      if (!(scorer.getMaxScore() >= minScore)) {
+        docs.resetSpan(0, 0);
+        return;
+      }
+      DocSet candidates = context.workspace.acquireEmptySet(docs);
+      for (ScoringMatcher.Leaf leaf = findBestLeaf();
+          leaf != null && scorer.getMaxScore() >= minScore;
+          leaf = findBestLeaf()) {
+        context.countPass(docs);
+        leaf.addMatches(context, docs, candidates);
+        leaf.maxScore = ScoringMatcher.NO_MATCH;
+      }
+      // A match of the filters alone can be competitive too.
+      boolean needsLeaf = !(scorer.getMaxScore() >= minScore);
+      context.segment.fillSearchableDocs(docs);
+      if (needsLeaf) {
+        docs.intersectSet(candidates);
+      }
+      context.workspace.returnSet(candidates);
+      if (docs.trimSpan()) {
+        (needsLeaf ? rootAfterLeaves : root).retainMatches(context, docs);
+      }
+    }
+  }
+
+  /**
+   * Sets the span of {@code docs} to the blocks that can match; returns false if there are none.
+   */
+  private boolean findSpan(int segmentIndex, DocSet docs) throws IOException {
+    context.bindSegment(segmentIndex);
+    docs.resetSpan(0, DocSet.countBlocks(context.segment.getIndex().getMaxDoc()));
+    root.narrowSpan(context, docs);
+    return docs.getStart() < docs.getEnd();
   }
 
   /** Removes from {@code docs}, live top-level documents of a segment, those that do not match. */
@@ -127,11 +206,30 @@ public final class QueryPlan {
       }
       DocSet leafDocs = context.workspace.acquireCopy(docs);
       leaf.retainKnownMatches(context, leafDocs);
-      remainingCount -= scoreAll(leafDocs, collector);
+      int leafCount = leafDocs.countDocs();
+      remainingCount -= leafCount;
       docs.subtractSet(leafDocs);
+      scoreCompetitive(rootScorer, leafDocs, leafCount, collector);
       context.workspace.returnSet(leafDocs);
       leaf.maxScore = ScoringMatcher.NO_MATCH;
     }
+  }
+
+  /** Scores {@code count} documents, and applies the risen threshold before each further window. */
+  private void scoreCompetitive(
+      ScoringMatcher rootScorer, DocSet docs, int count, ScoreCollector collector)
+      throws IOException {
+    DocSet window = context.workspace.acquireSet();
+    long length =
+        1 + (long) (docs.getEnd() - docs.getStart()) * FIRST_WINDOW_DOC_COUNT / (count + 1);
+    for (long start = docs.getStart();
+        start < docs.getEnd() && rootScorer.getMaxScore() >= collector.getMinCompetitiveScore();
+        start += length, length *= 2) {
+      window.copyBlocks(docs, (int) start, (int) Math.min(docs.getEnd(), start + length));
+      rootScorer.retainCompetitive(context, window, collector.getMinCompetitiveScore());
+      scoreAll(window, collector);
+    }
+    context.workspace.returnSet(window);
   }
 
   /**
@@ -161,11 +259,10 @@ public final class QueryPlan {
     return best;
   }
 
-  /** Returns the number of {@code docs}. */
-  private int scoreAll(DocSet docs, ScoreCollector collector) throws IOException {
+  private void scoreAll(DocSet docs, ScoreCollector collector) throws IOException {
     Workspace.Batch batch = context.workspace.acquireBatch();
     DocCursor cursor = batch.cursor.resetCursor(docs);
-    int totalCount = 0;
+
     for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
       context.cancellation.countSteps(count * (1 + leaves.size()));
       if (scorer == null) {
@@ -174,10 +271,8 @@ public final class QueryPlan {
         scorer.computeScores(context, cursor.docs, count, batch.scores);
       }
       collector.collectScores(cursor.docs, batch.scores, count);
-      totalCount += count;
     }
     context.workspace.returnBatch(batch);
-    return totalCount;
   }
 
   /**
@@ -194,25 +289,51 @@ public final class QueryPlan {
     if (scoredClauses.size() > 1 || (scoredClauses.isEmpty() && filterClauses.isEmpty())) {
       return query;
     }
-    filters.addAll(factory.createFilters(filterClauses));
+    for (Query clause : filterClauses) {
+      addFilter(clause, factory);
+    }
     prohibitedFilters.addAll(
         factory.createFilters(MatcherFactory.getClauses(bool, Occur.MUST_NOT)));
     return scoredClauses.isEmpty() ? null : separateFilters(scoredClauses.getFirst(), factory);
   }
 
+  /** Flattens conjunctions, so that all of their clauses run in the order of their costs. */
+  private void addFilter(Query query, MatcherFactory factory) throws IOException {
+    if (!(query instanceof BooleanQuery bool) || MatcherFactory.getMinimumMatchCount(bool) > 0) {
+      filters.add(factory.createFilter(query));
+      return;
+    }
+    for (BooleanClause clause : bool.clauses()) {
+      if (clause.isRequired()) {
+        addFilter(clause.query(), factory);
+      } else if (clause.isProhibited()) {
+        prohibitedFilters.add(factory.createFilter(clause.query()));
+      }
+    }
+  }
+
   private void buildRoot(ScoringMatcher scoredClause) {
-    List<Matcher> required = new ArrayList<>(filters);
     leaves.clear();
     if (scoredClause instanceof ConstantScorer constant) {
       scorer = null;
       constantScore = constant.getScore();
-      required.add(constant.getFilter());
+      root = createConjunction(constant.getFilter());
     } else {
       scorer = scoredClause;
       scoredClause.collectLeaves(leaves);
+      root = createConjunction(scoredClause);
+      rootAfterLeaves = scoredClause.isUnionOfLeaves() ? createConjunction(null) : root;
+    }
+  }
+
+  private Matcher createConjunction(@Nullable Matcher scoredClause) {
+    List<Matcher> required = new ArrayList<>(filters.size() + 2);
+    required.add(candidateClause);
+    required.addAll(filters);
+    if (scoredClause != null) {
       required.add(scoredClause);
     }
-    root = new BooleanFilter(required, List.of(), 0, prohibitedFilters, false);
+    return new BooleanFilter(required, List.of(), 0, prohibitedFilters, false);
   }
 
   private static IndexSearcher createEmptySearcher() {

@@ -23,7 +23,13 @@ abstract class ScoringMatcher extends Matcher {
    */
   abstract float getMaxScore();
 
+  /** May remove from {@code docs}, which match no exhausted leaf, those below {@code minScore}. */
+  void retainCompetitive(PlanContext context, DocSet docs, float minScore) throws IOException {}
+
   abstract void collectLeaves(List<Leaf> leaves);
+
+  /** Returns whether a document matches exactly if any leaf does. */
+  abstract boolean isUnionOfLeaves();
 
   /** A clause without scoring children. */
   abstract static class Leaf extends ScoringMatcher {
@@ -39,6 +45,11 @@ abstract class ScoringMatcher extends Matcher {
     @Override
     final float getMaxScore() {
       return maxScore;
+    }
+
+    @Override
+    final boolean isUnionOfLeaves() {
+      return true;
     }
 
     @Override

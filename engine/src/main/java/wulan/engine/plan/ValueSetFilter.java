@@ -17,10 +17,6 @@ final class ValueSetFilter extends ColumnFilter {
   @Override
   void retainMatchingValues(Column column, DocSet docs) {
     column.retainRange(docs, values[0], values[values.length - 1]);
-    long[] words = docs.getWords();
-    for (int block = docs.getStart(); block < docs.getEnd(); block++) {
-      words[block] =
-          column.matchValues(block, words[block], value -> Arrays.binarySearch(values, value) >= 0);
-    }
+    column.retainMatching(docs, value -> Arrays.binarySearch(values, value) >= 0);
   }
 }

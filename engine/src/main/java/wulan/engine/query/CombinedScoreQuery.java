@@ -1,9 +1,6 @@
 package wulan.engine.query;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -20,11 +17,10 @@ import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query.FunctionScore;
 import wulan.api.query.ScoreFunction;
-import wulan.runtime.WulanException;
 
 /** The query of function_score. Its functions are opaque, so it equals only itself. */
 public final class CombinedScoreQuery extends Query {
-  /** Takes ascending doc IDs of one segment. */
+  /** Takes doc IDs of one segment, in any order. */
   interface DocumentFunction {
     double computeValue(int doc) throws IOException;
   }
@@ -33,19 +29,23 @@ public final class CombinedScoreQuery extends Query {
     DocumentFunction bindTo(LeafReader reader) throws IOException;
   }
 
-  record WeightedFunction(@Nullable Query filter, ScoreFunction request, SegmentFunction values) {}
+  /**
+   * @param window tells where a decay on dates or integers is high; null for any other function
+   */
+  record WeightedFunction(
+      @Nullable Query filter,
+      ScoreFunction request,
+      SegmentFunction values,
+      @Nullable DecayWindow window) {}
 
   private final Query query;
-  private final List<WeightedFunction> functions;
+  private final ScoreCombination combination;
   private final FunctionScore options;
-  private final ScoreFunction.ScoreMode scoreMode;
 
-  CombinedScoreQuery(Query query, List<WeightedFunction> functions, FunctionScore options) {
+  CombinedScoreQuery(Query query, ScoreCombination combination) {
     this.query = query;
-    this.functions = functions;
-    this.options = options;
-    boolean isSingleFunction = functions.size() == 1 && functions.getFirst().filter() == null;
-    scoreMode = isSingleFunction ? ScoreFunction.ScoreMode.FIRST : options.scoreMode();
+    this.combination = combination;
+    options = combination.getOptions();
   }
 
   /** Returns the query whose scores are modified. */
@@ -53,10 +53,19 @@ public final class CombinedScoreQuery extends Query {
     return query;
   }
 
+  public ScoreCombination getCombination() {
+    return combination;
+  }
+
+  /** Returns whether the query has the matches of {@link #getQuery}, whatever their scores are. */
+  public boolean keepsAllMatches() {
+    return options.minScore() == null;
+  }
+
   @Override
   public Query rewrite(IndexSearcher searcher) throws IOException {
     Query rewritten = query.rewrite(searcher);
-    return rewritten == query ? this : new CombinedScoreQuery(rewritten, functions, options);
+    return rewritten == query ? this : new CombinedScoreQuery(rewritten, combination);
   }
 
   @Override
@@ -65,15 +74,9 @@ public final class CombinedScoreQuery extends Query {
     if (!mode.needsScores() && options.minScore() == null) {
       return query.createWeight(searcher, mode, boost);
     }
-    Weight[] filters = new Weight[functions.size()];
-    for (int i = 0; i < filters.length; i++) {
-      Query filter = functions.get(i).filter();
-      if (filter != null) {
-        filters[i] =
-            searcher.createWeight(searcher.rewrite(filter), ScoreMode.COMPLETE_NO_SCORES, 1);
-      }
-    }
-    return new CombinedWeight(query.createWeight(searcher, ScoreMode.COMPLETE, boost), filters);
+    return new CombinedWeight(
+        query.createWeight(searcher, ScoreMode.COMPLETE, boost),
+        combination.createFilterWeights(searcher));
   }
 
   @Override
@@ -134,7 +137,9 @@ public final class CombinedScoreQuery extends Query {
           || scorer.iterator().advance(doc) != doc) {
         return Explanation.noMatch("the score is below min_score " + options.minScore(), match);
       } else {
-        return functions.isEmpty() ? match : scorer.explainScore(doc, match);
+        return options.functions().isEmpty()
+            ? match
+            : scorer.functions.explainScore(doc, scorer.score(), match);
       }
     }
 
@@ -146,8 +151,7 @@ public final class CombinedScoreQuery extends Query {
 
   private final class CombinedScorer extends Scorer {
     private final Scorer scorer;
-    private final DocumentFunction[] values = new DocumentFunction[functions.size()];
-    private final DocumentFilter[] filters = new DocumentFilter[functions.size()];
+    private final ScoreCombination.SegmentFunctions functions;
     private final @Nullable TwoPhaseIterator twoPhase;
     private int scoredDoc = -1;
     private float score;
@@ -155,12 +159,7 @@ public final class CombinedScoreQuery extends Query {
     CombinedScorer(Scorer scorer, LeafReaderContext leaf, Weight[] filterWeights)
         throws IOException {
       this.scorer = scorer;
-      for (int i = 0; i < values.length; i++) {
-        values[i] = functions.get(i).values().bindTo(leaf.reader());
-        if (filterWeights[i] != null) {
-          filters[i] = new DocumentFilter(filterWeights[i], leaf, scorer.iterator().cost());
-        }
-      }
+      functions = combination.bindSegment(leaf, filterWeights, scorer.iterator().cost());
       Float minScore = options.minScore();
       twoPhase = minScore == null ? scorer.twoPhaseIterator() : createMinScoreIterator(minScore);
     }
@@ -190,114 +189,9 @@ public final class CombinedScoreQuery extends Query {
       int doc = scorer.docID();
       if (doc != scoredDoc) {
         scoredDoc = doc;
-        score =
-            values.length == 0 ? scorer.score() : combineScores(scorer.score(), computeFactor(doc));
-        if (!(score >= 0) || Float.isInfinite(score)) {
-          throw WulanException.createIllegalArgument(
-              "function score query returned an invalid score: " + score);
-        }
+        score = functions.computeScore(doc, scorer.score());
       }
       return score;
-    }
-
-    /** Explains the score of the current document, on which {@code match} explains the query. */
-    Explanation explainScore(int doc, Explanation match) throws IOException {
-      List<Explanation> details = new ArrayList<>();
-      for (int i = 0;
-          i < values.length && (details.isEmpty() || scoreMode != ScoreFunction.ScoreMode.FIRST);
-          i++) {
-        if (filters[i] == null || filters[i].matchesDocument(doc)) {
-          details.add(explainFunction(functions.get(i), (float) values[i].computeValue(doc)));
-        }
-      }
-      float factor = (float) computeFactor(doc);
-      Explanation combined;
-      if (details.isEmpty()) {
-        combined = Explanation.match(factor, "No function matched");
-      } else if (functions.size() == 1 && functions.getFirst().filter() == null) {
-        combined = details.getFirst();
-      } else {
-        String modeName = scoreMode.name().toLowerCase(Locale.ROOT);
-        combined =
-            Explanation.match(factor, "function score, score mode [" + modeName + "]", details);
-      }
-      Explanation capped =
-          Explanation.match(
-              Math.min(factor, options.maxBoost()),
-              "min of:",
-              combined,
-              Explanation.match(options.maxBoost(), "maxBoost"));
-      return switch (options.boostMode()) {
-        case REPLACE -> capped;
-        case MULTIPLY -> Explanation.match(score(), "function score, product of:", match, capped);
-        case SUM -> Explanation.match(score(), "sum of", match, capped);
-        case AVG -> Explanation.match(score(), "avg of", match, capped);
-        case MAX -> Explanation.match(score(), "max of:", match, capped);
-        case MIN -> Explanation.match(score(), "min of", match, capped);
-      };
-    }
-
-    private static Explanation explainFunction(WeightedFunction function, float value) {
-      ScoreFunction request = function.request();
-      Explanation explanation = Explanation.match(value, ScoreFunctions.describeFunction(request));
-      if (request.weight() != 1 || request.formula() instanceof ScoreFunction.Constant) {
-        explanation =
-            Explanation.match(
-                value * request.weight(),
-                "product of:",
-                explanation,
-                Explanation.match(request.weight(), "weight"));
-      }
-      return function.filter() == null
-          ? explanation
-          : Explanation.match(
-              explanation.getValue(),
-              "function score, product of:",
-              Explanation.match(1f, "match filter: " + function.filter()),
-              explanation);
-    }
-
-    private float combineScores(double queryScore, double uncappedFactor) {
-      double factor = Math.min(uncappedFactor, options.maxBoost());
-      return (float)
-          switch (options.boostMode()) {
-            case MULTIPLY -> queryScore * factor;
-            case REPLACE -> factor;
-            case SUM -> queryScore + factor;
-            case AVG -> (queryScore + factor) / 2;
-            case MAX -> Math.max(queryScore, factor);
-            case MIN -> Math.min(queryScore, factor);
-          };
-    }
-
-    private double computeFactor(int doc) throws IOException {
-      double factor = 1;
-      double weightSum = 0;
-      boolean isFirst = true;
-      for (int i = 0;
-          i < values.length && (isFirst || scoreMode != ScoreFunction.ScoreMode.FIRST);
-          i++) {
-        if (filters[i] == null || filters[i].matchesDocument(doc)) {
-          float weight = functions.get(i).request().weight();
-          double value = values[i].computeValue(doc) * weight;
-          weightSum += weight;
-          factor =
-              isFirst
-                  ? value
-                  : switch (scoreMode) {
-                    case MULTIPLY -> factor * value;
-                    case MAX -> Math.max(factor, value);
-                    case MIN -> Math.min(factor, value);
-                    case SUM, AVG, FIRST -> factor + value;
-                  };
-          isFirst = false;
-        }
-      }
-      return switch (scoreMode) {
-        case SUM -> weightSum == 0 ? 1 : factor;
-        case AVG -> weightSum == 0 ? 1 : factor / weightSum;
-        default -> factor;
-      };
     }
 
     private TwoPhaseIterator createMinScoreIterator(float minScore) {

@@ -2,7 +2,6 @@ package wulan.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.SloppyMath;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DistinctCounter;
 import wulan.api.query.Distances;
 import wulan.api.query.Query.DistanceFeature;
@@ -59,9 +59,12 @@ final class ScoreFunctions {
           };
       functions.add(
           new CombinedScoreQuery.WeightedFunction(
-              filter == Compilation.MATCH_ALL ? null : filter, function, values));
+              filter == Compilation.MATCH_ALL ? null : filter,
+              function,
+              values,
+              function.formula() instanceof Decay decay ? findWindow(compilation, decay) : null));
     }
-    return new CombinedScoreQuery(query, functions, request);
+    return new CombinedScoreQuery(query, new ScoreCombination(functions, request));
   }
 
   static Query compileDistanceFeature(
@@ -170,7 +173,7 @@ final class ScoreFunctions {
         isGeo ? requireNonNull(mapped) : getNumericField(compilation, decay.field());
     LongToDoubleFunction distance = createDistanceFunction(compilation, field, decay);
     double scale = parseLength(field, "scale", decay.scale());
-    double offset = decay.offset() == null ? 0 : parseLength(field, "offset", decay.offset());
+    double offset = parseOffset(field, decay);
     if (!(scale > 0) || !(offset >= 0)) {
       throw WulanException.createIllegalArgument(
           "[scale] must be positive and [offset] at least 0, but were " + scale + " and " + offset);
@@ -217,21 +220,39 @@ final class ScoreFunctions {
 
   private static LongToDoubleFunction createDistanceFunction(
       Compilation compilation, SchemaField field, Decay decay) {
-    JsonNode json = decay.origin();
-    if (field.getType() == FieldType.DATE) {
-      double origin =
-          (double)
-              compilation.compiler.parseDate(
-                  json == null ? "now" : json.asText(), field.getDateFormat(), null, false);
-      return value -> Math.abs((double) value - origin);
-    } else if (json == null) {
+    if (decay.origin() == null && field.getType() != FieldType.DATE) {
       throw WulanException.createIllegalArgument(
           "[origin] must be set for field [" + decay.field() + "]");
     } else if (field.getType() == FieldType.GEO_POINT) {
-      return createPointDistance(GeoPoint.parsePoint(json));
+      return createPointDistance(GeoPoint.parsePoint(requireNonNull(decay.origin())));
     }
-    double origin = Double.parseDouble(json.asText());
+    double origin = parseOrigin(compilation, field, decay);
     return value -> Math.abs(field.toDouble(value) - origin);
+  }
+
+  /** {@code decay} has been compiled, so it is valid. */
+  private static @Nullable DecayWindow findWindow(Compilation compilation, Decay decay) {
+    SchemaField field = requireNonNull(compilation.schema.findField(decay.field()));
+    if (field.getType() != FieldType.DATE && !field.getType().isIntegral()) {
+      return null;
+    }
+    return new DecayWindow(
+        field.getPath(),
+        parseOrigin(compilation, field, decay),
+        parseOffset(field, decay),
+        parseLength(field, "scale", decay.scale()),
+        decay);
+  }
+
+  private static double parseOrigin(Compilation compilation, SchemaField field, Decay decay) {
+    String text = decay.origin() == null ? "now" : decay.origin().asText();
+    return field.getType() == FieldType.DATE
+        ? (double) compilation.compiler.parseDate(text, field.getDateFormat(), null, false)
+        : Double.parseDouble(text);
+  }
+
+  private static double parseOffset(SchemaField field, Decay decay) {
+    return decay.offset() == null ? 0 : parseLength(field, "offset", decay.offset());
   }
 
   private static double parseLength(SchemaField field, String name, String text) {

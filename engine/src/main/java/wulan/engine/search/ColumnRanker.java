@@ -67,6 +67,48 @@ final class ColumnRanker extends TopHits {
   }
 
   @Override
+  public void findCandidates(QueryPlan plan, int segmentIndex, DocSet docs) throws IOException {
+    Column column = getSegment().getIndex().findColumn(sortColumn.path());
+    if (column == null || sortColumn.toRankKey(sortColumn.missingKey()) <= getLastKey()) {
+      plan.findMatches(segmentIndex, docs);
+    } else {
+      plan.findCandidates(segmentIndex, docs, candidates -> retainCompetitive(column, candidates));
+    }
+  }
+
+  private void retainCompetitive(Column column, DocSet docs) {
+    if (getLastKey() < getFirstKey()) {
+      docs.narrowSpan(0, 0);
+    } else if (reducer == null) {
+      column.retainRange(docs, getMinCompetitiveValue(), getMaxCompetitiveValue());
+    } else if (hasUsableBounds(column)) {
+      column.retainPresent(docs);
+      long[] words = docs.getWords();
+      for (int block = docs.getStart(); block < docs.getEnd(); block++) {
+        if (words[block] != 0 && computeBound(column, block) > getBoundLimit()) {
+          words[block] = 0;
+        }
+      }
+    }
+  }
+
+  private long getMinCompetitiveValue() {
+    return sortColumn.descending() ? ~getLastKey() : getFirstKey();
+  }
+
+  private long getMaxCompetitiveValue() {
+    return sortColumn.descending() ? ~getFirstKey() : getLastKey();
+  }
+
+  private boolean hasUsableBounds(Column column) {
+    return reducer == null
+        ? column.getBounds() == Column.Bounds.RANGE
+        : distanceBounds != null
+            && column.getBounds() == Column.Bounds.BOX
+            && column.isSingleValued();
+  }
+
+  @Override
   public void rankMatches(QueryPlan plan, DocSet docs, int count) throws IOException {
     SegmentIndex index = getSegment().getIndex();
     Column column = index.findColumn(sortColumn.path());
@@ -88,13 +130,7 @@ final class ColumnRanker extends TopHits {
   private void rankPresent(Column column, DocSet docs, int count) throws IOException {
     Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
     DocCursor cursor = batch.cursor;
-    boolean hasBounds =
-        reducer == null
-            ? column.getBounds() == Column.Bounds.RANGE
-            : distanceBounds != null
-                && column.getBounds() == Column.Bounds.BOX
-                && column.isSingleValued();
-    if (hasBounds && count > MAX_UNPRUNED_COUNT) {
+    if (hasUsableBounds(column) && count > MAX_UNPRUNED_COUNT) {
       rankBestBlocks(column, docs, cursor);
     } else {
       cursor.resetCursor(docs);
@@ -123,7 +159,12 @@ final class ColumnRanker extends TopHits {
     while (blockQueue.size() > 0
         && minBound + (blockQueue.top() >>> Integer.SIZE << shift) <= getBoundLimit()) {
       int block = queuedBlocks[(int) blockQueue.pop()];
-      rankBatch(column, cursor, cursor.appendDocs(block, docs.getWords()[block], 0));
+      long word = docs.getWords()[block];
+      if (reducer == null && isFull() && getFirstKey() <= getLastKey()) {
+        // A filter on the sort field makes the bounds weak, so the block's codes are compared too.
+        word = column.matchRange(block, word, getMinCompetitiveValue(), getMaxCompetitiveValue());
+      }
+      rankBatch(column, cursor, cursor.appendDocs(block, word, 0));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ final class ComparatorRanker implements MatchRanker {
   private final List<Hits> shardHits = new ArrayList<>();
   private int currentOrdinal;
   private @Nullable ShardHitsCollector shardCollector;
-  private @Nullable LeafCollector leafCollector;
+  private @Nullable LeafReaderContext leaf;
 
   ComparatorRanker(HitRanker ranker, int limit, @Nullable SearchAfter after) {
     this.ranker = ranker;
@@ -54,12 +55,12 @@ final class ComparatorRanker implements MatchRanker {
       currentOrdinal = shardOrdinal;
       shardCollector = new ShardHitsCollector(ranker, snapshot, shardOrdinal, limit, after);
     }
-    leafCollector = shardCollector.getLeafCollector(segment.getLeaf());
+    leaf = segment.getLeaf();
   }
 
   @Override
   public void rankMatches(QueryPlan plan, DocSet docs, int count) throws IOException {
-    LeafCollector collector = requireNonNull(leafCollector);
+    LeafCollector collector = requireNonNull(shardCollector).getLeafCollector(requireNonNull(leaf));
     collector.setScorer(score);
     plan.scoreInOrder(
         docs,

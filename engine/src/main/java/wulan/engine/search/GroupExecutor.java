@@ -19,7 +19,8 @@ import wulan.engine.store.ShardSnapshot;
 
 /**
  * Searches a node's group of shards of one index. Each segment's matches are found once, as a set,
- * and then counted, aggregated and ranked against one threshold for the whole group.
+ * and then counted, aggregated and ranked against one threshold for the whole group. Once the count
+ * has passed {@code track_total_hits}, only the matches that can reach that threshold are found.
  */
 final class GroupExecutor implements SearchExecutor {
   private final CompiledSearch search;
@@ -56,7 +57,16 @@ final class GroupExecutor implements SearchExecutor {
       SearchSegment[] segments = shard.getSegments();
       for (int step = 0; step < segments.length; step++) {
         int index = ranker != null && ranker.prefersNewest() ? segments.length - 1 - step : step;
-        plan.findMatches(index, docs);
+        if (ranker != null) {
+          ranker.bindSegment(target.ordinal(), shard.getSnapshot(), segments[index]);
+        }
+        if (aggregator != null || totalCount <= body.totalHitsLimit()) {
+          plan.findMatches(index, docs);
+        } else if (ranker != null) {
+          ranker.findCandidates(plan, index, docs);
+        } else {
+          continue;
+        }
         limits.retainAccepted(plan, segments[index], docs, lastSeqNo);
         if (aggregator != null) {
           aggregateMatches(aggregator, target.ordinal(), shard, segments[index], plan, docs);
@@ -67,7 +77,6 @@ final class GroupExecutor implements SearchExecutor {
         int count = docs.countDocs();
         totalCount += count;
         if (count > 0 && ranker != null) {
-          ranker.bindSegment(target.ordinal(), shard.getSnapshot(), segments[index]);
           ranker.rankMatches(plan, docs, count);
         }
       }

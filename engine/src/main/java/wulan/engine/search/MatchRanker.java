@@ -34,6 +34,14 @@ interface MatchRanker {
   void bindSegment(int shardOrdinal, ShardSnapshot snapshot, SearchSegment segment)
       throws IOException;
 
+  /**
+   * As {@link QueryPlan#findMatches} for the selected segment, but may leave out the matches that
+   * cannot be among the best hits.
+   */
+  default void findCandidates(QueryPlan plan, int segmentIndex, DocSet docs) throws IOException {
+    plan.findMatches(segmentIndex, docs);
+  }
+
   /** Ranks {@code docs}, which {@code plan} has just found. They are {@code count}, at least 1. */
   void rankMatches(QueryPlan plan, DocSet docs, int count) throws IOException;
 

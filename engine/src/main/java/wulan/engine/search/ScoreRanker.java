@@ -19,6 +19,11 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
   }
 
   @Override
+  public void findCandidates(QueryPlan plan, int segmentIndex, DocSet docs) throws IOException {
+    plan.findCandidates(segmentIndex, docs, getMinCompetitiveScore());
+  }
+
+  @Override
   public void rankMatches(QueryPlan plan, DocSet docs, int count) throws IOException {
     if (Float.isNaN(plan.getConstantScore())) {
       plan.scoreMatches(docs, count, this);

@@ -15,9 +15,9 @@ import wulan.engine.aggregation.Aggregator;
  */
 interface SearchExecutor {
   /**
-   * Returns the best {@code limit} hits of {@code shards} and their count, and passes the matches
-   * to {@code aggregator}. It applies the post filter, {@code min_score}, {@code terminate_after}
-   * and {@code search_after}.
+   * Returns the best {@code limit} hits of {@code shards} and their count, which is exact up to
+   * {@code track_total_hits}, and passes the matches to {@code aggregator}. It applies the post
+   * filter, {@code min_score}, {@code terminate_after} and {@code search_after}.
    *
    * @param query the search's query, or a part of its matches with the same scores
    */

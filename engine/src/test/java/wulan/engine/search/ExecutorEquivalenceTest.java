@@ -205,7 +205,10 @@ class ExecutorEquivalenceTest {
     assertThat((Object) actual.hits().maxScore())
         .as(description)
         .isEqualTo(expected.hits().maxScore());
-    assertThat(actual.hits().totalCount()).as(description).isEqualTo(expected.hits().totalCount());
+    long countLimit = body.totalHitsLimit() + 1L;
+    assertThat(Math.min(actual.hits().totalCount(), countLimit))
+        .as(description)
+        .isEqualTo(Math.min(expected.hits().totalCount(), countLimit));
     assertThat(actual.terminatedEarly()).as(description).isEqualTo(expected.terminatedEarly());
     assertThat(formatAggregations(body, actual))
         .as(description)

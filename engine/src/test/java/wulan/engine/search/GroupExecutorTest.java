@@ -12,6 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupExecutorTest {
   private SearchedShard shard;
@@ -57,6 +59,18 @@ class GroupExecutorTest {
                 "{'bool':{'must':[%s,{'match_phrase':{'title':'a b'}}]}}".formatted(function)))
         .containsExactly(1L, 0L);
     assertThatThrownBy(() -> findMatches(function)).hasMessageContaining("Missing value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'query':{'match_phrase':{'title':'a b'}}"})
+  void evaluatesAFunctionOnlyOnTheMatchesOfItsEnclosingClause(String option) throws IOException {
+    shard.addDocuments(3, n -> n == 1 ? "{\"title\":\"a b\",\"price\":5}" : "{\"title\":\"a b\"}");
+    String clause =
+        "{'bool':{'must':{'function_score':{'field_value_factor':{'field':'price'}%s}},'filter':{'range':{'price':{'gt':0}}}}}";
+    assertThat(
+            findMatches(
+                "{'bool':{'should':[%s,{'match_all':{}}]}}".formatted(clause.formatted(option))))
+        .containsExactly(1L, 0L, 2L);
   }
 
   @Test

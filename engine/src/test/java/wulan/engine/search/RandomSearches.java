@@ -104,7 +104,8 @@ final class RandomSearches {
   }
 
   private String generateQuery(int depth) {
-    return switch (random.nextInt(depth == 0 ? 8 : 0, 27)) {
+    return switch (random.nextInt(depth == 0 ? 8 : -2, 27)) {
+      case -2, -1 -> generateFunctionScore(depth);
       case 0, 1, 2, 3, 4, 5 -> generateBool(depth);
       case 6 ->
           "{\"dis_max\":{\"tie_breaker\":%s,\"queries\":%s}}"
@@ -178,6 +179,34 @@ final class RandomSearches {
     addField(fields, 12, "minimum_should_match", random.nextInt(3));
     addField(fields, 15, "boost", generateBoost());
     return "{\"bool\":{" + String.join(",", fields) + "}}";
+  }
+
+  private String generateFunctionScore(int depth) {
+    String functions =
+        Stream.generate(this::generateFunction)
+            .limit(pickChoice(1, 1, 2, 3))
+            .collect(Collectors.joining(","));
+    return "{\"function_score\":{\"query\":%s,\"functions\":[%s],\"score_mode\":\"%s\",\"boost_mode\":\"%s\"}}"
+        .formatted(
+            generateQuery(depth - 1),
+            functions,
+            pickChoice("multiply", "multiply", "multiply", "sum", "avg", "first", "max", "min"),
+            pickChoice("multiply", "multiply", "multiply", "replace", "sum", "avg", "max", "min"));
+  }
+
+  private String generateFunction() {
+    List<String> fields = new ArrayList<>();
+    addField(fields, 20, "filter", generateQuery(0));
+    addField(fields, 100, "weight", pickChoice(1, 1, 0.4, 3));
+    addField(
+        fields,
+        80,
+        pickChoice("exp", "gauss", "linear"),
+        pickChoice(
+            "{\"time\":{\"origin\":\"900000\",\"scale\":\"60s\",\"offset\":\"5s\"}}",
+            "{\"price\":{\"origin\":300,\"scale\":200,\"decay\":0.2}}",
+            "{\"sizes\":{\"origin\":2,\"scale\":3},\"multi_value_mode\":\"avg\"}"));
+    return "{" + String.join(",", fields) + "}";
   }
 
   private String generateBox(double[] center) {

@@ -10,8 +10,15 @@ import wulan.engine.store.file.Section;
 
 /** A column in the section; see {@link IndexLayout.ColumnParts}. */
 final class StoredColumn extends Column {
-  /** With fewer candidates in a block, reading their values is faster than comparing all codes. */
-  private static final int MIN_DOC_COUNT_FOR_CODES = 12;
+
+  /** With fewer candidates, reading each one's ordinal costs less than reading block bounds. */
+  private static final int MIN_DOCS_PER_BLOCK_FOR_BOUNDS = 3;
+
+  /** Comparing a block's bytes with one ordinal costs as much as counting this many documents. */
+  private static final int DOCS_PER_COMPARISON = 6;
+
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+  private static final long HIGH_BITS = LOW_BITS << (Byte.SIZE - 1);
 
   private final Section section;
   private final DocIds docs;
@@ -21,7 +28,7 @@ final class StoredColumn extends Column {
   private final PackedArray values;
   private final @Nullable PackedArray bounds;
   private final boolean hasBoxes;
-  private final @Nullable RangeCodes codes;
+  private final IndexLayout.ColumnParts parts;
   private final @Nullable StoredDictionary terms;
 
   StoredColumn(Section section, IndexLayout.ColumnParts parts) {
@@ -33,7 +40,7 @@ final class StoredColumn extends Column {
     values = parts.values();
     bounds = parts.bounds();
     hasBoxes = parts.hasBoxes();
-    codes = parts.codes();
+    this.parts = parts;
     terms = parts.terms() == null ? null : new StoredDictionary(section, parts.terms());
   }
 
@@ -123,34 +130,25 @@ final class StoredColumn extends Column {
   }
 
   @Override
-  protected long matchRange(int block, long word, long min, long max) {
-    if (!direct) {
-      return super.matchRange(block, word, min, max);
+  public void retainRange(DocSet candidates, long min, long max) {
+    if (direct) {
+      retainPresent(candidates);
+      new RangeMatcher(section, parts, min, max).retainMatches(candidates);
+    } else {
+      super.retainRange(candidates, min, max);
     }
-    int firstDoc = block << DocSet.BLOCK_SHIFT;
-    long matches = 0;
-    long undecided = word;
-    if (codes != null && Long.bitCount(word) >= MIN_DOC_COUNT_FOR_CODES) {
-      MemorySegment memory =
-          codes.array().loadElements(section, firstDoc, firstDoc + DocSet.BLOCK_SIZE);
-      int minCode = codes.scale().computeCode(min);
-      int maxCode = codes.scale().computeCode(max);
-      matches = word & codes.matchBlock(memory, block, minCode + 1, maxCode - 1);
-      undecided = word & ~matches & codes.matchBlock(memory, block, minCode, maxCode);
-    }
-    MemorySegment memory = values.loadElements(section, firstDoc, firstDoc + DocSet.BLOCK_SIZE);
-    long biasedWidth = max - min + Long.MIN_VALUE; // For one unsigned comparison.
-    for (; undecided != 0; undecided &= undecided - 1) {
-      int doc = firstDoc + Long.numberOfTrailingZeros(undecided);
-      long biasedDistance = minValue + values.getElement(memory, doc) - min + Long.MIN_VALUE;
-      matches |= (biasedDistance <= biasedWidth ? 1L : 0L) << doc;
-    }
-    return matches;
+  }
+
+  @Override
+  public long matchRange(int block, long word, long min, long max) {
+    return direct
+        ? new RangeMatcher(section, parts, min, max).matchBlock(block, word)
+        : super.matchRange(block, word, min, max);
   }
 
   @Override
   public void countOrdinals(DocSet candidates, int[] counts) {
-    if (!direct || bounds == null) {
+    if (!direct || bounds == null || !candidates.isDense(MIN_DOCS_PER_BLOCK_FOR_BOUNDS)) {
       super.countOrdinals(candidates, counts);
       return;
     }
@@ -166,8 +164,16 @@ final class StoredColumn extends Column {
         continue;
       }
       long blockMin = bounds.getElement(boundMemory, 2 * block);
-      if (blockMin == bounds.getElement(boundMemory, 2 * block + 1)) {
-        counts[(int) (minValue + blockMin)] += Long.bitCount(word);
+      long blockMax = bounds.getElement(boundMemory, 2 * block + 1);
+      if (blockMin == blockMax
+          || (values.width() == Byte.SIZE
+              && (blockMax - blockMin) * DOCS_PER_COMPARISON < Long.bitCount(word))) {
+        for (long element = blockMin; element < blockMax; element++) {
+          long matches = word & matchBytes(memory, block, element);
+          counts[(int) (minValue + element)] += Long.bitCount(matches);
+          word ^= matches;
+        }
+        counts[(int) (minValue + blockMax)] += Long.bitCount(word);
         continue;
       }
       for (; word != 0; word &= word - 1) {
@@ -175,5 +181,18 @@ final class StoredColumn extends Column {
         counts[(int) (minValue + values.getElement(memory, doc))]++;
       }
     }
+  }
+
+  /** Returns a bit for each document of {@code block} whose 8-bit element is {@code element}. */
+  private long matchBytes(MemorySegment memory, int block, long element) {
+    long offset = values.offset() + (long) block * DocSet.BLOCK_SIZE;
+    long matches = 0;
+    for (int index = 0; index < DocSet.BLOCK_SIZE; index += Long.BYTES) {
+      long differences = memory.get(PackedArray.WORD, offset + index) ^ (element * LOW_BITS);
+      // The addition carries into a byte's highest bit if any of its lower bits is set.
+      long nonZero = ((differences & ~HIGH_BITS) + ~HIGH_BITS) | differences;
+      matches |= Long.compress(~nonZero, HIGH_BITS) << index;
+    }
+    return matches;
   }
 }

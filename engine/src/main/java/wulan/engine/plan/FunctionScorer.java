@@ -1,0 +1,91 @@
+package wulan.engine.plan;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
+import wulan.engine.query.ScoreCombination;
+
+/** Modifies a clause's scores by the functions of a function_score without {@code min_score}. */
+final class FunctionScorer extends ScoringMatcher {
+  private final ScoringMatcher clause;
+  private final ScoreCombination combination;
+  private Weight @Nullable [] filterWeights;
+
+  /** The segment that {@link #functions} are bound to. */
+  private @Nullable SearchSegment segment;
+
+  private ScoreCombination.@Nullable SegmentFunctions functions;
+
+  FunctionScorer(ScoringMatcher clause, ScoreCombination combination) {
+    this.clause = clause;
+    this.combination = combination;
+  }
+
+  @Override
+  Cost getCost() {
+    return clause.getCost();
+  }
+
+  @Override
+  void bindShard(PlanContext context) throws IOException {
+    clause.bindShard(context);
+    filterWeights = null;
+  }
+
+  @Override
+  void narrowSpan(PlanContext context, DocSet docs) throws IOException {
+    clause.narrowSpan(context, docs);
+  }
+
+  @Override
+  void retainMatches(PlanContext context, DocSet docs) throws IOException {
+    clause.retainMatches(context, docs);
+  }
+
+  @Override
+  void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
+    clause.addMatches(context, candidates, result);
+  }
+
+  @Override
+  void collectLeaves(List<Leaf> leaves) {
+    clause.collectLeaves(leaves);
+  }
+
+  @Override
+  boolean isUnionOfLeaves() {
+    return clause.isUnionOfLeaves();
+  }
+
+  @Override
+  float getMaxScore() {
+    float maxScore = clause.getMaxScore();
+    return maxScore == NO_MATCH ? NO_MATCH : combination.computeMaxScore(maxScore);
+  }
+
+  @Override
+  void retainCompetitive(PlanContext context, DocSet docs, float minScore) throws IOException {
+    combination.retainCompetitive(context.segment.getIndex(), docs, clause.getMaxScore(), minScore);
+  }
+
+  @Override
+  void computeScores(PlanContext context, int[] docs, int count, float[] scores)
+      throws IOException {
+    if (filterWeights == null) {
+      filterWeights = combination.createFilterWeights(context.getSearcher());
+    }
+    if (functions == null || segment != context.segment) {
+      segment = context.segment;
+      functions = combination.bindSegment(segment.getLeaf(), filterWeights, count);
+    }
+    clause.computeScores(context, docs, count, scores);
+    for (int i = 0; i < count; i++) {
+      if (scores[i] != NO_MATCH) {
+        scores[i] = functions.computeScore(docs[i], scores[i]);
+      }
+    }
+  }
+}

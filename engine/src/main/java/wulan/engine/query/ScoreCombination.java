@@ -1,0 +1,253 @@
+package wulan.engine.query;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+import wulan.api.query.Query.FunctionScore;
+import wulan.api.query.ScoreFunction;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.query.CombinedScoreQuery.DocumentFunction;
+import wulan.engine.query.CombinedScoreQuery.WeightedFunction;
+import wulan.runtime.WulanException;
+
+/** How function_score combines a query's score with the values of its functions. Immutable. */
+public final class ScoreCombination {
+  /** Far more than the rounding errors of a score and of a decay's inverse. */
+  private static final double RELATIVE_MARGIN = 1e-5;
+
+  private final List<WeightedFunction> functions;
+  private final FunctionScore options;
+  private final ScoreFunction.ScoreMode scoreMode;
+
+  /** No document's combined function value is higher. */
+  private final double maxFactor;
+
+  ScoreCombination(List<WeightedFunction> functions, FunctionScore options) {
+    this.functions = functions;
+    this.options = options;
+    boolean isSingleFunction = functions.size() == 1 && functions.getFirst().filter() == null;
+    scoreMode = isSingleFunction ? ScoreFunction.ScoreMode.FIRST : options.scoreMode();
+    maxFactor = computeMaxFactor();
+  }
+
+  FunctionScore getOptions() {
+    return options;
+  }
+
+  /** Each function but a field's value is from 0 to 1, and a document without any has 1. */
+  private double computeMaxFactor() {
+    double bound = 1;
+    for (WeightedFunction function : functions) {
+      double weight = function.request().weight();
+      if (function.request().formula() instanceof ScoreFunction.FieldValueFactor || weight < 0) {
+        return Double.POSITIVE_INFINITY;
+      }
+      bound =
+          switch (scoreMode) {
+            case MULTIPLY -> bound * Math.max(1, weight);
+            case SUM -> bound + weight;
+            case AVG, FIRST, MAX, MIN -> Math.max(bound, weight);
+          };
+    }
+    return bound;
+  }
+
+  /** Returns a bound on the scores of the documents whose query has at most {@code queryScore}. */
+  public float computeMaxScore(float queryScore) {
+    // An unbounded function can fail, which must not depend on what is skipped.
+    return Double.isInfinite(maxFactor)
+        ? Float.POSITIVE_INFINITY
+        : functions.isEmpty()
+            ? queryScore
+            : combineScores(queryScore, maxFactor * (1 + RELATIVE_MARGIN));
+  }
+
+  /**
+   * Removes from {@code docs} documents whose decay keeps them below {@code minScore}, given that
+   * their query has at most {@code queryScore}.
+   */
+  public void retainCompetitive(SegmentIndex index, DocSet docs, float queryScore, float minScore)
+      throws IOException {
+    boolean multiplies =
+        options.boostMode() == ScoreFunction.BoostMode.MULTIPLY
+            && (scoreMode == ScoreFunction.ScoreMode.MULTIPLY || functions.size() == 1);
+    if (!multiplies || minScore < Float.MIN_NORMAL || !(queryScore * maxFactor < Float.MAX_VALUE)) {
+      return;
+    }
+    double minDecay = minScore / (queryScore * maxFactor) * (1 - RELATIVE_MARGIN);
+    for (WeightedFunction function : functions) {
+      if (function.window() != null && function.filter() == null) {
+        function.window().retainAtLeast(index, docs, minDecay);
+      }
+    }
+  }
+
+  /** Returns the weight of each function's filter, or null for a function without one. */
+  public Weight[] createFilterWeights(IndexSearcher searcher) throws IOException {
+    Weight[] filters = new Weight[functions.size()];
+    for (int i = 0; i < filters.length; i++) {
+      Query filter = functions.get(i).filter();
+      if (filter != null) {
+        filters[i] =
+            searcher.createWeight(searcher.rewrite(filter), ScoreMode.COMPLETE_NO_SCORES, 1);
+      }
+    }
+    return filters;
+  }
+
+  /** {@code expectedDocCount} is about how many documents of {@code leaf} will be scored. */
+  public SegmentFunctions bindSegment(
+      LeafReaderContext leaf, Weight[] filterWeights, long expectedDocCount) throws IOException {
+    return new SegmentFunctions(leaf, filterWeights, expectedDocCount);
+  }
+
+  private float combineScores(double queryScore, double uncappedFactor) {
+    double factor = Math.min(uncappedFactor, options.maxBoost());
+    return (float)
+        switch (options.boostMode()) {
+          case MULTIPLY -> queryScore * factor;
+          case REPLACE -> factor;
+          case SUM -> queryScore + factor;
+          case AVG -> (queryScore + factor) / 2;
+          case MAX -> Math.max(queryScore, factor);
+          case MIN -> Math.min(queryScore, factor);
+        };
+  }
+
+  /** The functions on one segment. They are fastest on ascending doc IDs. Used by one thread. */
+  public final class SegmentFunctions {
+    private final LeafReaderContext leaf;
+    private final Weight[] filterWeights;
+    private final long expectedDocCount;
+    private final DocumentFunction[] values = new DocumentFunction[functions.size()];
+    private final DocumentFilter[] filters = new DocumentFilter[functions.size()];
+    private int lastDoc = Integer.MAX_VALUE;
+
+    private SegmentFunctions(LeafReaderContext leaf, Weight[] filterWeights, long expectedDocCount)
+        throws IOException {
+      this.leaf = leaf;
+      this.filterWeights = filterWeights;
+      this.expectedDocCount = expectedDocCount;
+      for (int i = 0; i < values.length; i++) {
+        values[i] = functions.get(i).values().bindTo(leaf.reader());
+      }
+    }
+
+    /** A score that is negative or not finite is a 400. */
+    public float computeScore(int doc, float queryScore) throws IOException {
+      if (doc < lastDoc) {
+        openFilters();
+      }
+      lastDoc = doc;
+      float score = values.length == 0 ? queryScore : combineScores(queryScore, computeFactor(doc));
+      if (!(score >= 0) || Float.isInfinite(score)) {
+        throw WulanException.createIllegalArgument(
+            "function score query returned an invalid score: " + score);
+      }
+      return score;
+    }
+
+    private void openFilters() throws IOException {
+      for (int i = 0; i < filters.length; i++) {
+        if (filterWeights[i] != null) {
+          filters[i] = new DocumentFilter(filterWeights[i], leaf, expectedDocCount);
+        }
+      }
+    }
+
+    private double computeFactor(int doc) throws IOException {
+      double factor = 1;
+      double weightSum = 0;
+      boolean isFirst = true;
+      for (int i = 0;
+          i < values.length && (isFirst || scoreMode != ScoreFunction.ScoreMode.FIRST);
+          i++) {
+        if (filters[i] == null || filters[i].matchesDocument(doc)) {
+          float weight = functions.get(i).request().weight();
+          double value = values[i].computeValue(doc) * weight;
+          weightSum += weight;
+          factor =
+              isFirst
+                  ? value
+                  : switch (scoreMode) {
+                    case MULTIPLY -> factor * value;
+                    case MAX -> Math.max(factor, value);
+                    case MIN -> Math.min(factor, value);
+                    case SUM, AVG, FIRST -> factor + value;
+                  };
+          isFirst = false;
+        }
+      }
+      return switch (scoreMode) {
+        case SUM -> weightSum == 0 ? 1 : factor;
+        case AVG -> weightSum == 0 ? 1 : factor / weightSum;
+        default -> factor;
+      };
+    }
+
+    /** Explains the {@code score} of {@code doc}, on which {@code match} explains the query. */
+    Explanation explainScore(int doc, float score, Explanation match) throws IOException {
+      List<Explanation> details = new ArrayList<>();
+      for (int i = 0;
+          i < values.length && (details.isEmpty() || scoreMode != ScoreFunction.ScoreMode.FIRST);
+          i++) {
+        if (filters[i] == null || filters[i].matchesDocument(doc)) {
+          details.add(explainFunction(functions.get(i), (float) values[i].computeValue(doc)));
+        }
+      }
+      float factor = (float) computeFactor(doc);
+      Explanation combined;
+      if (details.isEmpty()) {
+        combined = Explanation.match(factor, "No function matched");
+      } else if (functions.size() == 1 && functions.getFirst().filter() == null) {
+        combined = details.getFirst();
+      } else {
+        String modeName = scoreMode.name().toLowerCase(Locale.ROOT);
+        combined =
+            Explanation.match(factor, "function score, score mode [" + modeName + "]", details);
+      }
+      Explanation capped =
+          Explanation.match(
+              Math.min(factor, options.maxBoost()),
+              "min of:",
+              combined,
+              Explanation.match(options.maxBoost(), "maxBoost"));
+      return switch (options.boostMode()) {
+        case REPLACE -> capped;
+        case MULTIPLY -> Explanation.match(score, "function score, product of:", match, capped);
+        case SUM -> Explanation.match(score, "sum of", match, capped);
+        case AVG -> Explanation.match(score, "avg of", match, capped);
+        case MAX -> Explanation.match(score, "max of:", match, capped);
+        case MIN -> Explanation.match(score, "min of", match, capped);
+      };
+    }
+
+    private static Explanation explainFunction(WeightedFunction function, float value) {
+      ScoreFunction request = function.request();
+      Explanation explanation = Explanation.match(value, ScoreFunctions.describeFunction(request));
+      if (request.weight() != 1 || request.formula() instanceof ScoreFunction.Constant) {
+        explanation =
+            Explanation.match(
+                value * request.weight(),
+                "product of:",
+                explanation,
+                Explanation.match(request.weight(), "weight"));
+      }
+      return function.filter() == null
+          ? explanation
+          : Explanation.match(
+              explanation.getValue(),
+              "function score, product of:",
+              Explanation.match(1f, "match filter: " + function.filter()),
+              explanation);
+    }
+  }
+}
