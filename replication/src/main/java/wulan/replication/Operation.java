@@ -1,17 +1,24 @@
 package wulan.replication;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.source.OmittedValue;
+import wulan.replication.source.PartialSource;
 import wulan.runtime.codec.Since;
 
 /**
  * One resolved write in a shard's history. Sequence numbers are contiguous from 0.
  *
- * @param source the whole document as JSON, or null for a delete
+ * @param source the document as JSON, without {@code omittedValues}; null for a delete
  * @param mappingVersion the mapping version that the primary validated {@code source} against
  * @param wallMillis the primary's wall clock in format 1, and 0 in later formats
  * @param externalVersion the last external version that the ID was written with, or {@link
  *     #NO_EXTERNAL_VERSION}. Format 1 has none, so there it is {@code version}
  * @param elapsedMillis the time of the {@link ShardClock}, which is 0 in format 1
+ * @param omittedValues the large values that the ID's previous version has too. An operation that
+ *     omits any is a <em>patch</em>
  */
 public record Operation(
     long primaryTerm,
@@ -23,13 +30,14 @@ public record Operation(
     long mappingVersion,
     long wallMillis,
     @Since(value = 2, defaultValue = "-2") long externalVersion,
-    @Since(2) long elapsedMillis) {
+    @Since(2) long elapsedMillis,
+    @Since(2) List<OmittedValue> omittedValues) {
   /** The external version of an ID that has only had unversioned writes. */
   public static final long NO_EXTERNAL_VERSION = -1;
 
   private static final long FORMAT_1_EXTERNAL_VERSION = -2;
 
-  /** Creates an operation of the current format. */
+  /** Creates an operation of the current format that omits no value. */
   public Operation(
       long primaryTerm,
       long seqNo,
@@ -50,7 +58,8 @@ public record Operation(
         mappingVersion,
         0,
         externalVersion,
-        elapsedMillis);
+        elapsedMillis,
+        List.of());
   }
 
   @Override
@@ -60,6 +69,31 @@ public record Operation(
 
   public boolean isDelete() {
     return source == null;
+  }
+
+  public boolean isPatch() {
+    return !omittedValues.isEmpty();
+  }
+
+  /** Requires a write. */
+  public PartialSource getPartialSource() {
+    return new PartialSource(requireNonNull(source), omittedValues);
+  }
+
+  /** Returns this write with the same document in another form. */
+  public Operation withSource(PartialSource newSource) {
+    return new Operation(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        newSource.json(),
+        mappingVersion,
+        wallMillis,
+        externalVersion,
+        elapsedMillis,
+        newSource.omittedValues());
   }
 
   /** Returns whether a primary that wrote format 1 validated this operation. */

@@ -2,6 +2,7 @@ package wulan.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +73,8 @@ public record StoredDocument(
         mappingVersion,
         format1 ? 1 : 0,
         externalVersion,
-        elapsedMillis);
+        elapsedMillis,
+        List.of());
   }
 
   /** Returns the length of {@code document}'s source, or 0 if either is null. */

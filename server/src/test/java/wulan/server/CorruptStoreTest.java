@@ -11,21 +11,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Bytes of a shard's files change while its store is open. */
 class CorruptStoreTest {
   private static final int DOCUMENT_COUNT = 50;
 
-  /** The codec name that starts Lucene's term dictionary. */
-  private static final String TERMS_HEADER = "BlockTreeTermsDict";
+  /** Starts a segment file, and is followed by its index. */
+  private static final String SEGMENT_HEADER = "WulanSegment";
+
+  private static final String SOURCE_42 = "{\"title\":\"motor 42";
 
   private TestCluster cluster;
 
@@ -44,7 +45,7 @@ class CorruptStoreTest {
     int primary = createIndex(0);
     rollOverWal();
     corruptFile(primary, "WulanCommit", 16, 1);
-    corruptFile(primary, TERMS_HEADER, 60, 1);
+    corruptFile(primary, SEGMENT_HEADER, 60, 1);
     cluster.sendOk("PUT", "/ads/_settings", "{\"number_of_replicas\": 1}");
     cluster.waitForGreen();
     assertBothCopiesAnswer();
@@ -52,26 +53,42 @@ class CorruptStoreTest {
 
   @Test
   void getOfACorruptRecordIsAnsweredByTheOtherCopy() throws Exception {
-    Path file = corruptFile(createIndex(1), "motor 42", 0, 1);
+    Path file = corruptFile(createIndex(1), SOURCE_42, 12, 1);
     assertThat(cluster.sendOk("GET", "/ads/_doc/42", null).at("/_source/title").asText())
         .isEqualTo("motor 42");
     assertCopyIsRebuilt(file);
   }
 
-  @ParameterizedTest
-  @CsvSource({"motor 42, 0, 1", TERMS_HEADER + ", 52, 400"})
-  void searchOfCorruptDataRebuildsTheCopy(String marker, int offset, int length) throws Exception {
+  @Test
+  void searchOfACorruptRecordRebuildsTheCopy() throws Exception {
     int replica = 1 - createIndex(1);
-    Path file = corruptFile(replica, marker, offset, length);
+    Path file = corruptFile(replica, SOURCE_42, 12, 1);
+    assertCompleteAnswer(replica, "_local");
+    assertCopyIsRebuilt(file);
+  }
+
+  /** The index has several blocks, so that the search is the first to read the corrupt one. */
+  @Test
+  void searchOfACorruptIndexBlockRebuildsTheCopy() throws Exception {
+    int replica = 1 - createIndex(1);
+    cluster.sendOk(
+        "POST",
+        "/ads/_bulk?refresh=true",
+        IntStream.range(0, 10_000)
+            .mapToObj("{\"index\":{}}\n{\"title\":\"bike %d\"}\n"::formatted)
+            .collect(Collectors.joining()));
+    cluster.sendOk("POST", "/ads/_forcemerge?max_num_segments=1", null);
+    cluster.sendOk("POST", "/ads/_flush", null);
+    Path file = corruptFile(replica, SEGMENT_HEADER, 52, 300_000);
     assertCompleteAnswer(replica, "_local");
     assertCopyIsRebuilt(file);
   }
 
   @Test
-  void restartedLastCopyRepairsItsLuceneFilesBeforeItAnswers() throws Exception {
+  void restartedLastCopyRepairsItsIndexBeforeItAnswers() throws Exception {
     int primary = createIndex(0);
     cluster.stopNode(primary);
-    corruptFile(primary, TERMS_HEADER, 52, 400);
+    corruptFile(primary, SEGMENT_HEADER, 52, 400);
     cluster.startNode(primary);
     cluster.waitForGreen();
     assertCompleteAnswer(primary, "_local");
@@ -81,7 +98,7 @@ class CorruptStoreTest {
   void lastCopyWithACorruptRecordServesTheOthersUntilItIsOverwritten() throws Exception {
     int primary = createIndex(0);
     rollOverWal();
-    corruptFile(primary, "motor 42", 0, 1);
+    corruptFile(primary, SOURCE_42, 12, 1);
     assertThat(cluster.sendRequest("GET", "/ads/_doc/42", null).body())
         .contains("corrupt_index_exception", "[42]");
     cluster.sendOk("PUT", "/ads/_settings", "{\"number_of_replicas\": 1}");
@@ -126,7 +143,10 @@ class CorruptStoreTest {
   private Path corruptFile(int node, String marker, int offset, int length) throws Exception {
     Path shards = cluster.getDataDirectory(node).resolve("shards");
     TestCluster.waitUntil(() -> listDirectory(shards).size() == 1);
-    for (Path file : listDirectory(listDirectory(shards).getFirst().resolve("index"))) {
+    Path index = listDirectory(shards).getFirst().resolve("index");
+    // The commit file and one segment; replaced segments are deleted in the background.
+    TestCluster.waitUntil(() -> listDirectory(index).size() == 2);
+    for (Path file : listDirectory(index)) {
       byte[] content = Files.readAllBytes(file);
       int start = new String(content, ISO_8859_1).indexOf(marker) + offset;
       if (start >= offset) {

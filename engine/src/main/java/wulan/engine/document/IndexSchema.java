@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.analysis.NamedAnalyzer;
 import wulan.replication.Operation;
+import wulan.replication.source.ValueSelector;
 import wulan.runtime.Wildcards;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
@@ -161,18 +162,26 @@ public final class IndexSchema {
    * nested documents first, the root last. Text is analyzed later, by {@link #getIndexAnalyzer}.
    */
   public List<Document> parseDocument(Operation operation) {
-    long mappingVersion = operation.mappingVersion();
+    return SourceIndexer.parseDocuments(
+        getSchemaAt(operation.mappingVersion()),
+        operation.id(),
+        requireNonNull(operation.source()),
+        operation.isFormat1(),
+        SourceIndexer.getMaxDocumentBytes());
+  }
+
+  /** Selects the large values that {@link #parseDocument} needs at {@code mappingVersion}. */
+  public ValueSelector selectIndexedValues(long mappingVersion) {
+    return new IndexedValues(getSchemaAt(mappingVersion).root);
+  }
+
+  private IndexSchema getSchemaAt(long mappingVersion) {
     IndexSchema schema = mappingVersion >= mapping.version() ? this : earlierSchema;
     if (schema == null || (schema != this && schema.mapping.version() != mappingVersion)) {
       schema = new IndexSchema(mapping.getAtVersion(mappingVersion), settings, analyzers);
       earlierSchema = schema;
     }
-    return SourceIndexer.parseDocuments(
-        schema,
-        operation.id(),
-        requireNonNull(operation.source()),
-        operation.isFormat1(),
-        SourceIndexer.getMaxDocumentBytes());
+    return schema;
   }
 
   SchemaField getRoot() {

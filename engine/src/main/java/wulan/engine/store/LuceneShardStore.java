@@ -1,122 +1,109 @@
 package wulan.engine.store;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
-import org.apache.lucene.store.AlreadyClosedException;
-import org.apache.lucene.util.IOConsumer;
-import org.apache.lucene.util.IOUtils;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
-import wulan.replication.CorruptRecordException;
+import wulan.engine.store.SegmentCompactor.FlushedFiles;
+import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.SegmentList;
+import wulan.engine.store.segment.SegmentView;
+import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
+import wulan.engine.store.segment.StoredRecord;
 import wulan.replication.Operation;
 import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
+import wulan.replication.source.ValueSelector;
 import wulan.state.IndexMetadata;
+import wulan.state.mapping.FieldType;
 
 /**
- * A shard store of sealed segment files and a mutable tail segment. Operations are indexed into the
- * tail, so a refresh only publishes its length and the deletions. {@link StoreMaintenance} decides
- * when the tail is flushed and segments are merged; only {@link #commitStore} makes them durable.
+ * A shard store of segment files, value files and a mutable tail segment. Operations are indexed
+ * into the tail, so a refresh only publishes its length and the deletions. {@link StoreMaintenance}
+ * decides when files are written and rewritten; only a commit makes them durable.
  */
 final class LuceneShardStore implements ShardStore {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LuceneShardStore.class);
-
-  /** Bounds how far a tail overshoots its limits, and how long the state's monitor is held. */
+  /** These bound how far a tail overshoots its limits, and how long the state's monitor is held. */
   private static final int MAX_CHUNK_OPERATION_COUNT = 128;
 
-  /** Bounds the verifications that a stream of invalid searches can cause. */
-  private static final long MIN_VERIFICATION_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long MAX_CHUNK_BYTES = 256 << 10;
 
-  private final SegmentFiles files;
+  /** A commit is due when replaced files take this share of the current ones. */
+  private static final double MAX_REPLACED_SHARE = 0.02;
+
+  private final StoreFiles files;
   private final IndexSchemas schemas;
+  private final StoreLimits limits;
   private final Consumer<LuceneShardStore> closeListener;
-  private final CommitLog commitLog;
+  private final CommitFiles commits;
   private final StoreState state;
+  private final StoreHealth health;
   private final TailUsage usage;
+  private final RetentionLeases leases = new RetentionLeases();
   private final SegmentCompactor compactor;
+  private final ValueCollector collector;
+  private final StoreVerifier verifier;
   private final StoreMaintenance.Shard maintenance;
-
   private final Object commitLock = new Object();
   private volatile IndexMetadata index;
-  private long nextVerificationNanos = System.nanoTime();
 
-  /** Takes ownership of {@code files}, also if it throws. */
+  /** {@link Checkpoint#replacedBytes} of the last commit, which has deleted those files. */
+  private volatile long committedReplacedBytes;
+
+  /**
+   * Takes ownership of {@code files}, also if it throws.
+   *
+   * @param verifiesBlocks whether to read every section now, because one is known to be corrupt
+   */
   LuceneShardStore(
-      SegmentFiles files,
+      StoreFiles files,
       IndexMetadata index,
       IndexSchemas schemas,
       StoreMaintenance nodeMaintenance,
+      boolean verifiesBlocks,
       Consumer<LuceneShardStore> closeListener)
       throws IOException {
     this.files = files;
     this.index = index;
     this.schemas = schemas;
     this.closeListener = closeListener;
-    commitLog = new CommitLog(files);
-    List<DiskSegment> segments = new ArrayList<>();
-    try {
-      CommitLog.Manifest manifest = commitLog.recoverManifest();
-      openSegments(manifest, segments);
-      files.deleteUnreferencedFiles();
-      state =
-          new StoreState(
-              segments,
-              manifest.seqNo(),
-              manifest.elapsedMillis(),
-              schemas.getSchema(index).getIndexSort());
+    limits = nodeMaintenance.getLimits();
+    commits = new CommitFiles(files);
+    try (CommitLoader loader =
+        new CommitLoader(files, commits, schemas.getSchema(index), createOrderGoal(), limits)) {
+      state = loader.loadState(verifiesBlocks);
     } catch (IOException | RuntimeException exception) {
-      IOUtils.closeWhileHandlingException(files);
+      files.close();
       throw exception;
-    } finally {
-      segments.forEach(Segment::releaseReference);
     }
+    health = state.getHealth();
     usage = nodeMaintenance.createUsage();
-    compactor = new SegmentCompactor(state, files, usage, this::computeExpiryMillis);
-    maintenance = nodeMaintenance.registerShard(compactor, usage, this::recommitIdleStore);
-  }
-
-  /** Adds the commit's segments to {@code segments}, replacing those with corrupt Lucene files. */
-  private void openSegments(CommitLog.Manifest manifest, List<DiskSegment> segments)
-      throws IOException {
-    boolean reindexed = false;
-    for (CommitLog.SegmentEntry entry : manifest.segments()) {
-      DiskSegment segment = new DiskSegment(files, entry.name(), false);
-      segments.add(segment);
-      entry.applyDeletions(segment);
-      if (segment.needsReindexing()) {
-        LOGGER.warn(
-            "reindexing {}, whose Lucene files are corrupt", files.getPath().resolve(entry.name()));
-        new SegmentReindexer(files, schemas.getSchema(index), index.mapping().version())
-            .reindexSegment(segment, segments::add);
-        segments.remove(segment);
-        segment.releaseReference();
-        reindexed = true;
-      }
-    }
-    if (reindexed) {
-      List<CommitLog.SegmentEntry> entries =
-          segments.stream()
-              .map(
-                  segment ->
-                      CommitLog.SegmentEntry.describeSegment(
-                          segment.getName(), segment.createView().liveDocs()))
-              .toList();
-      commitLog.writeCommit(
-          new CommitLog.Manifest(
-              manifest.seqNo(), manifest.elapsedMillis(), manifest.metadata(), entries));
-    }
+    compactor =
+        new SegmentCompactor(
+            state, files, usage, limits, this::computeExpiry, this::createOrderGoal);
+    collector = new ValueCollector(state, files, limits);
+    verifier =
+        new StoreVerifier(
+            files.getDirectory().getPath(),
+            state,
+            commits,
+            compactor,
+            collector,
+            this::recommitIdleStore);
+    maintenance =
+        nodeMaintenance.registerShard(health, compactor, collector, usage, this::recommitIdleStore);
   }
 
   /** Returns null if the store is closed or has failed. */
@@ -132,28 +119,27 @@ final class LuceneShardStore implements ShardStore {
     }
   }
 
+  StoreHealth getHealth() {
+    return health;
+  }
+
+  boolean isOpen() {
+    return health.isOpen();
+  }
+
+  StoreVerifier getVerifier() {
+    return verifier;
+  }
+
   @Override
   public @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException {
-    try (SegmentList segments = state.acquireSegments()) {
-      SegmentList.Location location = segments.findRecord(id);
-      if (location == null) {
-        return null;
-      }
-      Operation record = location.segment().readRecord(location.record(), includeSource);
-      return StoredDocument.fromOperation(record, includeSource);
-    }
+    Operation operation = readLatest(id, includeSource ? ValueSelector.ALL : null);
+    return operation == null ? null : StoredDocument.fromOperation(operation, includeSource);
   }
 
   @Override
   public void applyOperations(IndexMetadata index, List<Operation> operations) throws IOException {
-    this.index = index;
-    for (int from = 0; from < operations.size(); from += MAX_CHUNK_OPERATION_COUNT) {
-      List<Operation> chunk =
-          operations.subList(from, Math.min(operations.size(), from + MAX_CHUNK_OPERATION_COUNT));
-      state.applyOperations(chunk, schemas.getSchema(index), usage);
-
-      maintenance.recordWrite();
-    }
+    applyInChunks(index, operations, false);
   }
 
   @Override
@@ -161,70 +147,60 @@ final class LuceneShardStore implements ShardStore {
     state.refreshSnapshot();
   }
 
-  /** This format does not record which tombstones it has dropped, so copies recover from files. */
   @Override
   public OperationReader openOperations(long afterSeqNo) throws IOException {
-    throw createCatchUpRefusal();
+    Checkpoint checkpoint = state.createCheckpoint();
+    if (checkpoint.droppedSeqNo() > afterSeqNo || checkpoint.catchingUp()) {
+      checkpoint.close();
+      throw new StoreRefusedException(
+          checkpoint.catchingUp()
+              ? "the store is itself catching up"
+              : "the operations after seqNo %d are incomplete: tombstones up to %d may be dropped"
+                  .formatted(afterSeqNo, checkpoint.droppedSeqNo()));
+    }
+    return new StoreOperationReader(checkpoint, afterSeqNo);
   }
 
   @Override
   public RetentionLease acquireRetentionLease(long afterSeqNo) {
-    return () -> {};
+    return leases.acquireLease(afterSeqNo);
   }
 
   @Override
   public void applyCatchUp(IndexMetadata index, List<Operation> operations) throws IOException {
-    throw createCatchUpRefusal();
+    applyInChunks(index, operations, true);
   }
 
   @Override
   public Commit commitCatchUp(long seqNo, byte[] metadata) throws IOException {
-    throw createCatchUpRefusal();
-  }
-
-  private static StoreRefusedException createCatchUpRefusal() {
-    return new StoreRefusedException("store format 1 does not support catch-up by operations");
+    state.finishCatchUp(seqNo);
+    Commit commit = commitStore(metadata);
+    state.refreshSnapshot();
+    return commit;
   }
 
   @Override
   public boolean isCommitDue() {
-    return false;
+    long replacedBytes = state.getReplacedBytes() - committedReplacedBytes;
+    return health.isOpen()
+        && replacedBytes > limits.getMinReplacedBytes()
+        && replacedBytes > MAX_REPLACED_SHARE * state.peekSegments().computeSizeBytes();
   }
 
   @Override
   public Commit commitStore(byte[] metadata) throws IOException {
     synchronized (commitLock) {
-      commitIf(_ -> true, metadata);
+      if (!commitIf(_ -> true, metadata)) {
+        throw new StoreRefusedException("a store cannot commit a part of a catch-up");
+      }
       maintenance.scheduleMerge();
-      return commitLog.getLastCommit();
+      return commits.getLastCommit();
     }
   }
 
-  /** Without new operations no other commit will come, and replaced files would stay on disk. */
-  private void recommitIdleStore() throws IOException {
-    synchronized (commitLock) {
-      Commit last = commitLog.getLastCommit();
-      if (state.getAppliedSeqNo() == last.seqNo()) {
-        commitIf(seqNo -> seqNo == last.seqNo(), last.metadata());
-      }
-    }
-  }
-
-  /** Flushes, and commits if {@code condition} accepts the flushed sequence number. */
-  private void commitIf(LongPredicate condition, byte[] metadata) throws IOException {
-    SegmentCompactor.FlushedFiles flushed = compactor.flushAndRetainFiles(maintenance.getGoal());
-    try {
-      if (condition.test(flushed.seqNo())) {
-        commitLog.writeCommit(
-            new CommitLog.Manifest(
-                flushed.seqNo(), flushed.elapsedMillis(), metadata, flushed.segments()));
-      }
-    } catch (IOException exception) {
-      // A second fsync can succeed without writing anything, so the commit is never retried.
-      throw state.failStore(exception);
-    } finally {
-      compactor.releaseFiles(flushed);
-    }
+  @Override
+  public Commit getLastCommit() {
+    return commits.getLastCommit();
   }
 
   @Override
@@ -233,108 +209,33 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
-  public Commit getLastCommit() {
-    return commitLog.getLastCommit();
-  }
-
-  @Override
   public PinnedCommit pinLastCommit() throws IOException {
-    try {
-      state.ensureOpen();
-      rewriteDamagedSegments();
-      return commitLog.pinLastCommit();
-    } catch (AlreadyClosedException exception) {
-      throw new IOException("the store is closed", exception);
-    }
-  }
-
-  /** Makes the files match their checksums again. Throws if a live record is corrupt. */
-  private void rewriteDamagedSegments() throws IOException {
-    while (state.findFault() != null
-        && compactor.mergeSegments(LuceneShardStore::selectDamagedSegment)) {
-      recommitIdleStore();
-    }
-  }
-
-  private static @Nullable Range selectDamagedSegment(List<SegmentView> views) throws IOException {
-    for (int position = 0; position < views.size(); position++) {
-      String damage = ((DiskSegment) views.get(position).segment()).getDamage();
-      if (damage != null) {
-        if (!views.get(position).isMergeable()) {
-          throw new CorruptRecordException(damage);
-        }
-        return new Range(position, position + 1);
-      }
-    }
-    return null;
+    health.ensureOpen();
+    verifier.rewriteDamagedFiles();
+    return commits.pinLastCommit();
   }
 
   @Override
   public @Nullable Fault findFault() {
-    return state.findFault();
-  }
-
-  List<String> listCommittedFiles() {
-    return commitLog.getLastFileNames();
+    Fault fault = health.findFault();
+    String damage = fault == null ? state.peekSegments().findDamage() : null;
+    return damage == null ? fault : new Fault(damage, Fault.Kind.CORRUPT_RECORDS);
   }
 
   @Override
   public void verifyFile(String name) throws IOException {
-    verifyFile(name, _ -> {});
+    verifier.verifyFile(name, _ -> {});
   }
 
-  /** {@code throttle} receives the length of each chunk that is read. */
-  void verifyFile(String name, IOConsumer<Integer> throttle) throws IOException {
-    Path path = files.getPath().resolve(name);
-    try {
-      IOConsumer<Integer> listener =
-          length -> {
-            state.ensureOpen();
-            throttle.accept(length);
-          };
-      if (FileVerifier.readFile(CopyIo.DEFAULT, path, commitLog.describeFile(name), listener)
-          .isCompleteAndValid()) {
-        return;
-      }
-    } catch (IOException | AlreadyClosedException exception) {
-      // Also thrown for a file that a later commit has deleted.
-      LOGGER.debug("cannot read {}: {}", path, exception.toString());
+  /** Converts one segment that release 0.1.0 wrote. Returns false if none can be converted. */
+  boolean convertSegment() throws IOException {
+    if (state.peekSegments().listDiskSegments().stream().noneMatch(DiskSegment::isLayout2)
+        || !compactor.mergeSegments(MergePlanner::selectConversion)) {
+      return false;
     }
-    state.ensureOpen();
-    if (!listCommittedFiles().contains(name)) {
-      return;
-    }
-    LOGGER.error("{} is unreadable or fails its checksum", path);
-    try (SegmentList segments = state.acquireSegments()) {
-      for (DiskSegment segment : segments.listDiskSegments()) {
-        if (segment.getName().equals(name)) {
-          verifyIndexes();
-          segment.setDamage(path + " fails its checksum");
-        }
-      }
-    }
-    // Replaces a corrupt commit file, or a segment that has been merged since the commit.
     recommitIdleStore();
-  }
-
-  /** Throws if the store is closed, has failed, or fails the verification. */
-  synchronized void verifyAfterSearchFailure() throws IOException {
-    if (System.nanoTime() - nextVerificationNanos >= 0) {
-      verifyIndexes();
-      nextVerificationNanos = System.nanoTime() + MIN_VERIFICATION_INTERVAL_NANOS;
-    }
-    state.ensureOpen();
-  }
-
-  /** Fails the store if data that searches and lookups read without a checksum is corrupt. */
-  private void verifyIndexes() throws IOException {
-    try (SegmentList segments = state.acquireSegments()) {
-      for (DiskSegment segment : segments.listDiskSegments()) {
-        segment.verifyIndex();
-      }
-    } catch (IOException exception) {
-      throw state.failStore(exception);
-    }
+    maintenance.scheduleMerge();
+    return true;
   }
 
   @Override
@@ -354,37 +255,127 @@ final class LuceneShardStore implements ShardStore {
                 : null;
           });
     }
-  }
-
-  private static boolean hasDroppableRecords(SegmentView view) {
-    return view.deletedDocCount() > 0 || view.content().tombstoneCount() > 0;
+    collector.forceCollection();
+    maintenance.scheduleMerge();
   }
 
   @Override
   public Stats getStats() throws IOException {
     try (StoreSnapshot snapshot = state.acquireSnapshot()) {
       if (snapshot == null) {
-        throw state.createClosedException();
+        throw health.createException();
       }
-      return snapshot.computeStats();
+      return snapshot.computeStats(files.getDirectory().computeSizeBytes());
     }
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     state.close();
     compactor.awaitTermination();
+    collector.awaitTermination();
     synchronized (commitLock) {
       maintenance.unregisterShard();
-      try {
-        files.close();
-      } finally {
-        closeListener.accept(this);
+      files.close();
+      closeListener.accept(this);
+    }
+  }
+
+  /** {@code selector} is null if the source is not requested. */
+  private @Nullable Operation readLatest(String id, @Nullable ValueSelector selector)
+      throws IOException {
+    while (true) {
+      try (SegmentList segments = state.acquireSegments()) {
+        SegmentList.Location location = segments.findRecord(id);
+        if (location == null) {
+          return null;
+        }
+        StoredRecord record = location.readRecord(selector != null);
+        Operation header = record.getHeader();
+        if (selector == null || header.isDelete()) {
+          return header;
+        }
+        // The tail can have received the record, and a new file its values, after the acquisition.
+        if (record.hasValuesIn(segments.getValues()) || segments == state.peekSegments()) {
+          return header.withSource(record.readSource(segments.getValues(), selector));
+        }
       }
     }
   }
 
-  private long computeExpiryMillis(long nowMillis) {
-    return ShardClock.computeExpiryMillis(index, nowMillis);
+  private void applyInChunks(IndexMetadata newIndex, List<Operation> operations, boolean isCatchUp)
+      throws IOException {
+    index = newIndex;
+    for (int from = 0, to = 0; from < operations.size(); from = to) {
+      long byteCount = 0;
+      while (to < operations.size()
+          && to - from < MAX_CHUNK_OPERATION_COUNT
+          && byteCount < MAX_CHUNK_BYTES) {
+        Operation operation = operations.get(to++);
+        byteCount += operation.isDelete() ? 0 : operation.getPartialSource().computeWholeLength();
+      }
+      List<Operation> chunk = operations.subList(from, to);
+      maintenance.runWrite(
+          byteCount > 2 * MAX_CHUNK_BYTES,
+          () -> state.applyOperations(chunk, isCatchUp, schemas.getSchema(newIndex), usage));
+    }
+  }
+
+  /** Without new operations no other commit may come, and replaced files would stay on disk. */
+  private void recommitIdleStore() throws IOException {
+    synchronized (commitLock) {
+      Commit last = commits.getLastCommit();
+      if (state.getAppliedSeqNo() == last.seqNo() && !state.isCatchingUp()) {
+        commitIf(checkpoint -> checkpoint.seqNo() == last.seqNo(), last.metadata());
+      }
+    }
+  }
+
+  /** Flushes, and commits if {@code condition} holds and no catch-up runs. Returns whether so. */
+  private boolean commitIf(Predicate<Checkpoint> condition, byte[] metadata) throws IOException {
+    try (FlushedFiles flushed = compactor.flushFiles(maintenance.getGoal(), true)) {
+      Checkpoint checkpoint = flushed.checkpoint();
+      if (checkpoint.catchingUp() || !condition.test(checkpoint)) {
+        return false;
+      }
+      commits.writeCommit(
+          new Manifest(
+              checkpoint.seqNo(),
+              0,
+              metadata,
+              flushed.segments(),
+              checkpoint.elapsedMillis(),
+              flushed.droppedSeqNo(),
+              checkpoint.valueFiles(),
+              state.getNextOrigin().get(),
+              checkpoint.garbageBytes()));
+      committedReplacedBytes = checkpoint.replacedBytes() + flushed.replacedBytes();
+      return true;
+    } catch (StoreRefusedException refusal) {
+      throw refusal;
+    } catch (IOException exception) {
+      // A second fsync can succeed without writing anything, so the commit is never retried.
+      throw health.failStore(exception);
+    }
+  }
+
+  private OrderGoal createOrderGoal() {
+    IndexSchema schema = schemas.getSchema(index);
+    return new OrderGoal(
+        schema.getIndexSort(),
+        Map.of(),
+        path -> {
+          SchemaField field = schema.findField(path);
+          return field != null && field.getType() == FieldType.GEO_POINT;
+        });
+  }
+
+  private TombstoneExpiry computeExpiry(long nowMillis) {
+    return new TombstoneExpiry(
+        ShardClock.computeExpiryMillis(index, nowMillis), leases.getMaxDroppableSeqNo());
+  }
+
+  private static boolean hasDroppableRecords(SegmentView view) {
+    return view.deletedDocCount() > 0 || view.content().tombstoneCount() > 0 || view.isLayout2();
   }
 }

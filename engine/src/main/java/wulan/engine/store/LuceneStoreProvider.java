@@ -11,21 +11,28 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.store.file.BlockCache;
+import wulan.engine.store.file.StoreDirectory;
+import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.transfer.CommitReceiver;
+import wulan.engine.store.transfer.CopyIo;
+import wulan.engine.store.transfer.ShardDirectory;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStoreProvider;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
+import wulan.runtime.NodeMemory;
 import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;
 
@@ -36,28 +43,43 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
 
   private final Path directory;
   private final IndexSchemas schemas;
-  private final UnaryOperator<Directory> directoryWrapper;
+  private final Function<Path, StoreDirectory> directoryFactory;
+  private final BlockCache cache;
+  private final StoreMigrator migrator = new StoreMigrator();
   private final StoreMaintenance maintenance;
   private final StoreScrubber scrubber;
   private final Map<ShardId, LuceneShardStore> openStores = new ConcurrentHashMap<>();
+
+  /** The shards whose last store found a corrupt block. Their next store verifies every block. */
+  private final Set<ShardId> corruptShards = ConcurrentHashMap.newKeySet();
+
   private volatile BiConsumer<ShardId, IndexMetadata> openListener = (_, _) -> {};
 
-  /** Creates {@code directory} if it is missing. */
+  /** Uses the memory budgets of this process. */
   public LuceneStoreProvider(Path directory, IndexSchemas schemas) throws IOException {
+    this(directory, schemas, NodeMemory.measureProcess());
+  }
+
+  /** Creates {@code directory} if it is missing. */
+  public LuceneStoreProvider(Path directory, IndexSchemas schemas, NodeMemory memory)
+      throws IOException {
     this(
         directory,
         schemas,
-        new StoreMaintenance(StoreMaintenance.Limits.createDefault()),
-        UnaryOperator.identity());
+        new StoreMaintenance(StoreLimits.createDefault(memory)),
+        StoreDirectory::new);
+    migrator.startMigration(openStores.values());
   }
 
+  /** Converts no segment of release 0.1.0 by itself. */
   LuceneStoreProvider(
       Path directory,
       IndexSchemas schemas,
       StoreMaintenance maintenance,
-      UnaryOperator<Directory> directoryWrapper)
+      Function<Path, StoreDirectory> directoryFactory)
       throws IOException {
-    this.directoryWrapper = directoryWrapper;
+    this.directoryFactory = directoryFactory;
+    cache = new BlockCache(maintenance.getLimits().blockCacheBytes());
     this.directory = Files.createDirectories(directory).toRealPath();
     this.schemas = schemas;
     StoreDirectory.syncDirectory(requireNonNull(this.directory.getParent()));
@@ -68,6 +90,10 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     }
     this.maintenance = maintenance;
     scrubber = new StoreScrubber(openStores.values(), SCRUB_PAUSE_MILLIS);
+  }
+
+  public BlockCache getBlockCache() {
+    return cache;
   }
 
   /** Sets what runs on the opening thread once a store can be searched, before its copy serves. */
@@ -81,7 +107,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     if (store == null) {
       throw new IOException("the store of shard " + shardId + " is closed");
     }
-    store.verifyAfterSearchFailure();
+    store.getHealth().ensureOpen();
   }
 
   @Override
@@ -118,14 +144,21 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   public ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException {
     ShardDirectory shardDirectory = resolveClosedShard(shardId);
     shardDirectory.prepareIndex();
-    Path path = shardDirectory.getIndexPath();
-    SegmentFiles files =
-        new SegmentFiles(
-            path, directoryWrapper.apply(new StoreDirectory(path)), maintenance::executeCleanup);
+    StoreFiles files =
+        new StoreFiles(
+            directoryFactory.apply(shardDirectory.getIndexPath()),
+            cache,
+            maintenance::executeCleanup);
     try {
       LuceneShardStore store =
           new LuceneShardStore(
-              files, index, schemas, maintenance, closed -> openStores.remove(shardId, closed));
+              files,
+              index,
+              schemas,
+              maintenance,
+              corruptShards.contains(shardId),
+              closed -> removeStore(shardId, closed));
+      corruptShards.remove(shardId);
       openStores.put(shardId, store);
       openListener.accept(shardId, index);
       return store;
@@ -144,20 +177,21 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     if (!Files.exists(path)) {
       return null;
     }
-    try (Directory files = new StoreDirectory(path)) {
-      long sizeBytes = 0;
-      for (String name : files.listAll()) {
-        sizeBytes += files.fileLength(name);
-      }
-      ShardStore.Commit commit = CommitLog.readLastCommit(files);
-      return commit == null ? null : new StoreSummary(commit, sizeBytes);
+    try {
+      StoreDirectory files = directoryFactory.apply(path);
+      Manifest manifest = CommitFiles.readLastManifest(files);
+      return manifest == null
+          ? null
+          : new StoreSummary(
+              new ShardStore.Commit(manifest.seqNo(), manifest.metadata()),
+              files.computeSizeBytes());
     } catch (IOException exception) {
       throw classifyFailure(shardId, exception);
     }
   }
 
   private static IOException classifyFailure(ShardId shardId, IOException exception) {
-    return StoreState.isCorruption(exception)
+    return StoreHealth.isCorruption(exception)
         ? new CorruptDataException("the store of shard " + shardId + " is corrupt: " + exception)
         : exception;
   }
@@ -176,14 +210,25 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public void deleteStore(ShardId shardId) throws IOException {
     resolveClosedShard(shardId).deleteAll();
+    corruptShards.remove(shardId);
   }
 
   /** Closes the open stores without committing them. */
   @Override
   public void close() throws IOException {
     try (maintenance;
-        scrubber) {
+        scrubber;
+        migrator) {
       IOUtils.close(List.copyOf(openStores.values()));
+    }
+  }
+
+  private void removeStore(ShardId shardId, LuceneShardStore store) {
+    ShardStore.Fault fault = store.findFault();
+    if (openStores.remove(shardId, store)
+        && fault != null
+        && fault.kind() == ShardStore.Fault.Kind.CORRUPT) {
+      corruptShards.add(shardId);
     }
   }
 

@@ -3,6 +3,7 @@ package wulan.engine.store;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.segment.SegmentView;
 
 /**
  * Chooses adjacent segments to merge, so that sizes fall geometrically from the oldest segment to
@@ -52,7 +53,7 @@ final class MergePlanner {
   /** Returns the next merge among sealed segments, or null if none is due. */
   static @Nullable Range selectMerge(List<SegmentView> views, Goal goal) throws IOException {
     int first = views.size();
-    while (first > 0 && views.get(first - 1).isMergeable()) {
+    while (first > 0 && isOrdinaryInput(views.get(first - 1))) {
       first--;
     }
     for (int to = views.size(); to > first; to--) {
@@ -62,6 +63,21 @@ final class MergePlanner {
       }
     }
     return null;
+  }
+
+  /** Returns the newest segment of layout 2 that can be converted, or null. */
+  static @Nullable Range selectConversion(List<SegmentView> views) throws IOException {
+    for (int index = views.size() - 1; index >= 0; index--) {
+      if (views.get(index).isLayout2() && views.get(index).isMergeable()) {
+        return new Range(index, index + 1);
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a flush or an automatic merge can include {@code view}. */
+  static boolean isOrdinaryInput(SegmentView view) throws IOException {
+    return !view.isLayout2() && view.isMergeable();
   }
 
   private static int selectStart(List<SegmentView> views, int to, Goal goal, Limit limit) {
@@ -95,8 +111,6 @@ final class MergePlanner {
   }
 
   static long estimateLiveBytes(SegmentView view) {
-    int docCount = view.content().docCount();
-    long sizeBytes = view.content().sizeBytes();
-    return docCount == 0 ? sizeBytes : sizeBytes / docCount * view.getLiveDocCount();
+    return view.estimateLiveBytes(view.content().sizeBytes());
   }
 }

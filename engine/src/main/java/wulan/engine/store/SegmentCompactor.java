@@ -8,37 +8,81 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.store.CommitLog.SegmentEntry;
+import wulan.engine.index.format.OrderGoal;
+import wulan.engine.store.Manifest.SegmentEntry;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
-import wulan.engine.store.StoreState.Checkpoint;
+import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.Segment;
+import wulan.engine.store.segment.SegmentList;
+import wulan.engine.store.segment.SegmentView;
+import wulan.engine.store.segment.SegmentWriter;
+import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
+import wulan.engine.store.segment.TailSegment;
+import wulan.engine.store.value.ValueAppender;
+import wulan.engine.store.value.ValueFile;
 import wulan.replication.CorruptRecordException;
-import wulan.replication.StoreRefusedException;
 
 /**
  * Flushes a store's tail and merges its segments while operations are applied. One flush and one
- * merge run at a time, on different segments. Thread-safe; every method blocks.
+ * merge run at a time, on different segments. One that cannot write its result is refused, and
+ * leaves the store as it was. Thread-safe; every method blocks.
  *
  * <p>A merge drops documents that operations up to its checkpoint have deleted, so only commits at
- * or past that checkpoint may refer to its result. That holds because a commit takes its segments
- * and its sequence number from one checkpoint.
+ * or past that checkpoint may refer to its result. That holds because a commit takes its files and
+ * its sequence number from one checkpoint.
  */
 final class SegmentCompactor {
-  /** Segment files that hold exactly the operations up to {@code seqNo}. */
-  record FlushedFiles(long seqNo, long elapsedMillis, List<SegmentEntry> segments) {}
-
-  /** Chooses the inputs of a merge among the sealed segments. */
+  /** Chooses the inputs of a merge among the segment files. */
   interface RangeSelector {
     @Nullable Range selectRange(List<SegmentView> views) throws IOException;
   }
 
+  /**
+   * Files that hold exactly the operations of {@code checkpoint}, and are kept until this is
+   * closed.
+   *
+   * @param replacedBytes the bytes of the segment files that the flush has merged with the tail
+   */
+  record FlushedFiles(
+      StoreFiles files,
+      Checkpoint checkpoint,
+      List<SegmentEntry> segments,
+      long droppedSeqNo,
+      long replacedBytes)
+      implements AutoCloseable {
+    FlushedFiles {
+      segments.forEach(entry -> files.retainFile(entry.name()));
+    }
+
+    @Override
+    public void close() {
+      segments.forEach(entry -> files.releaseFile(entry.name()));
+      checkpoint.close();
+    }
+  }
+
+  private record MergeResult(@Nullable DiskSegment segment, long droppedSeqNo)
+      implements AutoCloseable {
+    @Override
+    public void close() {
+      if (segment != null) {
+        segment.releaseReference();
+      }
+    }
+  }
+
   private final StoreState state;
-  private final SegmentFiles files;
+  private final StoreFiles files;
   private final TailUsage usage;
-  private final LongUnaryOperator expiryFunction;
+  private final StoreLimits limits;
+  private final LongFunction<TombstoneExpiry> expiryFunction;
+  private final Supplier<OrderGoal> orderSupplier;
 
   /** Taken before {@link #flushLock} where both are held. */
   private final ReentrantLock mergeLock = new ReentrantLock();
@@ -49,11 +93,19 @@ final class SegmentCompactor {
   /** The inputs of the running merge, until after its result is installed. */
   private volatile List<Segment> mergingSegments = List.of();
 
+  /** {@code expiryFunction} gives the droppable tombstones at a time of the shard's clock. */
   SegmentCompactor(
-      StoreState state, SegmentFiles files, TailUsage usage, LongUnaryOperator expiryFunction) {
+      StoreState state,
+      StoreFiles files,
+      TailUsage usage,
+      StoreLimits limits,
+      LongFunction<TombstoneExpiry> expiryFunction,
+      Supplier<OrderGoal> orderSupplier) {
+    this.orderSupplier = orderSupplier;
     this.state = state;
     this.files = files;
     this.usage = usage;
+    this.limits = limits;
     this.expiryFunction = expiryFunction;
   }
 
@@ -62,92 +114,61 @@ final class SegmentCompactor {
     flushLock.lock();
     try {
       if (isDue.getAsBoolean()) {
-        releaseFiles(flushAndRetainFiles(goal));
+        flushFiles(goal, false).close();
       }
     } finally {
       flushLock.unlock();
     }
   }
 
-  /**
-   * Writes the tail, with any small segments before it. Pass the result to {@link #releaseFiles}.
-   */
-  FlushedFiles flushAndRetainFiles(Goal goal) throws IOException {
+  /** Writes the tail, with any small segments before it. The caller closes the result. */
+  FlushedFiles flushFiles(Goal goal, boolean forCommit) throws IOException {
     flushLock.lock();
-    // Read before the checkpoint, so that it covers every merge input that the checkpoint has.
-    List<Segment> unavailable = mergingSegments;
-    try (Checkpoint checkpoint = state.sealTail(usage)) {
-      List<SegmentView> views = checkpoint.views();
-      int start = views.size() - 1;
-      List<SegmentEntry> entries = new ArrayList<>();
-      DiskSegment flushed = null;
-      if (views.getLast().content().recordCount() > 0) {
-        while (start > 0
-            && !unavailable.contains(views.get(start - 1).segment())
-            && views.get(start - 1).isMergeable()) {
-          start--;
-        }
-        start += MergePlanner.selectFlushStart(views.subList(start, views.size()), goal);
-        try {
-          flushed = mergeRange(checkpoint, new Range(start, views.size()));
-        } catch (CorruptRecordException _) {
-          start = views.size() - 1;
-          flushed = mergeRange(checkpoint, new Range(start, views.size()));
-        }
+    try {
+      // Checked first, so that the retries on a full disk do not each seal a tail.
+      files.checkFreeSpace(usage.getUnflushedBytes(), "a flush");
+      // Read before the checkpoint, so that it covers every merge input that the checkpoint has.
+      List<Segment> unavailable = mergingSegments;
+      Checkpoint checkpoint = state.sealTail(usage, forCommit);
+      try {
+        FlushedFiles flushed = flushCheckpoint(checkpoint, unavailable, goal);
+        usage.releaseSealed();
+        return flushed;
+      } catch (IOException | RuntimeException exception) {
+        checkpoint.close();
+        throw exception;
       }
-      for (SegmentView view : views.subList(0, start)) {
-        entries.add(
-            SegmentEntry.describeSegment(
-                ((DiskSegment) view.segment()).getName(), view.liveDocs()));
-      }
-      if (flushed != null) {
-        entries.add(SegmentEntry.describeSegment(flushed.getName(), null));
-      }
-      entries.forEach(entry -> files.retainFile(entry.name()));
-      releaseSegment(flushed);
-      return new FlushedFiles(checkpoint.seqNo(), checkpoint.elapsedMillis(), entries);
-    } catch (IOException exception) {
-      // The sealed tail can be neither dropped nor committed.
-      throw state.failStore(exception);
     } finally {
-      usage.releaseSealed();
       flushLock.unlock();
     }
   }
 
-  void releaseFiles(FlushedFiles flushed) {
-    flushed.segments().forEach(entry -> files.releaseFile(entry.name()));
-  }
-
-  /**
-   * Runs the merge that {@code selector} picks among the sealed segments; false if it picks none.
-   */
+  /** Runs the merge that {@code selector} picks; returns false if it picks none. */
   boolean mergeSegments(RangeSelector selector) throws IOException {
     mergeLock.lock();
-    try {
-      Checkpoint checkpoint;
-      Range range;
-      flushLock.lock();
-      try {
-        checkpoint = state.createCheckpoint();
-        range = selector.selectRange(checkpoint.views().subList(0, checkpoint.views().size() - 1));
-        if (range != null) {
-          mergingSegments = checkpoint.segments().getSegments().subList(range.from(), range.to());
-        }
-      } finally {
-        flushLock.unlock();
+    flushLock.lock();
+    try (Checkpoint checkpoint = state.createCheckpoint()) {
+      Range range = selector.selectRange(checkpoint.listDiskViews());
+      if (range == null) {
+        return false;
       }
-      try (checkpoint) {
-        if (range != null) {
-          checkDiskSpace(checkpoint.views().subList(range.from(), range.to()));
-          releaseSegment(mergeRange(checkpoint, range));
-        }
-        return range != null;
-      }
+      mergingSegments = checkpoint.segments().getSegments().subList(range.from(), range.to());
+      flushLock.unlock();
+      checkFreeSpace(checkpoint.views().subList(range.from(), range.to()));
+      mergeRange(checkpoint, range).close();
+      return true;
     } finally {
       mergingSegments = List.of();
+      if (flushLock.isHeldByCurrentThread()) {
+        flushLock.unlock();
+      }
       mergeLock.unlock();
     }
+  }
+
+  /** Returns whether a merge is running, so that another one would wait. */
+  boolean isMerging() {
+    return mergeLock.isLocked();
   }
 
   /**
@@ -160,25 +181,26 @@ final class SegmentCompactor {
     List<SegmentView> views = new ArrayList<>(requireNonNull(viewsByIsTail.get(false)));
     SegmentWriter.Task task =
         new SegmentWriter.Task(
-            List.of(), requireNonNull(viewsByIsTail.get(true)), state.getSort(), Long.MAX_VALUE);
-    DiskSegment copy = null;
+            List.copyOf(views),
+            requireNonNull(viewsByIsTail.get(true)),
+            orderSupplier.get(),
+            TombstoneExpiry.ALL);
     flushLock.lock();
     try {
-      state.ensureOpen();
-      copy = new SegmentWriter(task, state::ensureOpen).writeSegment(files);
-      if (copy != null) {
-        views.add(copy.createView());
+      state.getHealth().ensureOpen();
+      SegmentWriter writer = new SegmentWriter(task, null, state.getHealth()::ensureOpen);
+      try (MergeResult copy = new MergeResult(writer.writeSegment(files), -1)) {
+        if (copy.segment() != null) {
+          views.add(copy.segment().createView());
+        }
+        return new StoreSnapshot(
+            new SegmentList(views.stream().map(SegmentView::segment).toList(), source.getValues()),
+            views,
+            source.getVisibleSeqNo());
       }
-      SegmentList segments = new SegmentList(views.stream().map(SegmentView::segment).toList());
-      return new StoreSnapshot(segments, views, source.getVisibleSeqNo(), source.isInSeqNoOrder());
     } finally {
-      releaseSegment(copy);
       flushLock.unlock();
     }
-  }
-
-  boolean isClosed() {
-    return state.isClosed();
   }
 
   /** Returns when no file is being written. Called after the state is closed, which aborts them. */
@@ -190,49 +212,79 @@ final class SegmentCompactor {
     }
   }
 
-  /** Keeps a merge from filling the disk that the WAL needs. Lucene's files are written twice. */
-  private void checkDiskSpace(List<SegmentView> inputs) throws IOException {
-    long requiredBytes = 2 * inputs.stream().mapToLong(MergePlanner::estimateLiveBytes).sum();
-    long usableBytes = files.getUsableBytes();
-    if (usableBytes < requiredBytes) {
-      throw new StoreRefusedException(
-          "a merge in %s needs %d bytes, but %d are free"
-              .formatted(files.getPath(), requiredBytes, usableBytes));
+  private FlushedFiles flushCheckpoint(Checkpoint checkpoint, List<Segment> unavailable, Goal goal)
+      throws IOException {
+    List<SegmentView> views = checkpoint.views();
+    int firstTail = checkpoint.listDiskViews().size();
+    int end = views.getLast().content().recordCount() > 0 ? views.size() : views.size() - 1;
+    if (firstTail == end) {
+      return describeFiles(checkpoint, firstTail, new MergeResult(null, -1));
+    }
+    int start = firstTail;
+    while (start > 0
+        && !unavailable.contains(views.get(start - 1).segment())
+        && MergePlanner.isOrdinaryInput(views.get(start - 1))) {
+      start--;
+    }
+    start =
+        Math.min(firstTail, start + MergePlanner.selectFlushStart(views.subList(start, end), goal));
+    try (MergeResult result = mergeRange(checkpoint, new Range(start, end))) {
+      return describeFiles(checkpoint, start, result);
+    } catch (CorruptRecordException _) {
+      try (MergeResult result = mergeRange(checkpoint, new Range(firstTail, end))) {
+        return describeFiles(checkpoint, firstTail, result);
+      }
     }
   }
 
-  /**
-   * Returns the installed result with a reference for the caller. A corrupt index fails the store;
-   * a corrupt record or a failure to write leaves it unchanged.
-   */
-  private @Nullable DiskSegment mergeRange(Checkpoint checkpoint, Range range) throws IOException {
+  /** {@code flushed} has replaced the views of {@code checkpoint} from {@code start} on. */
+  private FlushedFiles describeFiles(Checkpoint checkpoint, int start, MergeResult flushed) {
+    List<SegmentEntry> entries = new ArrayList<>();
+    for (SegmentView view : checkpoint.views().subList(0, start)) {
+      entries.add(
+          SegmentEntry.describeSegment(((DiskSegment) view.segment()).getName(), view.liveDocs()));
+    }
+    if (flushed.segment() != null) {
+      entries.add(SegmentEntry.describeSegment(flushed.segment().getName(), null));
+    }
+    return new FlushedFiles(
+        files,
+        checkpoint,
+        entries,
+        Math.max(checkpoint.droppedSeqNo(), flushed.droppedSeqNo()),
+        SegmentView.sumFileBytes(checkpoint.views().subList(start, checkpoint.views().size())));
+  }
+
+  /** Requires a quarter more than the result can take, so that the WAL can still grow. */
+  private void checkFreeSpace(List<SegmentView> inputs) throws IOException {
+    files.checkFreeSpace(
+        inputs.stream().mapToLong(MergePlanner::estimateLiveBytes).sum() / 4 * 5, "a merge");
+  }
+
+  /** Returns the installed result, which the caller closes. */
+  private MergeResult mergeRange(Checkpoint checkpoint, Range range) throws IOException {
     List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
     SegmentWriter.Task task =
         new SegmentWriter.Task(
             checkpoint.views().subList(0, range.from()),
             inputs,
-            state.getSort(),
-            expiryFunction.applyAsLong(checkpoint.elapsedMillis()));
+            orderSupplier.get(),
+            expiryFunction.apply(checkpoint.elapsedMillis()));
+    List<ValueFile> valueFiles = new ArrayList<>();
     DiskSegment merged = null;
-    try {
-      merged = new SegmentWriter(task, state::ensureOpen).writeSegment(files);
-      state.installMerge(inputs, merged);
-      return merged;
+    try (ValueAppender appender =
+        ValueAppender.createCollecting(
+            files, state.getNextOrigin(), limits.getMaxValueFileBytes(), valueFiles)) {
+      SegmentWriter writer = new SegmentWriter(task, appender, state.getHealth()::ensureOpen);
+      merged = writer.writeSegment(files);
+      appender.sealFile();
+      state.installMerge(inputs, merged, valueFiles, writer.getDroppedSeqNo());
+      return new MergeResult(merged, writer.getDroppedSeqNo());
     } catch (IOException | RuntimeException exception) {
-      releaseSegment(merged);
-      if (merged == null
-          && exception instanceof IOException ioException
-          && (ioException instanceof CorruptRecordException
-              || !StoreState.isCorruption(ioException))) {
-        throw ioException;
-      }
-      throw state.failStore(exception);
-    }
-  }
-
-  private static void releaseSegment(@Nullable DiskSegment segment) {
-    if (segment != null) {
-      segment.releaseReference();
+      new MergeResult(merged, -1).close();
+      throw state.getHealth().classifyRewriteFailure(exception);
+    } finally {
+      valueFiles.forEach(ValueFile::releaseReference);
     }
   }
 }

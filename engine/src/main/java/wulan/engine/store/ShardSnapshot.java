@@ -6,6 +6,7 @@ import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.source.ValueSelector;
 
 /**
  * An immutable, reference-counted view of one shard copy. Thread-safe. Every acquisition between
@@ -26,13 +27,6 @@ public interface ShardSnapshot extends AutoCloseable {
   long getVisibleSeqNo();
 
   /**
-   * Returns whether ascending doc IDs across all leaves have ascending sequence numbers. If not,
-   * the index has an index sort, and a leaf whose {@code getMetaData().sort()} is not null is in
-   * that order, with {@code _seq_no} as its last key.
-   */
-  boolean isInSeqNoOrder();
-
-  /**
    * Returns the top-level documents of {@code leaf}, deleted ones included, or null if it has no
    * nested documents. Nested documents directly precede their top-level document. Do not modify.
    */
@@ -41,7 +35,15 @@ public interface ShardSnapshot extends AutoCloseable {
   /** Like the accessors below, takes a top-level document's leaf-relative ID, in any order. */
   String getId(LeafReaderContext leaf, int doc) throws IOException;
 
-  byte[] getSource(LeafReaderContext leaf, int doc) throws IOException;
+  default byte[] getSource(LeafReaderContext leaf, int doc) throws IOException {
+    return getSource(leaf, doc, ValueSelector.ALL);
+  }
+
+  /**
+   * Reads only the large values that {@code selector} selects. Another large value can be an empty
+   * string, array or object in the result.
+   */
+  byte[] getSource(LeafReaderContext leaf, int doc, ValueSelector selector) throws IOException;
 
   @Nullable String getRouting(LeafReaderContext leaf, int doc) throws IOException;
 
@@ -50,6 +52,9 @@ public interface ShardSnapshot extends AutoCloseable {
   long getPrimaryTerm(LeafReaderContext leaf, int doc) throws IOException;
 
   long getVersion(LeafReaderContext leaf, int doc) throws IOException;
+
+  /** Returns {@link wulan.replication.Operation#externalVersion}. */
+  long getExternalVersion(LeafReaderContext leaf, int doc) throws IOException;
 
   /**
    * Returns the one object that the search layer keeps with this snapshot, creating it on first

@@ -18,6 +18,6 @@ public interface ShardSnapshots {
    */
   @Nullable ShardSnapshot acquireLongLivedSnapshot(ShardId shardId) throws IOException;
 
-  /** Throws, and fails the copy, if corrupt files explain why a search of it threw. Blocks. */
+  /** Throws if the copy is closed or has failed, as it has if a search read a corrupt block. */
   void verifyAfterSearchFailure(ShardId shardId) throws IOException;
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -19,36 +20,31 @@ import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.MergePlanner.Goal;
+import wulan.replication.StoreRefusedException;
 
 /**
- * Schedules the flushes and merges of a node's stores, and bounds the heap of their tail segments.
- * Over the budget, the largest tails are flushed in the background; over twice the budget, a writer
- * flushes its own tail before it continues. Thread-safe. Its threads are never interrupted.
+ * Schedules the flushes, merges and garbage collections of a node's stores, and bounds the heap of
+ * their tail segments. Over the budget, the largest tails are flushed in the background; over twice
+ * the budget, a writer flushes its own tail before it continues. Thread-safe. Its threads are never
+ * interrupted.
  */
 final class StoreMaintenance implements Closeable {
-  /**
-   * When tails are flushed.
-   *
-   * @param budgetBytes the heap for all tails of the node
-   * @param searchedDocCount the largest tail of a shard that is searched
-   * @param idleDocCount the smallest tail that is flushed because writes have stopped
-   */
-  record Limits(long budgetBytes, int searchedDocCount, int idleDocCount) {
-    static Limits createDefault() {
-      return new Limits(Runtime.getRuntime().maxMemory() / 8, 2048, 256);
-    }
-  }
-
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreMaintenance.class);
   private static final long MAX_TAIL_BYTES = 32 << 20;
+
+  /** About what indexing the most expensive document that a primary accepts can take. */
+  private static final long LARGE_WRITE_BYTES = 64 << 20;
+
   private static final long TICK_MILLIS = 500;
   private static final int WRITE_IDLE_TICK_COUNT = 4;
   private static final int MERGE_RETRY_TICK_COUNT = 120;
+  private static final int FLUSH_RETRY_TICK_COUNT = 4;
   private static final int SEARCH_IDLE_TICK_COUNT = 20;
 
-  private final Limits limits;
+  private final StoreLimits limits;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong pinnedBytes = new AtomicLong();
+  private final Semaphore largeWritePermits;
   private final Set<Shard> shards = ConcurrentHashMap.newKeySet();
 
   // A shard has at most one task in the queue of each pool.
@@ -59,8 +55,10 @@ final class StoreMaintenance implements Closeable {
   private volatile long tick = SEARCH_IDLE_TICK_COUNT;
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer thread writes the tick.
-  StoreMaintenance(Limits limits) {
+  StoreMaintenance(StoreLimits limits) {
     this.limits = limits;
+    largeWritePermits =
+        new Semaphore(Math.clamp(limits.tailBudgetBytes() / LARGE_WRITE_BYTES, 1, 64));
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     flushPool = createPool("store-flush-", threadCount);
     mergePool = createPool("store-merge-", threadCount);
@@ -74,13 +72,22 @@ final class StoreMaintenance implements Closeable {
         TimeUnit.MILLISECONDS);
   }
 
+  StoreLimits getLimits() {
+    return limits;
+  }
+
   TailUsage createUsage() {
     return new TailUsage(usedBytes, pinnedBytes);
   }
 
-  /** {@code mergeListener} runs on the merge thread after each background merge. */
-  Shard registerShard(SegmentCompactor compactor, TailUsage usage, IORunnable mergeListener) {
-    Shard shard = new Shard(compactor, usage, mergeListener);
+  /** {@code mergeListener} runs on the merge thread after each merge or garbage collection. */
+  Shard registerShard(
+      StoreHealth health,
+      SegmentCompactor compactor,
+      ValueCollector collector,
+      TailUsage usage,
+      IORunnable mergeListener) {
+    Shard shard = new Shard(health, compactor, collector, usage, mergeListener);
     shards.add(shard);
     return shard;
   }
@@ -97,7 +104,7 @@ final class StoreMaintenance implements Closeable {
    * Returns whether sealed tails, which only flushes and old snapshots use, fill half the budget.
    */
   boolean isPinningTooMuch() {
-    return pinnedBytes.get() > limits.budgetBytes() / 2;
+    return pinnedBytes.get() > limits.tailBudgetBytes() / 2;
   }
 
   /** Runs a short task in the background, or on the calling thread after {@link #close}. */
@@ -125,7 +132,7 @@ final class StoreMaintenance implements Closeable {
         }
       }
     }
-    if (largest != null && unscheduledBytes > limits.budgetBytes()) {
+    if (largest != null && unscheduledBytes > limits.tailBudgetBytes()) {
       largest.scheduleFlush();
     }
   }
@@ -150,17 +157,28 @@ final class StoreMaintenance implements Closeable {
 
   /** The schedule of one store. */
   final class Shard {
+    private final StoreHealth health;
     private final SegmentCompactor compactor;
+    private final ValueCollector collector;
     private final TailUsage usage;
     private final IORunnable mergeListener;
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
+    private volatile boolean mergeRequested;
     private volatile long mergeRetryTick;
+    private volatile long flushRetryTick;
     private volatile long lastSearchTick;
     private volatile long lastWriteTick = tick;
     private volatile boolean idleCheckPending = true;
 
-    private Shard(SegmentCompactor compactor, TailUsage usage, IORunnable mergeListener) {
+    private Shard(
+        StoreHealth health,
+        SegmentCompactor compactor,
+        ValueCollector collector,
+        TailUsage usage,
+        IORunnable mergeListener) {
+      this.health = health;
+      this.collector = collector;
       this.mergeListener = mergeListener;
       this.compactor = compactor;
       this.usage = usage;
@@ -176,8 +194,25 @@ final class StoreMaintenance implements Closeable {
       }
     }
 
-    /** Called after operations were applied. Blocks while the tails use too much memory. */
-    void recordWrite() throws IOException {
+    /**
+     * Runs {@code write}, which applies operations, and blocks while the tails use too much memory.
+     * Only a few threads of the node index and flush a document that {@code isLarge} at a time.
+     */
+    void runWrite(boolean isLarge, IORunnable write) throws IOException {
+      int permitCount = isLarge ? 1 : 0;
+      largeWritePermits.acquireUninterruptibly(permitCount);
+      try {
+        write.run();
+        recordWrite();
+      } catch (StoreRefusedException refusal) {
+        // The tail can be neither flushed nor allowed to grow.
+        throw health.failStore(refusal);
+      } finally {
+        largeWritePermits.release(permitCount);
+      }
+    }
+
+    private void recordWrite() throws IOException {
       lastWriteTick = tick;
       idleCheckPending = true;
       if (isFlushOverdue()) {
@@ -186,7 +221,7 @@ final class StoreMaintenance implements Closeable {
       } else if (usage.getActiveBytes() > MAX_TAIL_BYTES
           || (usage.getActiveDocCount() > limits.searchedDocCount() && isSearched())) {
         scheduleFlush();
-      } else if (usedBytes.get() > limits.budgetBytes()) {
+      } else if (usedBytes.get() > limits.tailBudgetBytes()) {
         scheduleLargestFlush();
       }
     }
@@ -196,6 +231,7 @@ final class StoreMaintenance implements Closeable {
     }
 
     void scheduleMerge() {
+      mergeRequested = true;
       if (tick >= mergeRetryTick && mergeScheduled.compareAndSet(false, true)) {
         mergePool.execute(this::runMerge);
       }
@@ -205,13 +241,14 @@ final class StoreMaintenance implements Closeable {
     void unregisterShard() {
       shards.remove(this);
       usage.updateTail(0, 0);
+      usage.releaseSealed();
     }
 
     private boolean isFlushOverdue() {
-      long bytes = usage.getActiveBytes();
-      return bytes > 2 * MAX_TAIL_BYTES
-          || (usedBytes.get() > 2 * limits.budgetBytes()
-              && bytes * shards.size() > limits.budgetBytes());
+      long bytes = usage.getUnflushedBytes();
+      return bytes > 3 * MAX_TAIL_BYTES
+          || (usedBytes.get() > 2 * limits.tailBudgetBytes()
+              && bytes * shards.size() > limits.tailBudgetBytes());
     }
 
     private boolean isSearched() {
@@ -226,7 +263,7 @@ final class StoreMaintenance implements Closeable {
       if (idleCheckPending && isIdle()) {
         idleCheckPending = false;
         scheduleCompaction(limits.idleDocCount());
-      } else if (tick == mergeRetryTick) {
+      } else if (mergeRequested || (!isIdle() && collector.isCollectionDue())) {
         scheduleMerge();
       }
     }
@@ -240,7 +277,7 @@ final class StoreMaintenance implements Closeable {
     }
 
     private void scheduleFlush() {
-      if (flushScheduled.compareAndSet(false, true)) {
+      if (tick >= flushRetryTick && flushScheduled.compareAndSet(false, true)) {
         long scheduledBytes = usage.getActiveBytes();
         flushPool.execute(() -> runFlush(scheduledBytes));
       }
@@ -250,26 +287,39 @@ final class StoreMaintenance implements Closeable {
       try {
         // A smaller tail means that a commit or a writer has flushed meanwhile.
         compactor.flushTail(getGoal(), () -> usage.getActiveBytes() >= scheduledBytes);
-        flushScheduled.set(false);
         scheduleMerge();
       } catch (IOException exception) {
-        // The store is closed or has failed, and its next caller receives the exception.
+        flushRetryTick = tick + FLUSH_RETRY_TICK_COUNT;
         LOGGER.debug("a flush has stopped: {}", exception.getMessage());
+      } finally {
+        flushScheduled.set(false);
       }
     }
 
+    /** Never waits for another thread's merge, which could occupy every thread of the pool. */
     private void runMerge() {
-      mergeScheduled.set(false);
+      boolean replacedFiles = false;
       try {
-        if (compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()))) {
-          mergeListener.run();
-          scheduleMerge();
+        if (!compactor.isMerging()) {
+          mergeRequested = false;
+          replacedFiles =
+              (collector.isCollectionDue() && collector.collectGarbage())
+                  || compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()));
         }
-      } catch (IOException exception) {
+        if (replacedFiles) {
+          mergeListener.run();
+        }
+      } catch (IOException | RuntimeException exception) {
         mergeRetryTick = tick + MERGE_RETRY_TICK_COUNT;
-        if (!compactor.isClosed()) {
+        mergeRequested = true;
+        if (health.isOpen()) {
           LOGGER.warn("a merge has failed and will be retried: {}", exception.toString());
         }
+      } finally {
+        mergeScheduled.set(false);
+      }
+      if (replacedFiles || (mergeRequested && !compactor.isMerging())) {
+        scheduleMerge();
       }
     }
   }

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies the checksums of open stores in the background, because Lucene reads without verifying,
- * and so that corruption is found while another copy exists. Thread-safe.
+ * Verifies the checksums of open stores in the background, so that corruption in data that nobody
+ * reads is found while another copy exists. Thread-safe.
  */
 final class StoreScrubber implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreScrubber.class);
@@ -37,10 +37,10 @@ final class StoreScrubber implements Closeable {
   }
 
   private void verifyFiles(LuceneShardStore store) {
-    for (String name : store.listCommittedFiles()) {
+    for (String name : store.getVerifier().commits().getLastFileNames()) {
       try {
-        store.verifyFile(name, rateLimiter::pause);
-      } catch (IOException exception) {
+        store.getVerifier().verifyFile(name, rateLimiter::pause);
+      } catch (IOException | RuntimeException exception) {
         // The store is closed or has failed, which it reports itself.
         LOGGER.debug("a verification has stopped: {}", exception.getMessage());
       }

@@ -1,84 +1,115 @@
 package wulan.engine.store;
 
-import static java.util.Objects.requireNonNull;
-
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.apache.lucene.index.CorruptIndexException;
-import org.apache.lucene.index.IndexNotFoundException;
-import org.apache.lucene.search.Sort;
-import org.apache.lucene.search.SortField;
-import org.apache.lucene.util.FixedBitSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
-import wulan.replication.CorruptRecordException;
+import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.Segment;
+import wulan.engine.store.segment.SegmentList;
+import wulan.engine.store.segment.SegmentView;
+import wulan.engine.store.segment.TailSegment;
+import wulan.engine.store.value.ValueAppender;
+import wulan.engine.store.value.ValueFile;
+import wulan.engine.store.value.ValueFileSet;
 import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.runtime.CorruptDataException;
+import wulan.runtime.Invariants;
 
 /**
- * The segments of an open store and the snapshot that searches see. Thread-safe: changes hold the
- * monitor and write no files, and lookups and snapshots take no lock.
+ * The segments and value files of an open store, and the snapshot that searches see. Thread-safe:
+ * changes hold the monitor and sync no file, and lookups and snapshots take no lock.
  */
+@SuppressWarnings("NonAtomicVolatileUpdate") // The monitor guards the writes.
 final class StoreState {
-  /** Every segment as of one sequence number. Closing it releases them. */
-  record Checkpoint(SegmentList segments, List<SegmentView> views, long seqNo, long elapsedMillis)
-      implements AutoCloseable {
-    @Override
-    public void close() {
-      segments.close();
-    }
-  }
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoreState.class);
-
-  private final @Nullable Sort sort;
-  private volatile @Nullable Exception failure;
+  private final StoreHealth health = new StoreHealth();
+  private final AtomicInteger nextOrigin;
+  private final ValueAppender appender;
+  private final OperationApplier applier;
   private volatile SegmentList segments;
   private volatile StoreSnapshot snapshot;
-  private volatile boolean closed;
   private TailSegment tail = new TailSegment();
-  private long appliedSeqNo;
-  private volatile long elapsedMillis;
+  private long droppedSeqNo;
 
-  /** Takes its own references to {@code committed}. */
+  // Written under the monitor. Checkpoint describes them.
+  private volatile long appliedSeqNo;
+  private volatile long elapsedMillis;
+  private volatile long garbageBytes;
+  private volatile long replacedBytes;
+  private volatile boolean catchingUp;
+
+  /** Takes its own references to {@code committed} and {@code values}. */
   StoreState(
-      List<DiskSegment> committed, long seqNo, long elapsedMillis, @Nullable Sort indexSort) {
-    appliedSeqNo = seqNo;
-    this.elapsedMillis = elapsedMillis;
-    sort = appendSeqNo(indexSort);
+      StoreFiles files,
+      Manifest manifest,
+      List<DiskSegment> committed,
+      ValueFileSet values,
+      StoreLimits limits) {
+    appliedSeqNo = manifest.seqNo();
+    elapsedMillis = manifest.elapsedMillis();
+    droppedSeqNo = manifest.droppedSeqNo();
+    nextOrigin = new AtomicInteger(manifest.nextOrigin());
+    // What a crash has left after the committed prefix of a file is garbage too.
+    garbageBytes =
+        manifest.garbageBytes()
+            + values.getFiles().stream()
+                .mapToLong(file -> file.getSizeBytes() - file.getEntry().length())
+                .sum();
     List<Segment> initial = new ArrayList<>(committed);
     initial.add(tail);
-    segments = new SegmentList(initial);
-    snapshot =
-        new StoreSnapshot(segments.retainSegments(), createViews(segments), seqNo, sort == null);
+    segments = new SegmentList(initial, values);
+    snapshot = createSnapshot();
+    appender =
+        new ValueAppender(
+            files,
+            nextOrigin,
+            () -> limits.computeValueFileBytes(segments.getValues().computeSizeBytes()),
+            file -> replaceFiles(segments.getSegments(), List.of(), List.of(file)));
+    applier = new OperationApplier(() -> segments, appender);
+    files.setFailureListener(health::failStore);
   }
 
-  static @Nullable Sort appendSeqNo(@Nullable Sort indexSort) {
-    if (indexSort == null) {
-      return null;
-    }
-    SortField[] fields = Arrays.copyOf(indexSort.getSort(), indexSort.getSort().length + 1);
-    fields[fields.length - 1] = new SortField(MetaFields.SEQ_NO, SortField.Type.LONG);
-    return new Sort(fields);
+  StoreHealth getHealth() {
+    return health;
   }
 
-  /** Returns the order of the documents in a sealed segment, or null for sequence number order. */
-  @Nullable Sort getSort() {
-    return sort;
+  /** Returns the counter of appended value files. */
+  AtomicInteger getNextOrigin() {
+    return nextOrigin;
   }
 
-  /** Returns null if the state is closed. */
+  long getAppliedSeqNo() {
+    return appliedSeqNo;
+  }
+
+  boolean isCatchingUp() {
+    return catchingUp;
+  }
+
+  long getElapsedMillis() {
+    return elapsedMillis;
+  }
+
+  long getGarbageBytes() {
+    return garbageBytes;
+  }
+
+  long getReplacedBytes() {
+    return replacedBytes;
+  }
+
+  /** Returns the current list without a reference, so the caller must not read its files. */
+  SegmentList peekSegments() {
+    return segments;
+  }
+
+  /** Returns null if the store is closed or has failed. */
   @Nullable StoreSnapshot acquireSnapshot() {
-    while (!closed) {
+    while (health.isOpen()) {
       StoreSnapshot current = snapshot;
       if (current.tryRetain()) {
         return current;
@@ -90,7 +121,7 @@ final class StoreState {
   /** Returns the current segments, with every applied operation. The caller closes the list. */
   SegmentList acquireSegments() throws IOException {
     while (true) {
-      ensureOpen();
+      health.ensureOpen();
       SegmentList current = segments;
       if (current.tryRetain()) {
         return current;
@@ -99,199 +130,180 @@ final class StoreState {
   }
 
   /**
-   * Applies contiguous operations, skipping those that a later one of them supersedes, and reports
-   * the tail's new size. After an exception the state is inconsistent, so it is closed.
+   * Applies {@code operations} atomically, and reports the tail's new size. They are contiguous,
+   * unless they are part of a catch-up. An exception leaves the state inconsistent, so it fails the
+   * store.
    */
-  synchronized void applyOperations(List<Operation> operations, IndexSchema schema, TailUsage usage)
+  synchronized void applyOperations(
+      List<Operation> operations, boolean isCatchUp, IndexSchema schema, TailUsage usage)
       throws IOException {
-    ensureOpen();
-    Map<String, Operation> latestOperations = HashMap.newHashMap(operations.size());
-    long expectedSeqNo = appliedSeqNo + 1;
+    health.ensureOpen();
+    Invariants.checkInvariant(isCatchUp || !catchingUp, "a catch-up is not committed");
+    long previousSeqNo = Math.max(appliedSeqNo, tail.getLastSeqNo());
     for (Operation operation : operations) {
-      if (operation.seqNo() != expectedSeqNo) {
+      if (isCatchUp ? operation.seqNo() <= previousSeqNo : operation.seqNo() != previousSeqNo + 1) {
         throw new IllegalStateException(
-            "seqNo must be " + expectedSeqNo + ", but was " + operation.seqNo());
+            "seqNo must follow " + previousSeqNo + ", but was " + operation.seqNo());
       }
-      latestOperations.put(operation.id(), operation);
-      expectedSeqNo++;
+      previousSeqNo = operation.seqNo();
     }
+    catchingUp = isCatchUp;
     try {
-      for (Operation operation : operations) {
-        if (latestOperations.get(operation.id()) == operation) {
-          SegmentList.Location previous = segments.findRecord(operation.id());
-          tail.addOperation(operation, schema);
-          if (previous != null) {
-            previous.segment().deleteRecord(previous.record());
-          }
-        }
-        appliedSeqNo = operation.seqNo();
-        elapsedMillis = operation.elapsedMillis();
+      long droppedBytes = 0;
+      for (Operation operation : OperationApplier.coalesceOperations(operations)) {
+        droppedBytes += applier.applyOperation(operation, tail, schema);
       }
+      garbageBytes += droppedBytes;
     } catch (IOException | RuntimeException exception) {
-      throw failStore(exception);
+      throw health.failStore(exception);
     }
+    appliedSeqNo = isCatchUp ? appliedSeqNo : previousSeqNo;
+    elapsedMillis = operations.getLast().elapsedMillis();
     usage.updateTail(tail.getMemoryBytes(), tail.getDocCount());
   }
 
-  long getElapsedMillis() {
-    return elapsedMillis;
+  /** Makes the operations of a catch-up count as applied, up to {@code seqNo}. */
+  synchronized void finishCatchUp(long seqNo) throws IOException {
+    health.ensureOpen();
+    long lastSeqNo = Math.max(appliedSeqNo, tail.getLastSeqNo());
+    Invariants.checkInvariant(seqNo >= lastSeqNo, "seqNo %s is below %s", seqNo, lastSeqNo);
+    appliedSeqNo = seqNo;
+    catchingUp = false;
   }
 
   synchronized void refreshSnapshot() throws IOException {
-    ensureOpen();
-    if (snapshot.getVisibleSeqNo() != appliedSeqNo) {
+    health.ensureOpen();
+    if (snapshot.getVisibleSeqNo() != appliedSeqNo && !catchingUp) {
       publishSnapshot();
     }
   }
 
-  /** Returns the sealed segments, and the tail as the last view. */
   synchronized Checkpoint createCheckpoint() throws IOException {
-    ensureOpen();
+    health.ensureOpen();
     return new Checkpoint(
-        segments.retainSegments(), createViews(segments), appliedSeqNo, elapsedMillis);
+        segments.retainSegments(),
+        segments.createViews(),
+        segments.getValues().getFiles().stream().map(ValueFile::getEntry).toList(),
+        appliedSeqNo,
+        elapsedMillis,
+        droppedSeqNo,
+        garbageBytes,
+        replacedBytes,
+        catchingUp);
   }
 
-  /** Like {@link #createCheckpoint}, but later operations go to a new tail if this one has any. */
-  synchronized Checkpoint sealTail(TailUsage usage) throws IOException {
+  /**
+   * Like {@link #createCheckpoint}, but later operations go to a new tail if this one has any.
+   *
+   * @param forCommit whether the checkpoint's value file entries must cover all of its records
+   */
+  synchronized Checkpoint sealTail(TailUsage usage, boolean forCommit) throws IOException {
+    health.ensureOpen();
+    if (forCommit) {
+      runOrFail(appender::prepareCommit);
+    }
     Checkpoint checkpoint = createCheckpoint();
     if (tail.getRecordCount() > 0) {
       tail.setReleaseListener(usage.sealTail());
       tail = new TailSegment();
       List<Segment> extended = new ArrayList<>(segments.getSegments());
       extended.add(tail);
-      replaceSegmentList(extended);
+      replaceFiles(extended, List.of(), List.of());
     }
     return checkpoint;
   }
 
-  /** Replaces {@code inputs} with their merge, and repeats in it the deletions made meanwhile. */
-  synchronized void installMerge(List<SegmentView> inputs, @Nullable DiskSegment merged)
+  /** Like {@link #createCheckpoint}, but no later value is appended to {@code valueFiles}. */
+  synchronized Checkpoint sealValueFiles(List<ValueFile> valueFiles) throws IOException {
+    health.ensureOpen();
+    ValueFile openFile = appender.getOpenFile();
+    if (openFile != null && valueFiles.contains(openFile)) {
+      runOrFail(appender::sealFile);
+    }
+    return createCheckpoint();
+  }
+
+  /**
+   * Replaces {@code inputs} with their merge, and repeats in it the deletions made meanwhile.
+   *
+   * @param newValueFiles the values that the merge has taken out of segments of layout 2
+   * @param mergeDroppedSeqNo the highest sequence number of a tombstone that it has dropped, or -1
+   */
+  synchronized void installMerge(
+      List<SegmentView> inputs,
+      @Nullable DiskSegment merged,
+      List<ValueFile> newValueFiles,
+      long mergeDroppedSeqNo)
       throws IOException {
-    ensureOpen();
+    health.ensureOpen();
     List<Segment> replaced = new ArrayList<>(segments.getSegments());
     int from = replaced.indexOf(inputs.getFirst().segment());
     replaced.subList(from, from + inputs.size()).clear();
     if (merged != null) {
-      for (SegmentView input : inputs) {
-        repeatDeletions(input, merged);
-      }
+      runOrFail(() -> merged.repeatDeletions(inputs));
       replaced.add(from, merged);
     }
-    replaceSegmentList(replaced);
-    if (snapshot.getVisibleSeqNo() == appliedSeqNo) {
-      publishSnapshot();
-    }
+    droppedSeqNo = Math.max(droppedSeqNo, mergeDroppedSeqNo);
+    replaceFiles(replaced, List.of(), newValueFiles);
+    recordReplacement(SegmentView.sumFileBytes(inputs));
   }
 
-  private static void repeatDeletions(SegmentView input, DiskSegment merged) throws IOException {
-    Segment segment = input.segment();
-    SegmentView current = segment.createView();
-    if (current.deletedDocCount() == input.deletedDocCount()) {
-      return;
-    }
-    FixedBitSet newlyDeleted = requireNonNull(current.liveDocs()).clone();
-    newlyDeleted.flip(0, newlyDeleted.length());
-    if (input.liveDocs() != null) {
-      newlyDeleted.and(input.liveDocs());
-    }
-    newlyDeleted.forEach(
-        0,
-        newlyDeleted.length(),
-        0,
-        doc -> {
-          int record = segment.getRecord(doc);
-          if (record != Segment.NONE) {
-            merged.deleteRecord(merged.findRecord(segment.readRecord(record, false).id()));
-          }
-        });
+  /** Replaces the sealed value files {@code inputs} with one that has their live values. */
+  synchronized void installCompaction(List<ValueFile> inputs, @Nullable ValueFile compacted)
+      throws IOException {
+    health.ensureOpen();
+    replaceFiles(
+        segments.getSegments(), inputs, compacted == null ? List.of() : List.of(compacted));
+    recordReplacement(inputs.stream().mapToLong(ValueFile::getSizeBytes).sum());
+  }
+
+  /**
+   * Corrects the estimate of garbage, which was really {@code exactBytes} at {@code checkpoint}.
+   */
+  synchronized void correctGarbageBytes(Checkpoint checkpoint, long exactBytes) {
+    garbageBytes = exactBytes + garbageBytes - checkpoint.garbageBytes();
   }
 
   synchronized void close() {
-    if (!closed) {
-      closed = true;
+    if (health.markClosed()) {
+      IOUtils.closeWhileHandlingException(appender);
       snapshot.close();
       segments.close();
     }
   }
 
-  void ensureOpen() throws IOException {
-    if (closed) {
-      throw createClosedException();
+  private void runOrFail(IORunnable change) throws IOException {
+    try {
+      change.run();
+    } catch (IOException | RuntimeException exception) {
+      throw health.failStore(exception);
     }
   }
 
-  /** Closes the state because of {@code cause}, and returns the exception that callers now get. */
-  synchronized IOException failStore(Exception cause) {
-    if (!closed) {
-      LOGGER.error("a shard store has failed", cause);
-      failure = cause;
-      close();
+  /** Also lets searches release the replaced files, if that reveals no operation. */
+  private void recordReplacement(long byteCount) {
+    replacedBytes += byteCount;
+    if (snapshot.getVisibleSeqNo() == appliedSeqNo && !catchingUp) {
+      publishSnapshot();
     }
-    return createClosedException();
-  }
-
-  synchronized long getAppliedSeqNo() {
-    return appliedSeqNo;
-  }
-
-  ShardStore.@Nullable Fault findFault() {
-    Exception cause = failure;
-    if (cause != null) {
-      return new ShardStore.Fault(
-          cause.toString(),
-          cause instanceof IOException exception && isCorruption(exception)
-              ? ShardStore.Fault.Kind.CORRUPT
-              : ShardStore.Fault.Kind.TRANSIENT);
-    }
-    for (Segment segment : segments.getSegments()) {
-      String damage = segment instanceof DiskSegment file ? file.getDamage() : null;
-      if (damage != null) {
-        return new ShardStore.Fault(damage, ShardStore.Fault.Kind.CORRUPT_RECORDS);
-      }
-    }
-    return null;
-  }
-
-  boolean isClosed() {
-    return closed;
-  }
-
-  /** A format that is too old or too new is not corruption: another release can read it. */
-  static boolean isCorruption(IOException exception) {
-    return exception instanceof CorruptDataException
-        || exception instanceof CorruptRecordException
-        || exception instanceof CorruptIndexException
-        || exception instanceof IndexNotFoundException
-        || exception instanceof NoSuchFileException
-        || exception instanceof EOFException;
-  }
-
-  IOException createClosedException() {
-    Exception cause = failure;
-    return cause == null
-        ? new IOException("the store is closed")
-        : new IOException("the store has failed: " + cause, cause);
   }
 
   private void publishSnapshot() {
     StoreSnapshot previous = snapshot;
-    snapshot =
-        new StoreSnapshot(
-            segments.retainSegments(), createViews(segments), appliedSeqNo, sort == null);
+    snapshot = createSnapshot();
     previous.close();
   }
 
-  private void replaceSegmentList(List<Segment> replacement) {
+  private StoreSnapshot createSnapshot() {
+    return new StoreSnapshot(segments.retainSegments(), segments.createViews(), appliedSeqNo);
+  }
+
+  private void replaceFiles(
+      List<Segment> newSegments, List<ValueFile> removedValues, List<ValueFile> addedValues) {
     SegmentList previous = segments;
-    segments = new SegmentList(replacement);
-    previous.close();
-  }
-
-  private static List<SegmentView> createViews(SegmentList list) {
-    List<SegmentView> views = new ArrayList<>(list.getSegments().size());
-    for (Segment segment : list.getSegments()) {
-      views.add(segment.createView());
+    try (ValueFileSet values = previous.getValues().replaceFiles(removedValues, addedValues)) {
+      segments = new SegmentList(newSegments, values);
     }
-    return views;
+    previous.close();
   }
 }

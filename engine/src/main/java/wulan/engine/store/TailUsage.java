@@ -22,6 +22,11 @@ final class TailUsage {
     return activeBytes;
   }
 
+  /** Returns the heap of the active tail, and of sealed ones that no flush has written yet. */
+  long getUnflushedBytes() {
+    return activeBytes + sealedBytes.get();
+  }
+
   int getActiveDocCount() {
     return activeDocCount;
   }

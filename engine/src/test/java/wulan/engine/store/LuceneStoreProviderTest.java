@@ -7,19 +7,18 @@ import static wulan.engine.store.TestIndices.SHARD_ID;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
-import org.apache.lucene.store.Directory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.PinnedCommit;
 import wulan.replication.ShardStore.StoreFile;
@@ -82,7 +81,7 @@ class LuceneStoreProviderTest {
   }
 
   @Test
-  void keepsDocumentsInSeqNoOrderThroughMerges() throws IOException {
+  void keepsTheLatestVersionsThroughMerges() throws IOException {
     Set<String> expectedIds = new LinkedHashSet<>();
     Random random = new Random(1);
     for (int step = 0; step < 300; step++) {
@@ -247,24 +246,12 @@ class LuceneStoreProviderTest {
 
   @Test
   void reportsFailedFsyncOfStoreDirectory() throws IOException {
-    List<Directory> opened = new ArrayList<>();
-    try (LuceneStoreProvider observed =
-        new LuceneStoreProvider(
-            directory.resolve("observed"),
-            new IndexSchemas(),
-            new StoreMaintenance(StoreMaintenance.Limits.createDefault()),
-            storeDirectory -> {
-              opened.add(storeDirectory);
-              return storeDirectory;
-            })) {
-      observed.openStore(SHARD_ID, index);
-      // A pending interrupt makes FileChannel.force fail, as an I/O error would.
-      Thread.currentThread().interrupt();
-      try {
-        assertThatThrownBy(opened.getFirst()::syncMetaData).isInstanceOf(IOException.class);
-      } finally {
-        Thread.interrupted();
-      }
+    // A pending interrupt makes FileChannel.force fail, as an I/O error would.
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(new StoreDirectory(directory)::syncNames).isInstanceOf(IOException.class);
+    } finally {
+      Thread.interrupted();
     }
   }
 }

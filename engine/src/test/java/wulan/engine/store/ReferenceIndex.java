@@ -91,9 +91,6 @@ final class ReferenceIndex {
       for (int doc = seqNos.nextDoc();
           doc != NumericDocValues.NO_MORE_DOCS;
           doc = seqNos.nextDoc()) {
-        if (snapshot.isInSeqNoOrder() && !presentSeqNos.isEmpty()) {
-          assertThat(seqNos.longValue()).isGreaterThanOrEqualTo(presentSeqNos.last());
-        }
         presentSeqNos.add(seqNos.longValue());
         if (roots == null || roots.get(doc)) {
           Operation expected = history.get((int) seqNos.longValue());

@@ -16,7 +16,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -24,6 +23,7 @@ import net.jqwik.api.lifecycle.AfterTry;
 import org.apache.lucene.util.IOUtils;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.RandomListings.IndexKind;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.StoredDocument;
@@ -46,9 +46,8 @@ class StoreEquivalenceTest {
     index = listings.createIndex();
     history.clear();
     directory = Files.createTempDirectory("store");
-    StoreMaintenance maintenance =
-        new StoreMaintenance(new StoreMaintenance.Limits(64 << 20, tailDocCount, tailDocCount));
-    provider = new LuceneStoreProvider(directory, schemas, maintenance, UnaryOperator.identity());
+    StoreMaintenance maintenance = TestIndices.createMaintenance(64 << 20, tailDocCount);
+    provider = new LuceneStoreProvider(directory, schemas, maintenance, StoreDirectory::new);
     store = provider.openStore(SHARD_ID, index);
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.TestIndices.SHARD_ID;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,30 +14,28 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.FilterDirectory;
-import org.apache.lucene.store.IOContext;
-import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.store.file.StoreDirectory;
+import wulan.engine.store.transfer.ShardDirectory;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.PinnedCommit;
 import wulan.replication.ShardStore.StoreFile;
-import wulan.replication.StoredDocument;
+import wulan.replication.StoreRefusedException;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;
@@ -43,7 +43,11 @@ import wulan.state.IndexMetadata;
 class StoreFaultTest {
   private static final int ID_COUNT = 400;
 
+  /** Gives an index of several blocks, so that opening it does not read the first. */
+  private static final int LARGE_ID_COUNT = 10_000;
+
   @TempDir Path directory;
+  private FaultyDirectory faults;
   private final IndexSchemas schemas = new IndexSchemas();
   private final IndexMetadata index = TestIndices.createIndex("{\"title\": {\"type\": \"text\"}}");
 
@@ -55,14 +59,9 @@ class StoreFaultTest {
     for (int run = 0; crashed; run++) {
       int stepCount = run / lostEntries.size();
       Path root = directory.resolve("run" + run);
-      AtomicReference<CrashingDirectory> faults = new AtomicReference<>();
       long durableSeqNo = -1;
       try (LuceneStoreProvider provider =
-          new LuceneStoreProvider(
-              root,
-              schemas,
-              new StoreMaintenance(StoreMaintenance.Limits.createDefault()),
-              files -> faults.updateAndGet(_ -> new CrashingDirectory(files, stepCount)))) {
+          TestIndices.createProvider(root, path -> createFaults(path).crashAfter(stepCount))) {
         ShardStore store = provider.openStore(SHARD_ID, index);
         for (int endSeqNo : new int[] {400, 450, 700}) {
           applyOperations(store, durableSeqNo + 1, endSeqNo);
@@ -71,10 +70,8 @@ class StoreFaultTest {
       } catch (IOException exception) {
         assertThat(exception).hasMessageContaining("simulated crash");
       }
-      crashed = faults.get().hasCrashed();
-      faults
-          .get()
-          .losePower(findShard(root).getIndexPath(), lostEntries.get(run % lostEntries.size()));
+      crashed = faults.hasCrashed();
+      faults.losePower(lostEntries.get(run % lostEntries.size()));
       assertThat(verifyStore(root)).isGreaterThanOrEqualTo(durableSeqNo);
     }
   }
@@ -142,128 +139,164 @@ class StoreFaultTest {
     assertThat(verifyStore(root)).isEqualTo(199);
   }
 
+  /** The reads that can find a bad block of an index. */
+  enum IndexReader {
+    SEARCH,
+    MERGE,
+    SCRUBBER
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void mergeOrScrubberFindsCorruptLuceneFilesAndReopeningRepairsThem(boolean scrubs)
-      throws IOException {
-    Path root = createStore("corrupt", ID_COUNT);
+  @EnumSource
+  void aCorruptIndexBlockFailsTheStoreAndReopeningRepairsIt(IndexReader reader) throws IOException {
+    Path root = createLargeStore("corrupt");
+    try (FileChannel segment =
+        FileChannel.open(
+            listFiles(findShard(root).getIndexPath()).getLast(), StandardOpenOption.WRITE)) {
+      segment.write(ByteBuffer.allocate(4096), 4096);
+    }
     try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
       LuceneShardStore store = (LuceneShardStore) provider.openStore(SHARD_ID, index);
-      applyOperations(store, ID_COUNT, ID_COUNT + 30);
-      store.commitStore(new byte[0]);
-      corruptSegment(root, "BlockTreeTermsDict");
-      if (scrubs) {
-        try (StoreScrubber _ = new StoreScrubber(List.of(store), 1)) {
-          while (store.findFault() == null) {
-            Thread.onSpinWait();
-          }
-        }
-      } else {
-        assertThatThrownBy(() -> store.forceMerge(1)).hasMessageContaining("checksum");
-      }
+
+      readIndex(reader, provider, store);
+
       assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT);
       assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
+      store.close();
+      provider.openStore(SHARD_ID, index);
+      assertThat(countTitlePostings(provider)).isEqualTo(2L * LARGE_ID_COUNT);
     }
-    assertThat(verifyStore(root)).isEqualTo(ID_COUNT + 29);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEARCH", "MERGE"})
+  void anUnreadableIndexBlockFailsOnlyItsStore(IndexReader reader) throws IOException {
+    Path root = createLargeStore("unreadable");
+    try (LuceneStoreProvider provider = TestIndices.createProvider(root, this::createFaults)) {
+      ShardStore other = provider.openStore(new ShardId(index.uuid(), 0), index);
+      LuceneShardStore store = (LuceneShardStore) provider.openStore(SHARD_ID, index);
+      faults.isUnreadable = (name, offset) -> name.startsWith("segment") && offset < 4096;
+
+      readIndex(reader, provider, store);
+
+      assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT);
+      assertThat(store.findFault().description()).contains("Input/output error");
+      assertThatThrownBy(() -> store.getDocument("id1", false))
+          .isInstanceOf(CorruptDataException.class);
+      applyOperations(other, 0, 10);
+      assertThat(other.findFault()).isNull();
+    }
+  }
+
+  @Test
+  void reportsAnUnreadableBlockAsCorruptionWhenItOpensOrFetches() throws IOException {
+    Path root = createStore("unreadable", 100);
+    try (LuceneStoreProvider provider = TestIndices.createProvider(root, this::createFaults)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      store.getDocument("id42", true);
+      faults.isUnreadable = (_, _) -> true;
+
+      assertThatThrownBy(() -> store.getDocument("id42", true))
+          .isInstanceOf(CorruptRecordException.class)
+          .hasMessageContaining("Input/output error");
+    }
+    try (LuceneStoreProvider provider = TestIndices.createProvider(root, _ -> faults)) {
+      assertThatThrownBy(() -> provider.openStore(SHARD_ID, index))
+          .isInstanceOf(CorruptDataException.class)
+          .hasMessageContaining("Input/output error");
+    }
   }
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void mapsTheRecordsOfALargeSegmentWithoutReadAheadAndMergesThem() throws IOException {
-    String source = "{\"title\":\"" + "motor ".repeat(5000) + "\"}";
-    try (LuceneStoreProvider provider = new LuceneStoreProvider(directory, schemas)) {
-      ShardStore store = provider.openStore(SHARD_ID, index);
-      for (int seqNo = 0; seqNo < 120; seqNo++) {
-        store.applyOperations(
-            index, List.of(TestIndices.createOperation(index, seqNo, "id" + seqNo, source)));
-        if (seqNo == 100) {
-          store.commitStore(new byte[0]);
-        }
-      }
-      store.forceMerge(1);
-      assertThat(store.getDocument("id7", true).source())
-          .asString(StandardCharsets.UTF_8)
-          .isEqualTo(source);
-      assertThat(Files.readString(Path.of("/proc/self/smaps")).split("(?=\\n[0-9a-f]+-)", -1))
-          .anyMatch(
-              mapping ->
-                  mapping.contains(directory.getFileName().toString()) && mapping.contains(" rr "));
+  void mapsNoFile() throws IOException {
+    try (LuceneStoreProvider provider =
+        new LuceneStoreProvider(createLargeStore("large"), schemas)) {
+      provider.openStore(SHARD_ID, index).getDocument("id7", true);
+      countTitlePostings(provider);
+
+      assertThat(Files.readString(Path.of("/proc/self/maps")))
+          .doesNotContain(directory.getFileName().toString());
     }
   }
 
   @Test
-  void neverAnswersALookupFromACorruptTable() throws IOException {
-    Path root = createStore("tables", ID_COUNT);
+  void neverAnswersFromAnyCorruptRangeOfASegment() throws IOException {
+    Path root = createStore("ranges", ID_COUNT);
     Path segment = listFiles(findShard(root).getIndexPath()).getLast();
     byte[] intact = Files.readAllBytes(segment);
     int refusedCount = 0;
-    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
-      ShardStore store = provider.openStore(SHARD_ID, index);
-      for (int offset = 0; offset + 512 < intact.length; offset += 512) {
-        byte[] content = intact.clone();
-        Arrays.fill(content, offset, offset + 512, (byte) 0);
-        Files.write(segment, content, StandardOpenOption.WRITE);
-        for (Operation operation : listLatestOperations(ID_COUNT - 1)) {
-          try {
-            assertThat(store.getDocument(operation.id(), false))
-                .extracting(StoredDocument::seqNo)
-                .isEqualTo(operation.seqNo());
-          } catch (CorruptDataException | CorruptRecordException _) {
-            refusedCount++;
-          }
-        }
+    for (int offset = 0; offset + 512 < intact.length; offset += 512) {
+      Path copy = directory.resolve("offset" + offset);
+      TestIndices.copyDirectory(root, copy);
+      byte[] content = intact.clone();
+      Arrays.fill(content, offset, offset + 512, (byte) 0);
+      Files.write(copy.resolve(root.relativize(segment)), content);
+      try {
+        assertThat(verifyStore(copy)).isEqualTo(ID_COUNT - 1);
+      } catch (CorruptDataException | CorruptRecordException _) {
+        refusedCount++;
       }
     }
-    assertThat(refusedCount).isGreaterThan(ID_COUNT);
+    assertThat(refusedCount).isGreaterThan(20);
   }
 
   @Test
-  void keepsServingWhenAMergeCannotWriteButNotWhenAFlushCannot() throws IOException {
+  void refusesAMergeFlushOrCommitThatDoesNotFitAndKeepsServing() throws IOException {
     Path root = createStore("full", 100);
-    AtomicBoolean diskFull = new AtomicBoolean(true);
-    UnaryOperator<Directory> wrapper =
-        files ->
-            new FilterDirectory(files) {
-              @Override
-              public IndexOutput createOutput(String name, IOContext context) throws IOException {
-                return WriteProgress.observeOutput(
-                    in.createOutput(name, context),
-                    100,
-                    () -> {
-                      if (diskFull.get()) {
-                        throw new IOException("No space left on device");
-                      }
-                    });
-              }
-            };
-    try (LuceneStoreProvider provider =
-        new LuceneStoreProvider(
-            root,
-            schemas,
-            new StoreMaintenance(StoreMaintenance.Limits.createDefault()),
-            wrapper)) {
+    try (LuceneStoreProvider provider = TestIndices.createProvider(root, this::createFaults)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
-      assertThatThrownBy(() -> store.forceMerge(1)).hasMessageContaining("No space left");
-      assertThat(listFiles(findShard(root).getIndexPath())).hasSize(2);
-      diskFull.set(false);
-      applyOperations(store, 100, 200);
+      long endSeqNo = 100;
+      for (boolean isReported : new boolean[] {true, false, false}) {
+        faults.usableBytes = isReported ? 100 : Long.MAX_VALUE;
+        faults.failsWrites = !isReported;
+        assertThatThrownBy(() -> store.forceMerge(1)).isInstanceOf(StoreRefusedException.class);
+        applyOperations(store, endSeqNo, endSeqNo + 50);
+        endSeqNo += 50;
+        assertThatThrownBy(() -> store.commitStore(new byte[0]))
+            .isInstanceOf(StoreRefusedException.class);
+        assertThat(listFiles(findShard(root).getIndexPath())).hasSize(2);
+      }
+      store.refreshReader();
+      try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+        assertThat(TestIndices.listVisibleIds(snapshot)).isEqualTo(listExpectedIds(249));
+      }
+      assertThat(store.findFault()).isNull();
+
+      faults.failsWrites = false;
       store.commitStore(new byte[0]);
-      diskFull.set(true);
-      applyOperations(store, 200, 300);
+      faults.failsWrites = true;
       assertThatThrownBy(() -> store.commitStore(new byte[0]))
-          .hasMessageContaining("No space left");
-      assertThatThrownBy(store::refreshReader).hasMessageContaining("the store has failed");
+          .isInstanceOf(StoreRefusedException.class);
     }
-    assertThat(verifyStore(root)).isEqualTo(199);
+    assertThat(verifyStore(root)).isEqualTo(249);
+  }
+
+  @Test
+  void deletesReplacedSegmentsAfterRefusedFileCopies() throws IOException {
+    Path root = createStore("refused", ID_COUNT);
+    corruptSegment(root, "motor 42");
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      assertThatThrownBy(() -> store.getDocument("id42", true))
+          .isInstanceOf(CorruptRecordException.class);
+      for (int seqNo = ID_COUNT; seqNo < ID_COUNT + 30; seqNo++) {
+        applyOperations(store, seqNo, seqNo + 1);
+        store.refreshReader();
+        store.commitStore(new byte[0]);
+        assertThatThrownBy(store::pinLastCommit).isInstanceOf(CorruptRecordException.class);
+      }
+
+      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 3);
+    }
   }
 
   @Test
   void keepsTheTailsOfManyShardsWithinTheNodeBudget() throws IOException {
     long budgetBytes = 1 << 20;
-    StoreMaintenance maintenance =
-        new StoreMaintenance(new StoreMaintenance.Limits(budgetBytes, 100_000, 100_000));
+    StoreMaintenance maintenance = TestIndices.createMaintenance(budgetBytes, 100_000);
     LuceneStoreProvider provider =
-        new LuceneStoreProvider(directory, schemas, maintenance, UnaryOperator.identity());
+        new LuceneStoreProvider(directory, schemas, maintenance, StoreDirectory::new);
     try (provider) {
       List<ShardStore> stores = new ArrayList<>();
       for (int number = 0; number < 10; number++) {
@@ -282,10 +315,9 @@ class StoreFaultTest {
   @Test
   void boundsTheHeapThatLongLivedSnapshotsKeep() throws IOException {
     long budgetBytes = 1 << 19;
-    StoreMaintenance maintenance =
-        new StoreMaintenance(new StoreMaintenance.Limits(budgetBytes, 100_000, 100_000));
+    StoreMaintenance maintenance = TestIndices.createMaintenance(budgetBytes, 100_000);
     try (LuceneStoreProvider provider =
-        new LuceneStoreProvider(directory, schemas, maintenance, UnaryOperator.identity())) {
+        new LuceneStoreProvider(directory, schemas, maintenance, StoreDirectory::new)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
       List<ShardSnapshot> snapshots = new ArrayList<>();
       for (int seqNo = 0; seqNo < 20_000; seqNo += 250) {
@@ -344,6 +376,66 @@ class StoreFaultTest {
       }
       assertThat(listFiles(indexPath)).hasSize(2);
     }
+  }
+
+  private FaultyDirectory createFaults(Path path) {
+    faults = new FaultyDirectory(path);
+    return faults;
+  }
+
+  private static void readIndex(
+      IndexReader reader, LuceneStoreProvider provider, LuceneShardStore store) throws IOException {
+    switch (reader) {
+      case SEARCH ->
+          assertThatThrownBy(() -> countTitlePostings(provider))
+              .hasStackTraceContaining("CorruptDataException");
+      case MERGE ->
+          assertThatThrownBy(() -> store.forceMerge(1)).isInstanceOf(CorruptDataException.class);
+      case SCRUBBER -> {
+        try (StoreScrubber _ = new StoreScrubber(List.of(store), 1)) {
+          TestIndices.waitUntil(() -> store.findFault() != null);
+        }
+      }
+    }
+  }
+
+  /** Reads every posting and position of the field. */
+  private static long countTitlePostings(LuceneStoreProvider provider) throws IOException {
+    long count = 0;
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
+        TermsEnum terms = leaf.reader().terms("title").iterator();
+        while (terms.next() != null) {
+          PostingsEnum postings = terms.postings(null, PostingsEnum.POSITIONS);
+          while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+            count += postings.nextPosition() < 2 ? 1 : 0;
+          }
+        }
+      }
+    }
+    return count;
+  }
+
+  /** Creates one segment of {@link #LARGE_ID_COUNT} documents and one tombstone. */
+  private Path createLargeStore(String name) throws IOException {
+    Path root = directory.resolve(name);
+    try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      store.applyOperations(
+          index,
+          LongStream.rangeClosed(0, LARGE_ID_COUNT)
+              .mapToObj(
+                  seqNo ->
+                      TestIndices.createOperation(
+                          index,
+                          seqNo,
+                          "id" + seqNo,
+                          seqNo == 0 ? null : "{\"title\":\"motor " + seqNo + "\"}"))
+              .toList());
+      store.forceMerge(1);
+      store.commitStore(new byte[0]);
+    }
+    return root;
   }
 
   /** Flips one bit of {@code marker} in every file that has it. */

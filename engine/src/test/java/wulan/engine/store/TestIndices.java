@@ -1,23 +1,35 @@
 package wulan.engine.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOBooleanSupplier;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.replication.Operation;
+import wulan.replication.ShardStore.PinnedCommit;
+import wulan.replication.ShardStore.StoreFile;
+import wulan.replication.ShardStoreProvider;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;
@@ -27,6 +39,9 @@ import wulan.state.mapping.Mapping;
 /** Index definitions and operations for the store's tests. */
 final class TestIndices {
   static final ShardId SHARD_ID = new ShardId(new IndexUuid(-7), 3);
+
+  static final long VALUE_FILE_BYTES = 32 << 10;
+  private static final IndexSchemas SCHEMAS = new IndexSchemas();
 
   private TestIndices() {}
 
@@ -65,19 +80,63 @@ final class TestIndices {
         seqNo * 1000);
   }
 
-  /** Returns the IDs of the live top-level documents in doc ID order. */
+  static StoreMaintenance createMaintenance(long tailBudgetBytes, int tailDocCount) {
+    return new StoreMaintenance(
+        new StoreLimits(tailBudgetBytes, tailDocCount, tailDocCount, 256 << 20, VALUE_FILE_BYTES));
+  }
+
+  /** Returns a provider with small value files, which converts no segment by itself. */
+  static LuceneStoreProvider createProvider(
+      Path root, Function<Path, StoreDirectory> directoryFactory) throws IOException {
+    return new LuceneStoreProvider(
+        root, SCHEMAS, createMaintenance(64 << 20, 2048), directoryFactory);
+  }
+
+  /** Returns the IDs of the live top-level documents in sequence number order. */
   static List<String> listVisibleIds(ShardSnapshot snapshot) throws IOException {
-    List<String> ids = new ArrayList<>();
+    SortedMap<Long, String> ids = new TreeMap<>();
     for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
       Bits liveDocs = leaf.reader().getLiveDocs();
       FixedBitSet roots = snapshot.getRootDocuments(leaf);
       for (int doc = 0; doc < leaf.reader().maxDoc(); doc++) {
         if ((liveDocs == null || liveDocs.get(doc)) && (roots == null || roots.get(doc))) {
-          ids.add(snapshot.getId(leaf, doc));
+          assertThat(ids.put(snapshot.getSeqNo(leaf, doc), snapshot.getId(leaf, doc))).isNull();
         }
       }
     }
-    return ids;
+    return List.copyOf(ids.values());
+  }
+
+  /** Copies the files of {@code pinned} that {@code target} lacks, and makes them its store. */
+  static void installCommit(PinnedCommit pinned, ShardStoreProvider target) throws IOException {
+    int chunkBytes = 10_000;
+    try (ShardStoreProvider.FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
+      for (StoreFile file : pinned.listFiles()) {
+        for (long offset = receiver.getReceivedLength(file);
+            offset < file.length();
+            offset += chunkBytes) {
+          receiver.writeChunk(file, offset, pinned.readFile(file.name(), offset, chunkBytes));
+        }
+      }
+      receiver.installCommit(pinned.listFiles());
+    }
+  }
+
+  static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path).toString()));
+      }
+    }
+  }
+
+  /** Waits for background work of a store. */
+  static void waitUntil(IOBooleanSupplier condition) throws IOException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (!condition.get()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("the time past the timeout").isNegative();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+    }
   }
 
   static Query createIdsQuery(List<String> ids) {

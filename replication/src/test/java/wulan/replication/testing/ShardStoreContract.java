@@ -166,7 +166,9 @@ public abstract class ShardStoreContract {
     lease.releaseLease();
     expireTombstones();
 
-    assertThat(target.getDocument("sold", false).deleted()).isTrue();
+    // The tombstone has expired, so the target can drop it as soon as it has applied it.
+    StoredDocument sold = target.getDocument("sold", false);
+    assertThat(sold == null || sold.deleted()).isTrue();
     assertThat(source.getDocument("sold", false)).isNull();
   }
 

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteArrayDataInput;
 import wulan.runtime.CorruptDataException;
 
@@ -17,13 +16,13 @@ import wulan.runtime.CorruptDataException;
  *
  * <p>The file is, in order: a header; sections and frames; the table of contents, with the owner's
  * metadata and each section's position and block checksums; the length and the CRC32C of that
- * table; and a Lucene footer, whose CRC-32 of the whole file identifies it in a transfer.
+ * table; and the CRC-32 of all preceding bytes, which identifies the file in a transfer.
  */
 public final class BlockFile implements Closeable {
   /** The table of contents of a file. */
   public record Contents(byte[] metadata, List<SectionEntry> sections) {}
 
-  private static final int TRAILER_LENGTH = 2 * Integer.BYTES;
+  private static final int TRAILER_LENGTH = 2 * Integer.BYTES + Long.BYTES;
 
   private final ReadableFile file;
   private final Consumer<IOException> failureListener;
@@ -54,7 +53,7 @@ public final class BlockFile implements Closeable {
 
   /** Reads and verifies the table of contents of a file that {@link BlockFileWriter} wrote. */
   public static Contents readContents(ReadableFile file) throws IOException {
-    long trailerOffset = Math.max(0, file.readLength() - CodecUtil.footerLength() - TRAILER_LENGTH);
+    long trailerOffset = Math.max(0, file.readLength() - TRAILER_LENGTH);
     ByteArrayDataInput input =
         new ByteArrayDataInput(file.readBytes(trailerOffset, TRAILER_LENGTH));
     int length = input.readInt();
@@ -75,6 +74,10 @@ public final class BlockFile implements Closeable {
       entries.add(SectionEntry.readEntry(input));
     }
     return new Contents(metadata, entries);
+  }
+
+  public List<String> listSections() {
+    return List.copyOf(sections.keySet());
   }
 
   public boolean hasSection(String name) {

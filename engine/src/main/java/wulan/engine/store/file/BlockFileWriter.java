@@ -1,7 +1,6 @@
 package wulan.engine.store.file;
 
 import java.io.Closeable;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -10,6 +9,8 @@ import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
+import org.apache.lucene.util.IOFunction;
+import wulan.replication.ShardStore.StoreFile;
 
 /**
  * Writes a {@link BlockFile} from start to end. Closing it before {@link #finishFile} deletes the
@@ -17,14 +18,6 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
  */
 public final class BlockFileWriter implements Closeable {
   private static final int BUFFER_BYTES = 32 << 10;
-
-  /**
-   * A larger file outlives the page cache's writeback delay anyway. Syncing it in steps keeps that
-   * writeback, or the next commit, from delaying the WAL's fsync by the whole file at once.
-   */
-  private static final long FIRST_SYNC_BYTES = 48 << 20;
-
-  private static final long SYNC_INTERVAL_BYTES = 8 << 20;
 
   private final StoreDirectory directory;
   private final String name;
@@ -37,8 +30,7 @@ public final class BlockFileWriter implements Closeable {
     this.directory = directory;
     this.name = name;
     output =
-        new OutputStreamIndexOutput(
-            name, name, new SyncingStream(directory.createFile(name)), BUFFER_BYTES);
+        new OutputStreamIndexOutput(name, name, new SyncingStream(directory, name), BUFFER_BYTES);
     format.writeHeader(output);
   }
 
@@ -55,8 +47,12 @@ public final class BlockFileWriter implements Closeable {
     return output;
   }
 
-  /** Completes the file, without making it durable. {@code metadata} is read when it is opened. */
-  public void finishFile(byte[] metadata) throws IOException {
+  /**
+   * Completes the file, without making it durable, and returns what {@code opener} makes of it.
+   *
+   * @param metadata becomes part of the table of contents
+   */
+  public <T> T finishFile(byte[] metadata, IOFunction<StoreFile, T> opener) throws IOException {
     ByteBuffersDataOutput contents = new ByteBuffersDataOutput();
     contents.writeVInt(metadata.length);
     contents.writeBytes(metadata);
@@ -68,9 +64,13 @@ public final class BlockFileWriter implements Closeable {
     output.writeBytes(bytes, bytes.length);
     output.writeInt(bytes.length);
     output.writeInt(ReadableFile.computeChecksum(bytes, 0, bytes.length));
-    CodecUtil.writeFooter(output);
+    long checksum = output.getChecksum();
+    CodecUtil.writeBELong(output, checksum);
+    StoreFile file = new StoreFile(name, output.getFilePointer(), checksum);
     output.close();
+    T opened = opener.apply(file);
     finished = true;
+    return opened;
   }
 
   @Override
@@ -108,27 +108,6 @@ public final class BlockFileWriter implements Closeable {
       if (!closed) {
         closed = true;
         sections.add(checksums.createEntry(sectionName, startOffset));
-      }
-    }
-  }
-
-  private final class SyncingStream extends FilterOutputStream {
-    private long bytesUntilSync = FIRST_SYNC_BYTES;
-
-    SyncingStream(OutputStream file) {
-      super(file);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      // The JDK keeps, for each thread, a native buffer as large as its largest write.
-      for (int start = 0; start < length; start += Math.min(BUFFER_BYTES, length - start)) {
-        out.write(bytes, offset + start, Math.min(BUFFER_BYTES, length - start));
-      }
-      bytesUntilSync -= length;
-      if (bytesUntilSync <= 0) {
-        bytesUntilSync = SYNC_INTERVAL_BYTES;
-        directory.syncFile(name);
       }
     }
   }

@@ -72,6 +72,11 @@ public class StoreDirectory {
     IOUtils.rm(path.resolve(name));
   }
 
+  /** Returns the total length of the files. One that is deleted meanwhile counts as empty. */
+  public final long computeSizeBytes() throws IOException {
+    return listFiles().stream().mapToLong(name -> path.resolve(name).toFile().length()).sum();
+  }
+
   public long getUsableBytes() {
     return path.toFile().getUsableSpace();
   }

@@ -95,7 +95,9 @@ class BlockFileTest {
   void refusesACorruptTableOfContents() throws IOException {
     writeFile(100);
     byte[] intact = Files.readAllBytes(path.resolve("file"));
-    for (int offset = FORMAT.getHeaderLength() + 100; offset < intact.length - 16; offset++) {
+    for (int offset = FORMAT.getHeaderLength() + 100;
+        offset < intact.length - Long.BYTES;
+        offset++) {
       byte[] corrupt = intact.clone();
       corrupt[offset] ^= 4;
       Files.write(path.resolve("file"), corrupt);
@@ -145,7 +147,7 @@ class BlockFileTest {
           section.writeBytes(contents[index], lengths[index]);
         }
       }
-      writer.finishFile(new byte[] {7});
+      writer.finishFile(new byte[] {7}, file -> file);
     }
     return contents;
   }

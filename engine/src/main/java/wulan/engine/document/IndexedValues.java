@@ -1,0 +1,45 @@
+package wulan.engine.document;
+
+import java.util.List;
+import wulan.replication.source.ValueSelector;
+import wulan.state.mapping.FieldType;
+
+/**
+ * Selects the large values that indexing or validating a source needs. For any other value, an
+ * empty string, array or object gives the same Lucene documents.
+ */
+record IndexedValues(SchemaField root) implements ValueSelector {
+  @Override
+  public boolean selectsValue(List<String> keys, byte firstByte) {
+    SchemaField field = root;
+    for (String name : String.join(".", keys).split("\\.", -1)) {
+      SchemaField child = field.properties.get(name);
+      if (!field.enabled) {
+        return false;
+      } else if (child == null) {
+        return name.isBlank() || !ignoresUnmappedMembers(field);
+      }
+      field = child;
+    }
+    return switch (field.getType()) {
+      case OBJECT, NESTED ->
+          field.enabled
+              && (firstByte == '"'
+                  || field.getType() == FieldType.NESTED
+                  || !field.properties.isEmpty()
+                  || !ignoresUnmappedMembers(field));
+      case TEXT, KEYWORD, BINARY ->
+          field.isIndexed()
+              || field.hasDocValues()
+              || field.listedInFieldNames
+              || field.ignoreAbove != Integer.MAX_VALUE
+              || !field.multiFields.isEmpty()
+              || !field.copyToPaths.isEmpty();
+      default -> true;
+    };
+  }
+
+  private static boolean ignoresUnmappedMembers(SchemaField field) {
+    return field.getType().isContainer() && field.dynamic.equals("false");
+  }
+}

@@ -1,0 +1,104 @@
+package wulan.engine.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.index.format.OrderGoal;
+import wulan.engine.store.Manifest.SegmentEntry;
+import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.SegmentReindexer;
+import wulan.engine.store.value.ValueAppender;
+import wulan.engine.store.value.ValueFile;
+import wulan.engine.store.value.ValueFileEntry;
+import wulan.engine.store.value.ValueFileSet;
+
+/**
+ * Opens the files of a store's last commit, and replaces each segment whose index is corrupt.
+ * Closing it releases its references to the files. Used once.
+ */
+final class CommitLoader implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitLoader.class);
+
+  private final StoreFiles files;
+  private final CommitFiles commits;
+  private final IndexSchema schema;
+  private final OrderGoal order;
+  private final StoreLimits limits;
+  private final List<DiskSegment> segments = new ArrayList<>();
+  private final List<ValueFile> valueFiles = new ArrayList<>();
+
+  CommitLoader(
+      StoreFiles files,
+      CommitFiles commits,
+      IndexSchema schema,
+      OrderGoal order,
+      StoreLimits limits) {
+    this.files = files;
+    this.commits = commits;
+    this.schema = schema;
+    this.order = order;
+    this.limits = limits;
+  }
+
+  /**
+   * Returns the state at the last commit.
+   *
+   * @param verifiesBlocks whether to read every section now, because one is known to be corrupt
+   */
+  StoreState loadState(boolean verifiesBlocks) throws IOException {
+    Manifest manifest = commits.recoverManifest();
+    files.deleteUnreferencedFiles();
+    for (ValueFileEntry entry : manifest.valueFiles()) {
+      valueFiles.add(new ValueFile(files, entry));
+    }
+    for (SegmentEntry entry : manifest.segments()) {
+      segments.add(new DiskSegment(files, entry.name(), verifiesBlocks));
+      entry.applyDeletions(segments.getLast());
+    }
+    if (segments.stream().anyMatch(DiskSegment::needsReindexing)) {
+      manifest = reindexSegments(manifest);
+      commits.writeCommit(manifest);
+    }
+    try (ValueFileSet values = new ValueFileSet(valueFiles)) {
+      return new StoreState(files, manifest, segments, values, limits);
+    }
+  }
+
+  @Override
+  public void close() {
+    segments.forEach(DiskSegment::releaseReference);
+    valueFiles.forEach(ValueFile::releaseReference);
+  }
+
+  private Manifest reindexSegments(Manifest manifest) throws IOException {
+    AtomicInteger nextOrigin = new AtomicInteger(manifest.nextOrigin());
+    try (ValueAppender appender =
+        ValueAppender.createCollecting(
+            files, nextOrigin, limits.getMaxValueFileBytes(), valueFiles)) {
+      SegmentReindexer reindexer = new SegmentReindexer(files, schema, order, valueFiles, appender);
+      for (DiskSegment segment : List.copyOf(segments)) {
+        if (segment.needsReindexing()) {
+          LOGGER.warn(
+              "reindexing {}, whose index is corrupt",
+              files.getDirectory().getPath().resolve(segment.getName()));
+          reindexer.reindexSegment(
+              segment, replacement -> segments.add(segments.indexOf(segment), replacement));
+          segments.remove(segment);
+          segment.releaseReference();
+        }
+      }
+      appender.sealFile();
+    }
+    return manifest.withFiles(
+        segments.stream()
+            .map(file -> SegmentEntry.describeSegment(file.getName(), file.createView().liveDocs()))
+            .toList(),
+        valueFiles.stream().map(ValueFile::getEntry).toList(),
+        nextOrigin.get());
+  }
+}

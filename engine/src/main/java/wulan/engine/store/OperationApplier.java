@@ -1,0 +1,115 @@
+package wulan.engine.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.store.segment.SegmentList;
+import wulan.engine.store.segment.StoredRecord;
+import wulan.engine.store.segment.StoredValue;
+import wulan.engine.store.segment.TailSegment;
+import wulan.engine.store.value.ValueAppender;
+import wulan.engine.store.value.ValueReference;
+import wulan.replication.Operation;
+import wulan.replication.source.PartialSource;
+import wulan.replication.source.ValueDigest;
+import wulan.replication.source.ValueSelector;
+import wulan.runtime.CorruptDataException;
+
+/**
+ * Turns operations into records of the tail. It appends the large values that an operation
+ * contains, and keeps the references of those that it omits.
+ *
+ * @param segments the store's current list, which changes when {@code appender} starts a file
+ */
+record OperationApplier(Supplier<SegmentList> segments, ValueAppender appender) {
+  /** Returns {@code operations} without those that the next one of their ID does not depend on. */
+  static List<Operation> coalesceOperations(List<Operation> operations) {
+    Map<String, Operation> successors = HashMap.newHashMap(operations.size());
+    List<Operation> required = new ArrayList<>(operations.size());
+    for (Operation operation : operations.reversed()) {
+      Operation successor = successors.get(operation.id());
+      if (successor == null || !omitsAllValuesOf(operation, successor)) {
+        successors.put(operation.id(), operation);
+        required.add(operation);
+      }
+    }
+    return required.reversed();
+  }
+
+  /** Returns the bytes of the values that {@code operation} has made garbage. */
+  long applyOperation(Operation operation, TailSegment tail, IndexSchema schema)
+      throws IOException {
+    SegmentList.Location previous = segments.get().findRecord(operation.id());
+    List<StoredValue> previousValues =
+        previous == null || segments.get().getValues().getFiles().isEmpty()
+            ? List.of()
+            : previous.readRecord(false).getValues();
+    StoredRecord record;
+    if (operation.isDelete()) {
+      record = StoredRecord.createTombstone(operation);
+      tail.addTombstone(record);
+    } else {
+      PartialSource source = resolvePatch(operation, previous, previousValues);
+      record = StoredRecord.storeSource(operation, source, previousValues, appender);
+      tail.addWrite(record, segments.get().getValues(), schema);
+    }
+    if (previous != null) {
+      previous.segment().deleteRecord(previous.record());
+    }
+    return countDroppedBytes(previousValues, record.getValues());
+  }
+
+  private static boolean omitsAllValuesOf(Operation operation, Operation successor) {
+    return !successor.isPatch()
+        || (!operation.isDelete()
+            && operation
+                .getPartialSource()
+                .collectDigests()
+                .containsAll(successor.getPartialSource().collectDigests()));
+  }
+
+  /** Returns a source that omits only values among {@code previousValues}. */
+  private PartialSource resolvePatch(
+      Operation write, SegmentList.@Nullable Location previous, List<StoredValue> previousValues)
+      throws IOException {
+    PartialSource source = write.getPartialSource();
+    if (source.isWhole()) {
+      return source;
+    }
+    Set<ValueDigest> missing = source.collectDigests();
+    previousValues.forEach(value -> missing.remove(value.omitted().digest()));
+    if (missing.isEmpty()) {
+      return source;
+    }
+    // In a segment of layout 2, the values are still inside the previous source.
+    StoredRecord base = previous == null ? null : previous.readRecord(true);
+    if (base != null && !base.getHeader().isDelete()) {
+      source =
+          source.restoreValuesFrom(
+              ValueSelector.ALL, base.readSource(segments.get().getValues(), ValueSelector.ALL));
+    }
+    if (!source.isWhole()) {
+      throw new CorruptDataException(
+          "operation %d omits a value that the stored version of document [%s] lacks"
+              .formatted(write.seqNo(), write.id()));
+    }
+    return source;
+  }
+
+  private static long countDroppedBytes(List<StoredValue> previous, List<StoredValue> current) {
+    if (previous.isEmpty()) {
+      return 0;
+    }
+    Set<ValueReference> dropped = new HashSet<>();
+    previous.forEach(value -> dropped.add(value.reference()));
+    current.forEach(value -> dropped.remove(value.reference()));
+    return dropped.stream().mapToLong(ValueReference::frameLength).sum();
+  }
+}

@@ -1,0 +1,48 @@
+package wulan.engine.store;
+
+import wulan.runtime.NodeMemory;
+
+/**
+ * The sizes at which the stores of a node flush, start a value file and evict blocks.
+ *
+ * @param tailBudgetBytes the heap for all tails of the node
+ * @param searchedDocCount the largest tail of a shard that is searched
+ * @param idleDocCount the smallest tail that is flushed because writes have stopped
+ * @param blockCacheBytes the private memory for the verified blocks of all stores
+ * @param minValueFileBytes the size of a small shard's value files
+ */
+record StoreLimits(
+    long tailBudgetBytes,
+    int searchedDocCount,
+    int idleDocCount,
+    long blockCacheBytes,
+    long minValueFileBytes) {
+  /** The garbage collection needs many files to choose from, but each one is an open file. */
+  private static final int VALUE_FILES_PER_STORE = 16;
+
+  private static final int MAX_VALUE_FILE_FACTOR = 32;
+
+  static StoreLimits createDefault(NodeMemory memory) {
+    return new StoreLimits(memory.getTailBytes(), 2048, 256, memory.getBlockCacheBytes(), 8 << 20);
+  }
+
+  long getMaxValueFileBytes() {
+    return MAX_VALUE_FILE_FACTOR * minValueFileBytes;
+  }
+
+  /** Returns the size of a new value file in a store that has {@code valueBytes} in such files. */
+  long computeValueFileBytes(long valueBytes) {
+    return Math.clamp(
+        valueBytes / VALUE_FILES_PER_STORE, minValueFileBytes, getMaxValueFileBytes());
+  }
+
+  /** Returns the garbage below which a store is not worth a collection. */
+  long getMinGarbageBytes() {
+    return minValueFileBytes / 8;
+  }
+
+  /** Returns how much a store of any size can have in replaced files before it needs a commit. */
+  long getMinReplacedBytes() {
+    return 4 * minValueFileBytes;
+  }
+}

@@ -1,0 +1,124 @@
+package wulan.engine.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.store.segment.Segment;
+import wulan.engine.store.segment.SegmentView;
+import wulan.engine.store.segment.StoredRecord;
+import wulan.engine.store.value.ValueFileSet;
+import wulan.replication.Operation;
+import wulan.replication.ShardStore;
+import wulan.replication.source.ValueSelector;
+
+/**
+ * The live records of a checkpoint above one sequence number. Segments and their records ascend by
+ * sequence number, so they are a suffix. A write omits the values that its document has had since
+ * that sequence number or earlier.
+ */
+final class StoreOperationReader implements ShardStore.OperationReader {
+  /** About what an operation takes beside its ID and source. */
+  private static final int OPERATION_OVERHEAD_BYTES = 32;
+
+  private final Checkpoint checkpoint;
+  private final long afterSeqNo;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** The view that is being read, and all later ones. */
+  private List<SegmentView> remainingViews;
+
+  private Segment.@Nullable RecordReader scanner;
+  private int nextRecord;
+
+  /** Takes ownership of {@code checkpoint}. */
+  StoreOperationReader(Checkpoint checkpoint, long afterSeqNo) {
+    this.checkpoint = checkpoint;
+    this.afterSeqNo = afterSeqNo;
+    remainingViews = checkpoint.views();
+  }
+
+  @Override
+  public long getLastSeqNo() {
+    return checkpoint.seqNo();
+  }
+
+  @Override
+  public List<Operation> readOperations(int maxBytes) throws IOException {
+    // Its own reference keeps the files open if another thread closes the reader meanwhile.
+    if (closed.get() || !checkpoint.segments().tryRetain()) {
+      throw new IOException("the operation reader is closed");
+    }
+    try (checkpoint) {
+      List<Operation> operations = new ArrayList<>();
+      long byteCount = 0;
+      while (!remainingViews.isEmpty() && (operations.isEmpty() || byteCount < maxBytes)) {
+        Operation operation = readNextRecord();
+        if (operation != null) {
+          operations.add(operation);
+          byte[] source = operation.source();
+          byteCount +=
+              OPERATION_OVERHEAD_BYTES
+                  + operation.id().length()
+                  + (source == null ? 0 : source.length);
+        }
+      }
+      return operations;
+    }
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      checkpoint.close();
+    }
+  }
+
+  /** Advances by one record or one view. Returns null unless that gives a live record. */
+  private @Nullable Operation readNextRecord() throws IOException {
+    SegmentView view = remainingViews.getFirst();
+    if (scanner == null) {
+      scanner = view.segment().openScanner();
+      nextRecord = findFirstRecord(view);
+    }
+    if (nextRecord == view.content().recordCount()) {
+      remainingViews = remainingViews.subList(1, remainingViews.size());
+      scanner = null;
+      return null;
+    }
+    int record = nextRecord++;
+    if (!view.isRecordLive(record)) {
+      return null;
+    }
+    StoredRecord stored = scanner.readRecord(record, true);
+    Operation header = stored.getHeader();
+    if (header.isDelete()) {
+      return SegmentView.isSuperseded(remainingViews, record, header.id()) ? null : header;
+    }
+    ValueFileSet values = checkpoint.segments().getValues();
+    return header.withSource(
+        stored
+            .decodeHead()
+            .restoreValues(
+                ValueSelector.ALL,
+                index ->
+                    stored.getValues().get(index).seqNo() > afterSeqNo
+                        ? stored.readValue(values, index)
+                        : null));
+  }
+
+  private int findFirstRecord(SegmentView view) throws IOException {
+    int low = 0;
+    int high = view.content().recordCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (view.segment().readRecord(middle, false).getHeader().seqNo() > afterSeqNo) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,241 @@
+package wulan.engine.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.segment.Segment;
+import wulan.engine.store.segment.SegmentList;
+import wulan.engine.store.segment.SegmentView;
+import wulan.engine.store.segment.StoredRecord;
+import wulan.engine.store.segment.StoredValue;
+import wulan.engine.store.value.ValueCompaction;
+import wulan.engine.store.value.ValueFile;
+import wulan.engine.store.value.ValueReference;
+
+/**
+ * Collects the garbage in a store's value files while operations are applied. Thread-safe; one
+ * collection runs at a time.
+ *
+ * <p>A value is live if a live record of a checkpoint refers to it. An operation can only keep
+ * values of the version that it replaces, so a dead value is never referenced again. The store's
+ * estimate of its garbage decides when a collection runs, but never what it drops.
+ */
+final class ValueCollector {
+  /** The live values of one file. */
+  private static final class FileUsage {
+    final ValueFile file;
+    final long sizeBytes;
+    long liveBytes;
+    long liveCount;
+    boolean hasCorruptValue;
+
+    FileUsage(ValueFile file) {
+      this.file = file;
+      sizeBytes = file.getSizeBytes();
+    }
+
+    long getGarbageBytes() {
+      return Math.max(0, sizeBytes - liveBytes);
+    }
+
+    double getGarbageShare() {
+      return (double) getGarbageBytes() / Math.max(1, sizeBytes);
+    }
+  }
+
+  private interface ValueVisitor {
+    void visitValue(ValueFile file, ValueReference reference, String documentId);
+  }
+
+  /** A value is rewritten 1.65 times at this share of a store's bytes; 3.8 times at 10%. */
+  private static final double MAX_GARBAGE_SHARE = 0.2;
+
+  /** Lower than the maximum, because each collection reads the headers of all records. */
+  private static final double TARGET_GARBAGE_SHARE = 0.17;
+
+  /** A forced collection skips a file with less garbage, which its own table could exceed. */
+  private static final double MIN_FORCED_GARBAGE_SHARE = 0.05;
+
+  /** Each start of a store begins a new file. This many small files are merged. */
+  private static final int MAX_SMALL_FILE_COUNT = 16;
+
+  /** Bounds the heap of one collection, at about 150 bytes a value. */
+  private static final long MAX_VALUE_COUNT = 1 << 18;
+
+  private final StoreState state;
+  private final StoreFiles files;
+  private final StoreLimits limits;
+  private final ReentrantLock lock = new ReentrantLock();
+
+  ValueCollector(StoreState state, StoreFiles files, StoreLimits limits) {
+    this.state = state;
+    this.files = files;
+    this.limits = limits;
+  }
+
+  /** Returns whether {@link #collectGarbage} has work and would not wait. Never blocks. */
+  boolean isCollectionDue() {
+    SegmentList segments = state.peekSegments();
+    long garbageBytes = state.getGarbageBytes();
+    return !lock.isLocked()
+        && ((garbageBytes > limits.getMinGarbageBytes()
+                && garbageBytes > MAX_GARBAGE_SHARE * segments.computeSizeBytes())
+            || hasManySmallFiles(segments));
+  }
+
+  /** Rewrites the files with the most garbage. Returns whether it has replaced any. */
+  boolean collectGarbage() throws IOException {
+    boolean mergesSmallFiles = hasManySmallFiles(state.peekSegments());
+    return compactFiles(TARGET_GARBAGE_SHARE, usage -> mergesSmallFiles && isSmall(usage.file));
+  }
+
+  /** Rewrites each of the current files that has more than a little garbage. */
+  void forceCollection() throws IOException {
+    List<ValueFile> initialFiles = state.peekSegments().getValues().getFiles();
+    Predicate<FileUsage> isRequired =
+        usage ->
+            initialFiles.contains(usage.file) && usage.getGarbageShare() > MIN_FORCED_GARBAGE_SHARE;
+    boolean replaced = !initialFiles.isEmpty();
+    while (replaced) {
+      replaced = compactFiles(1, isRequired);
+    }
+  }
+
+  /** Rewrites damaged files whose live values are intact. Returns whether it has replaced any. */
+  boolean rewriteDamagedFiles() throws IOException {
+    return compactFiles(1, usage -> usage.file.getDamage() != null);
+  }
+
+  /** Returns when no file is being written. Called after the state is closed, which aborts that. */
+  @SuppressWarnings("LockNotBeforeTry")
+  void awaitTermination() {
+    lock.lock();
+    lock.unlock();
+  }
+
+  /** Compacts the files that {@code isRequired}, and more until {@code targetShare} is reached. */
+  private boolean compactFiles(double targetShare, Predicate<FileUsage> isRequired)
+      throws IOException {
+    lock.lock();
+    try (Checkpoint checkpoint = state.createCheckpoint()) {
+      List<FileUsage> candidates = measureFiles(checkpoint);
+      long garbageBytes = candidates.stream().mapToLong(FileUsage::getGarbageBytes).sum();
+      long sizeBytes = checkpoint.segments().computeSizeBytes();
+      List<FileUsage> selected = new ArrayList<>();
+      long valueCount = 0;
+      for (FileUsage usage : candidates) {
+        if (valueCount < MAX_VALUE_COUNT
+            && (garbageBytes > targetShare * sizeBytes || isRequired.test(usage))) {
+          selected.add(usage);
+          valueCount += usage.liveCount;
+          garbageBytes -= usage.getGarbageBytes();
+          sizeBytes -= usage.getGarbageBytes();
+        }
+      }
+      if (!selected.isEmpty()) {
+        rewriteFiles(selected, limits.computeValueFileBytes(sizeBytes));
+      }
+      state.correctGarbageBytes(checkpoint, garbageBytes);
+      return !selected.isEmpty();
+    } catch (IOException | RuntimeException exception) {
+      throw state.getHealth().classifyRewriteFailure(exception);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the files that can be rewritten, in descending order of their share of garbage. */
+  private List<FileUsage> measureFiles(Checkpoint checkpoint) throws IOException {
+    Map<ValueFile, FileUsage> usages = new HashMap<>();
+    for (ValueFile file : checkpoint.segments().getValues().getFiles()) {
+      usages.put(file, new FileUsage(file));
+    }
+    visitLiveValues(
+        checkpoint,
+        (file, reference, _) -> {
+          FileUsage usage = usages.computeIfAbsent(file, FileUsage::new);
+          usage.liveBytes += reference.frameLength();
+          usage.liveCount++;
+          usage.hasCorruptValue |= file.isKnownCorrupt(reference);
+        });
+    return usages.values().stream()
+        .filter(usage -> !usage.hasCorruptValue)
+        .sorted(Comparator.comparingDouble(FileUsage::getGarbageShare).reversed())
+        .toList();
+  }
+
+  private void rewriteFiles(List<FileUsage> selected, long maxFileBytes) throws IOException {
+    List<ValueCompaction> compactions = new ArrayList<>();
+    Map<ValueFile, ValueCompaction> compactionsByInput = new HashMap<>();
+    long liveBytes = 0;
+    for (FileUsage usage : selected) {
+      if (compactions.isEmpty() || liveBytes + usage.liveBytes > maxFileBytes) {
+        compactions.add(new ValueCompaction());
+        liveBytes = 0;
+      }
+      liveBytes += usage.liveBytes;
+      compactions.getLast().addInput(usage.file);
+      compactionsByInput.put(usage.file, compactions.getLast());
+    }
+    // Another checkpoint, because the open file can have received values since the measurement.
+    try (Checkpoint checkpoint = state.sealValueFiles(List.copyOf(compactionsByInput.keySet()))) {
+      visitLiveValues(
+          checkpoint,
+          (file, reference, documentId) -> {
+            ValueCompaction compaction = compactionsByInput.get(file);
+            if (compaction != null) {
+              compaction.addValue(file, reference, documentId);
+            }
+          });
+      for (ValueCompaction compaction : compactions) {
+        installFile(compaction, compaction.writeFile(files, state.getHealth()::ensureOpen));
+      }
+    }
+  }
+
+  private void installFile(ValueCompaction compaction, @Nullable ValueFile compacted)
+      throws IOException {
+    try {
+      state.installCompaction(compaction.getInputs(), compacted);
+    } finally {
+      if (compacted != null) {
+        compacted.releaseReference();
+      }
+    }
+  }
+
+  private void visitLiveValues(Checkpoint checkpoint, ValueVisitor visitor) throws IOException {
+    for (SegmentView view : checkpoint.views()) {
+      Segment.RecordReader scanner = view.segment().openScanner();
+      for (int record = 0; record < view.content().recordCount() && !view.isLayout2(); record++) {
+        state.getHealth().ensureOpen();
+        if (view.isLiveWrite(record)) {
+          StoredRecord stored = scanner.readRecord(record, false);
+          String id = stored.getHeader().id();
+          for (StoredValue value : stored.getValues()) {
+            visitor.visitValue(
+                checkpoint.segments().getValues().getFile(value.reference(), id),
+                value.reference(),
+                id);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean hasManySmallFiles(SegmentList segments) {
+    return segments.getValues().getFiles().stream().filter(this::isSmall).count()
+        > MAX_SMALL_FILE_COUNT;
+  }
+
+  private boolean isSmall(ValueFile file) {
+    return file.getSizeBytes() < limits.minValueFileBytes() / 4 && file.getDamage() == null;
+  }
+}

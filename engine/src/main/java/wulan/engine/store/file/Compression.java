@@ -1,0 +1,62 @@
+package wulan.engine.store.file;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdDictDecompress;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Invariants;
+
+/**
+ * Zstandard frames without a magic number, length or checksum, which their containers store. Bytes
+ * that do not shrink are stored as they are, which equal lengths indicate. Thread-safe.
+ */
+public final class Compression {
+  private static final ThreadLocal<ZstdDecompressCtx> PLAIN_DECOMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdDecompressCtx().setMagicless(true));
+  private static final ThreadLocal<ZstdDecompressCtx> DICTIONARY_DECOMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdDecompressCtx().setMagicless(true));
+
+  private Compression() {}
+
+  /** Returns a context for one thread at a time. */
+  public static ZstdCompressCtx createCompressor(int level) {
+    return new ZstdCompressCtx()
+        .setLevel(level)
+        .setMagicless(true)
+        .setContentSize(false)
+        .setDictID(false);
+  }
+
+  /** Returns the stored form of a range of {@code bytes}, after {@code prefixLength} zero bytes. */
+  public static byte[] compressBytes(
+      ZstdCompressCtx compressor, byte[] bytes, int offset, int length, int prefixLength) {
+    byte[] result = new byte[Math.toIntExact(prefixLength + Zstd.compressBound(length))];
+    int storedLength =
+        compressor.compressByteArray(
+            result, prefixLength, result.length - prefixLength, bytes, offset, length);
+    if (storedLength >= length) {
+      storedLength = length;
+      System.arraycopy(bytes, offset, result, prefixLength, length);
+    }
+    return Arrays.copyOf(result, prefixLength + storedLength);
+  }
+
+  /** Returns the {@code length} bytes whose verified stored form starts at {@code offset}. */
+  public static byte[] decompressBytes(
+      byte[] stored, int offset, int length, @Nullable ZstdDictDecompress dictionary) {
+    int storedLength = stored.length - offset;
+    if (storedLength == length) {
+      return offset == 0 ? stored : Arrays.copyOfRange(stored, offset, stored.length);
+    }
+    ZstdDecompressCtx decompressor =
+        dictionary == null
+            ? PLAIN_DECOMPRESSOR.get()
+            : DICTIONARY_DECOMPRESSOR.get().loadDict(dictionary);
+    byte[] bytes = new byte[length];
+    int count = decompressor.decompressByteArray(bytes, 0, length, stored, offset, storedLength);
+    Invariants.checkInvariant(count == length, "a frame must have %s bytes: %s", length, count);
+    return bytes;
+  }
+}

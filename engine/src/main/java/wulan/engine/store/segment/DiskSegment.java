@@ -1,0 +1,263 @@
+package wulan.engine.store.segment;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.format.StoredIndex;
+import wulan.engine.store.file.BlockFile;
+import wulan.engine.store.file.ReadableFile;
+import wulan.engine.store.file.ReferenceCount;
+import wulan.engine.store.file.SectionEntry;
+import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.tail.DecodedLuceneIndex;
+import wulan.replication.CorruptRecordException;
+import wulan.runtime.CorruptDataException;
+
+/**
+ * A segment in one immutable file; see {@link SegmentLayout} and {@link Layout2Format}. A corrupt
+ * block of a section fails the store. A corrupt record fails only the reads of that record.
+ */
+public final class DiskSegment extends Segment {
+  private final ReadableFile file;
+  private final long sizeBytes;
+  private final boolean layout2;
+  private final SegmentLayout layout;
+  private final BlockFile blocks;
+  private final SegmentTables tables;
+  private final @Nullable FixedBitSet rootDocs;
+  private final ReferenceCount references;
+
+  /** Null if the segment has only tombstones, or needs reindexing. */
+  private final @Nullable SegmentIndex index;
+
+  /** False while the constructor runs, which handles a corrupt block itself. */
+  private volatile boolean reportsFailures;
+
+  /** Read on first use. */
+  private volatile @Nullable HeadDictionary dictionary;
+
+  /** Why the file does not match its checksum, or null. */
+  private volatile @Nullable String damage;
+
+  private volatile int corruptRecord = NONE;
+
+  /**
+   * Opens a file. The caller holds the first reference, and checks {@link #needsReindexing}.
+   *
+   * @param verifiesBlocks whether to read all sections now, instead of each block on first use
+   */
+  public DiskSegment(StoreFiles files, String name, boolean verifiesBlocks) throws IOException {
+    file = new ReadableFile(files.getDirectory(), name);
+    List<Closeable> resources = new ArrayList<>(List.of(file));
+    try {
+      sizeBytes = file.readLength();
+      layout2 = SegmentLayout.FORMAT.readVersion(file) == Layout2Format.VERSION;
+      boolean indexIntact = true;
+      List<SectionEntry> sections;
+      if (layout2) {
+        Layout2Format.Contents contents = Layout2Format.readContents(file);
+        layout = contents.layout();
+        sections = contents.sections();
+        indexIntact = contents.indexIntact();
+      } else {
+        BlockFile.Contents contents = BlockFile.readContents(file);
+        layout = SegmentLayout.CODEC.decodeVersioned(contents.metadata(), file.toString());
+        sections = contents.sections();
+      }
+      blocks =
+          new BlockFile(
+              file,
+              sections,
+              files.getCache(),
+              failure -> {
+                if (reportsFailures) {
+                  files.reportFailure(failure);
+                }
+              });
+      resources.addFirst(blocks);
+      if (verifiesBlocks) {
+        blocks.verifySection(SegmentTables.SECTION);
+      }
+      tables = new SegmentTables(layout, blocks.getSection(SegmentTables.SECTION), layout2);
+      rootDocs = hasNestedDocs() ? readRootDocs() : null;
+      index = layout.docCount() > 0 && indexIntact ? tryOpenIndex(verifiesBlocks, resources) : null;
+    } catch (IOException | RuntimeException exception) {
+      IOUtils.closeWhileHandlingException(resources);
+      throw exception;
+    }
+    references = files.retainOpenFile(name, resources);
+    reportsFailures = true;
+  }
+
+  public String getName() {
+    return file.getName();
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns whether release 0.1.0 wrote the file, so that its heads are whole sources. */
+  public boolean isLayout2() {
+    return layout2;
+  }
+
+  /** Returns whether the index was corrupt on opening, so that only records can be read. */
+  public boolean needsReindexing() {
+    return index == null && layout.docCount() > 0;
+  }
+
+  /** Reads all sections from the disk. A corrupt one fails the store. */
+  public void verifySections() throws IOException {
+    blocks.verifySections();
+  }
+
+  public @Nullable String getDamage() {
+    return damage;
+  }
+
+  public void setDamage(String description) {
+    damage = description;
+  }
+
+  /** Returns the last record that failed its checksum, or {@link #NONE}. */
+  int getCorruptRecord() {
+    return corruptRecord;
+  }
+
+  int getDictionarySampleCount() {
+    return layout.dictionarySampleCount();
+  }
+
+  /** Returns null if the heads are not compressed. */
+  @Nullable HeadDictionary readDictionary() throws IOException {
+    if (dictionary == null && blocks.hasSection(SegmentLayout.DICTIONARY_SECTION)) {
+      IndexInput input = blocks.getSection(SegmentLayout.DICTIONARY_SECTION).openInput();
+      byte[] bytes = new byte[(int) input.length()];
+      input.readBytes(bytes, 0, bytes.length);
+      dictionary = HeadDictionary.getInstance(bytes);
+    }
+    return dictionary;
+  }
+
+  @Override
+  public int findRecord(String id) throws IOException {
+    return tables.findRecord(id, record -> readRecord(record, false).getHeader().id().equals(id));
+  }
+
+  @Override
+  public StoredRecord readRecord(int record, boolean includeHead) throws IOException {
+    return readRecord(file::readBytes, record, includeHead);
+  }
+
+  @Override
+  public RecordReader openScanner() {
+    ReadAheadBuffer buffer = new ReadAheadBuffer(file, layout.recordsEndOffset());
+    return (record, includeHead) -> readRecord(buffer, record, includeHead);
+  }
+
+  @Override
+  public int getDoc(int record) throws IOException {
+    return tables.getDoc(record);
+  }
+
+  @Override
+  public int getRecord(int doc) throws IOException {
+    return tables.getRecord(doc);
+  }
+
+  @Override
+  SegmentView.Content createContent() {
+    return new SegmentView.Content(
+        layout.recordCount(),
+        layout.tombstoneCount(),
+        layout.docCount(),
+        rootDocs,
+        sizeBytes,
+        layout.headBytes(),
+        index);
+  }
+
+  @Override
+  public int getDocCount() {
+    return layout.docCount();
+  }
+
+  @Override
+  public int getRecordCount() {
+    return layout.recordCount();
+  }
+
+  @Override
+  public void retainReference() {
+    references.retainReference();
+  }
+
+  @Override
+  public void releaseReference() {
+    references.releaseReference();
+  }
+
+  /** Returns null if the index is corrupt. Adds what must be closed to {@code resources}. */
+  private @Nullable SegmentIndex tryOpenIndex(boolean verifiesBlocks, List<Closeable> resources)
+      throws IOException {
+    try {
+      if (verifiesBlocks) {
+        blocks.verifySections();
+      }
+      if (!layout2) {
+        return new StoredIndex(blocks.getSection(SegmentLayout.INDEX_SECTION));
+      }
+      DirectoryReader reader = DirectoryReader.open(new EmbeddedDirectory(blocks));
+      resources.addFirst(reader);
+      return new DecodedLuceneIndex(reader.leaves().getFirst().reader());
+    } catch (IOException | UncheckedIOException exception) {
+      // Lucene wraps some exceptions of its inputs.
+      for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
+        if (cause instanceof CorruptDataException) {
+          return null;
+        }
+      }
+      throw exception;
+    }
+  }
+
+  private StoredRecord readRecord(RecordFormat.ByteSource source, int record, boolean includeHead)
+      throws IOException {
+    long offset = tables.getRecordOffset(record);
+    int length = Math.toIntExact(tables.getRecordOffset(record + 1) - offset);
+    HeadDictionary headDictionary = includeHead ? readDictionary() : null;
+    try {
+      return layout2
+          ? Layout2Format.readRecord(source, offset, length, includeHead)
+          : RecordFormat.readRecord(source, offset, length, includeHead, headDictionary);
+    } catch (CorruptDataException exception) {
+      String description = exception.getMessage() + " in " + file;
+      corruptRecord = record;
+      damage = description;
+      throw new CorruptRecordException(description);
+    }
+  }
+
+  private boolean hasNestedDocs() {
+    return layout.docCount() != layout.recordCount() - layout.tombstoneCount();
+  }
+
+  private FixedBitSet readRootDocs() throws IOException {
+    FixedBitSet roots = new FixedBitSet(layout.docCount());
+    for (int doc = 0; doc < roots.length(); doc++) {
+      if (tables.getRecord(doc) != NONE) {
+        roots.set(doc);
+      }
+    }
+    return roots;
+  }
+}

@@ -1,0 +1,206 @@
+package wulan.engine.store.segment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.ReadableFile;
+import wulan.engine.store.value.ValueReference;
+import wulan.replication.Operation;
+import wulan.replication.source.OmittedValue;
+import wulan.replication.source.ValueDigest;
+import wulan.runtime.CorruptDataException;
+
+/**
+ * Encodes a record as the length and the checksum of its header, the header and the head. The
+ * header has the head's checksum and the references to the large values. So a document with a
+ * corrupt head can still be found, overwritten and deleted.
+ */
+final class RecordFormat {
+  /** Reads unverified bytes of a segment file. */
+  interface ByteSource {
+    byte[] readBytes(long offset, int length) throws IOException;
+  }
+
+  /** A read without the head requests this much first, which covers an ordinary header. */
+  private static final int HEADER_READ_BYTES = 512;
+
+  /** A record keeps only whether its operation had a wall time, which marks format 1. */
+  static final long FORMAT_1_WALL_MILLIS = 1;
+
+  private static final int PREFIX_LENGTH = 2 * Integer.BYTES;
+  private static final int MAX_FIXED_HEADER_LENGTH = 96;
+  private static final int MAX_VALUE_ENTRY_LENGTH = 56;
+
+  private RecordFormat() {}
+
+  static void writeRecord(DataOutput output, StoredRecord record) throws IOException {
+    Operation operation = record.getHeader();
+    Head head = record.getHead();
+    String routing = operation.routing();
+    byte[] id = operation.id().getBytes(UTF_8);
+    byte[] routingBytes = routing == null ? new byte[0] : routing.getBytes(UTF_8);
+    byte[] header =
+        new byte
+            [MAX_FIXED_HEADER_LENGTH
+                + id.length
+                + routingBytes.length
+                + MAX_VALUE_ENTRY_LENGTH * record.getValues().size()];
+    ByteArrayDataOutput fields = new ByteArrayDataOutput(header);
+    fields.writeZLong(operation.primaryTerm());
+    fields.writeZLong(operation.seqNo());
+    fields.writeZLong(operation.version());
+    fields.writeZLong(operation.mappingVersion() << 1 | (operation.isFormat1() ? 1 : 0));
+    fields.writeZLong(operation.externalVersion());
+    fields.writeZLong(operation.elapsedMillis());
+    fields.writeVInt(id.length);
+    fields.writeBytes(id, id.length);
+    fields.writeVInt(routing == null ? 0 : routingBytes.length + 1);
+    fields.writeBytes(routingBytes, routingBytes.length);
+    // No source is empty, so 0 marks a tombstone.
+    fields.writeVInt(head == null ? 0 : head.length());
+    if (head != null) {
+      fields.writeInt(
+          ReadableFile.computeChecksum(head.storedBytes(), 0, head.storedBytes().length));
+      fields.writeVInt(record.getValues().size());
+      for (StoredValue value : record.getValues()) {
+        writeValue(fields, value, operation.seqNo());
+      }
+    }
+    output.writeInt(fields.getPosition());
+    output.writeInt(ReadableFile.computeChecksum(header, 0, fields.getPosition()));
+    output.writeBytes(header, fields.getPosition());
+    if (head != null) {
+      output.writeBytes(head.storedBytes(), head.storedBytes().length);
+    }
+  }
+
+  /**
+   * Reads the record in {@code [offset, offset + length)}; its head only if {@code includeHead}.
+   */
+  static StoredRecord readRecord(
+      ByteSource source,
+      long offset,
+      int length,
+      boolean includeHead,
+      @Nullable HeadDictionary dictionary)
+      throws IOException {
+    byte[] bytes = readWithHeader(source, offset, length, includeHead);
+    ByteArrayDataInput fields = openHeader(bytes);
+    long primaryTerm = fields.readZLong();
+    long seqNo = fields.readZLong();
+    long version = fields.readZLong();
+    long versionAndFormat = fields.readZLong();
+    long externalVersion = fields.readZLong();
+    long elapsedMillis = fields.readZLong();
+    String id = readString(fields, bytes, fields.readVInt());
+    int routingLength = fields.readVInt() - 1;
+    String routing = routingLength < 0 ? null : readString(fields, bytes, routingLength);
+    int headLength = fields.readVInt();
+    Operation header =
+        new Operation(
+            primaryTerm,
+            seqNo,
+            id,
+            routing,
+            version,
+            headLength == 0 ? null : StoredRecord.NO_SOURCE,
+            versionAndFormat >> 1,
+            (versionAndFormat & 1) == 0 ? 0 : FORMAT_1_WALL_MILLIS,
+            externalVersion,
+            elapsedMillis,
+            List.of());
+    if (headLength == 0) {
+      return StoredRecord.createTombstone(header);
+    }
+    int headChecksum = fields.readInt();
+    List<StoredValue> values = new ArrayList<>();
+    for (int count = fields.readVInt(); count > 0; count--) {
+      values.add(readValue(fields, seqNo));
+    }
+    Head head = null;
+    if (includeHead) {
+      int start = fields.getPosition();
+      head =
+          new Head(
+              copyHead(bytes, start, length - start, headChecksum, id), headLength, dictionary);
+    }
+    return new StoredRecord(header, head, values);
+  }
+
+  /** Returns a prefix of a record, or all of it if {@code whole}, with a verified header. */
+  static byte[] readWithHeader(ByteSource source, long offset, int length, boolean whole)
+      throws IOException {
+    byte[] bytes = source.readBytes(offset, whole ? length : Math.min(length, HEADER_READ_BYTES));
+    int headerLength = (int) BitUtil.VH_LE_INT.get(bytes, 0);
+    if (headerLength <= 0 || headerLength > length - PREFIX_LENGTH) {
+      throw new CorruptDataException(
+          "the record header at offset %d has the invalid length %d"
+              .formatted(offset, headerLength));
+    }
+    if (PREFIX_LENGTH + headerLength > bytes.length) {
+      bytes = source.readBytes(offset, PREFIX_LENGTH + headerLength);
+    }
+    if (ReadableFile.computeChecksum(bytes, PREFIX_LENGTH, headerLength)
+        != (int) BitUtil.VH_LE_INT.get(bytes, Integer.BYTES)) {
+      throw new CorruptDataException(
+          "the record header at offset %d fails its checksum".formatted(offset));
+    }
+    return bytes;
+  }
+
+  /** Returns an input at the first field of a result of {@link #readWithHeader}. */
+  static ByteArrayDataInput openHeader(byte[] bytes) {
+    return new ByteArrayDataInput(bytes, PREFIX_LENGTH, bytes.length - PREFIX_LENGTH);
+  }
+
+  /** Returns the verified head of the document {@code id}. */
+  static byte[] copyHead(byte[] bytes, int start, int length, int expectedChecksum, String id)
+      throws CorruptDataException {
+    int checksum = ReadableFile.computeChecksum(bytes, start, length);
+    if (checksum != expectedChecksum) {
+      throw new CorruptDataException(
+          "checksum of document [%s] must be %08x, but was %08x"
+              .formatted(id, expectedChecksum, checksum));
+    }
+    return Arrays.copyOfRange(bytes, start, start + length);
+  }
+
+  /**
+   * Reads {@code length} bytes of UTF-8 from {@code fields}, which is an input of {@code bytes}.
+   */
+  static String readString(ByteArrayDataInput fields, byte[] bytes, int length) {
+    String text = new String(bytes, fields.getPosition(), length, UTF_8);
+    fields.skipBytes(length);
+    return text;
+  }
+
+  private static void writeValue(DataOutput fields, StoredValue value, long recordSeqNo)
+      throws IOException {
+    ValueDigest digest = value.omitted().digest();
+    fields.writeVInt(value.omitted().offset());
+    fields.writeVInt(digest.length());
+    fields.writeLong(digest.highBits());
+    fields.writeLong(digest.lowBits());
+    fields.writeVLong(value.reference().id());
+    fields.writeVInt(value.reference().frameLength());
+    fields.writeVLong(recordSeqNo - value.seqNo());
+  }
+
+  private static StoredValue readValue(ByteArrayDataInput fields, long recordSeqNo)
+      throws IOException {
+    return new StoredValue(
+        new OmittedValue(
+            fields.readVInt(),
+            new ValueDigest(fields.readVInt(), fields.readLong(), fields.readLong())),
+        new ValueReference(fields.readVLong(), fields.readVInt()),
+        recordSeqNo - fields.readVLong());
+  }
+}

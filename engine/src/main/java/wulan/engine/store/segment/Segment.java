@@ -1,0 +1,129 @@
+package wulan.engine.store.segment;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A contiguous range of a shard's history: <em>records</em>, which are writes and tombstones in
+ * sequence number order, and a block of Lucene documents for each write.
+ *
+ * <p>The accessors are thread-safe. Deletions and {@link #createView} are guarded by the store.
+ */
+public abstract sealed class Segment permits TailSegment, DiskSegment {
+  /** Reads records, with their heads if {@code includeHead}. */
+  public interface RecordReader {
+    StoredRecord readRecord(int record, boolean includeHead) throws IOException;
+  }
+
+  /** The result of a lookup that finds no record, or no document. */
+  public static final int NONE = -1;
+
+  private FixedBitSet deletedDocs = new FixedBitSet(0);
+  private int deletedDocCount;
+  private int deletedWriteCount;
+  private @Nullable SegmentView view;
+
+  /** Returns the newest record of {@code id}, which can be a deleted write, or {@link #NONE}. */
+  public abstract int findRecord(String id) throws IOException;
+
+  public abstract StoredRecord readRecord(int record, boolean includeHead) throws IOException;
+
+  /** Returns a reader for one thread, which is fastest for records in ascending order. */
+  public abstract RecordReader openScanner();
+
+  /** Returns the record's top-level document, or {@link #NONE} for a tombstone. */
+  public abstract int getDoc(int record) throws IOException;
+
+  /** Returns the record of a top-level document, or {@link #NONE} for a nested one. */
+  public abstract int getRecord(int doc) throws IOException;
+
+  /** Returns the segment's current content, without regard to deletions. */
+  abstract SegmentView.Content createContent();
+
+  public abstract int getDocCount();
+
+  public abstract int getRecordCount();
+
+  /** Keeps the segment readable until a matching {@link #releaseReference}. */
+  public abstract void retainReference();
+
+  public abstract void releaseReference();
+
+  /** Returns the first document of the block that ends with {@code rootDoc}. */
+  private int findBlockStart(int rootDoc) throws IOException {
+    int start = rootDoc;
+    while (start > 0 && getRecord(start - 1) == NONE) {
+      start--;
+    }
+    return start;
+  }
+
+  /** Deletes the documents of {@code record}, unless it is a tombstone or already deleted. */
+  public final void deleteRecord(int record) throws IOException {
+    int rootDoc = getDoc(record);
+    if (rootDoc == NONE) {
+      return;
+    }
+    if (rootDoc >= deletedDocs.length()) {
+      deletedDocs = FixedBitSet.ensureCapacity(deletedDocs, getDocCount());
+    }
+    if (!deletedDocs.get(rootDoc)) {
+      int start = findBlockStart(rootDoc);
+      deletedDocs.set(start, rootDoc + 1);
+      deletedDocCount += rootDoc + 1 - start;
+      deletedWriteCount++;
+    }
+  }
+
+  /** Deletes from this merge of {@code inputs} what has been deleted since those views. */
+  public final void repeatDeletions(List<SegmentView> inputs) throws IOException {
+    for (SegmentView input : inputs) {
+      Segment segment = input.segment();
+      if (segment.deletedDocCount == input.deletedDocCount()) {
+        continue;
+      }
+      segment.deletedDocs.forEach(
+          0,
+          segment.deletedDocs.length(),
+          0,
+          doc -> {
+            int record = input.isLive(doc) ? segment.getRecord(doc) : NONE;
+            if (record != NONE) {
+              deleteRecord(findRecord(segment.readRecord(record, false).getHeader().id()));
+            }
+          });
+    }
+  }
+
+  /** Returns whether {@code doc} is deleted. */
+  final boolean isDeleted(int doc) {
+    return doc < deletedDocs.length() && deletedDocs.get(doc);
+  }
+
+  /** Returns the same instance until a record is added or deleted. */
+  public final SegmentView createView() {
+    SegmentView previous = view;
+    boolean sameContent = previous != null && previous.content().recordCount() == getRecordCount();
+    if (previous != null && sameContent && previous.deletedDocCount() == deletedDocCount) {
+      return previous;
+    }
+    SegmentView.Content content =
+        previous != null && sameContent ? previous.content() : createContent();
+    view = new SegmentView(this, content, createLiveDocs(), deletedDocCount, deletedWriteCount);
+    return view;
+  }
+
+  private @Nullable FixedBitSet createLiveDocs() {
+    if (deletedDocCount == 0) {
+      return null;
+    }
+    int docCount = getDocCount();
+    long[] words = Arrays.copyOf(deletedDocs.getBits(), FixedBitSet.bits2words(docCount));
+    FixedBitSet liveDocs = new FixedBitSet(words, docCount);
+    liveDocs.flip(0, docCount);
+    return liveDocs;
+  }
+}

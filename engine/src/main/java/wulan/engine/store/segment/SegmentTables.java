@@ -1,0 +1,142 @@
+package wulan.engine.store.segment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.RandomAccessInput;
+import org.apache.lucene.util.StringHelper;
+import wulan.engine.store.file.Section;
+
+/**
+ * The tables that lead from IDs to records, and between records and documents. Thread-safe.
+ *
+ * <p>They are, in order: the hash slots (an ID's hash in the high half, record + 1 in the low
+ * half), each record's offset, each record's document, and each document's record. Layout 2 has
+ * each document's sequence number after the offsets.
+ */
+final class SegmentTables {
+  /** Confirms a record whose hash matches. */
+  interface RecordTest {
+    boolean matchesRecord(int record) throws IOException;
+  }
+
+  static final String SECTION = "tables";
+
+  private final SegmentLayout layout;
+  private final RandomAccessInput input;
+  private final long recordOffsetsOffset;
+  private final long docsByRecordOffset;
+  private final long recordsByDocOffset;
+
+  SegmentTables(SegmentLayout layout, Section section, boolean isLayout2) throws IOException {
+    this.layout = layout;
+    input = section.openInput().randomAccessSlice(0, section.getLength());
+    recordOffsetsOffset = (long) Long.BYTES * layout.slotCount();
+    docsByRecordOffset =
+        recordOffsetsOffset
+            + (long) Long.BYTES * layout.recordCount()
+            + (isLayout2 ? (long) Long.BYTES * layout.docCount() : 0);
+    recordsByDocOffset = docsByRecordOffset + (long) Integer.BYTES * layout.recordCount();
+  }
+
+  /** Returns the record with the hash of {@code id} that passes {@code test}, or {@code NONE}. */
+  int findRecord(String id, RecordTest test) throws IOException {
+    int hash = computeHash(id, layout.hashSeed());
+    int slotCount = layout.slotCount();
+    for (int slot = getFirstSlot(hash, slotCount); ; slot = getNextSlot(slot, slotCount)) {
+      long entry = input.readLong((long) Long.BYTES * slot);
+      int record = (int) entry - 1;
+      if (record == Segment.NONE
+          || ((int) (entry >>> Integer.SIZE) == hash && test.matchesRecord(record))) {
+        return record;
+      }
+    }
+  }
+
+  /** Returns where {@code record} starts, or where the last one ends for the record count. */
+  long getRecordOffset(int record) throws IOException {
+    return record == layout.recordCount()
+        ? layout.recordsEndOffset()
+        : input.readLong(recordOffsetsOffset + (long) Long.BYTES * record);
+  }
+
+  int getDoc(int record) throws IOException {
+    return input.readInt(docsByRecordOffset + (long) Integer.BYTES * record);
+  }
+
+  int getRecord(int doc) throws IOException {
+    return input.readInt(recordsByDocOffset + (long) Integer.BYTES * doc);
+  }
+
+  private static int computeHash(String id, int seed) {
+    byte[] bytes = id.getBytes(UTF_8);
+    return StringHelper.murmurhash3_x86_32(bytes, 0, bytes.length, seed);
+  }
+
+  private static int getFirstSlot(int hash, int slotCount) {
+    return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
+  }
+
+  private static int getNextSlot(int slot, int slotCount) {
+    return slot + 1 == slotCount ? 0 : slot + 1;
+  }
+
+  /** Collects the tables of a new segment, record by record. */
+  static final class Builder {
+    private final int hashSeed = ThreadLocalRandom.current().nextInt();
+    private final long[] slots;
+    private final long[] recordOffsets;
+    private final int[] docsByRecord;
+    private final int[] recordsByDoc;
+    private int addedCount;
+
+    Builder(int recordCount, int docCount) {
+      slots = new long[recordCount + recordCount / 2 + 1];
+      recordOffsets = new long[recordCount];
+      docsByRecord = new int[recordCount];
+      recordsByDoc = new int[docCount];
+      Arrays.fill(recordsByDoc, Segment.NONE);
+    }
+
+    int getSlotCount() {
+      return slots.length;
+    }
+
+    int getHashSeed() {
+      return hashSeed;
+    }
+
+    /** {@code rootDoc} is {@code NONE} for a tombstone. */
+    void addRecord(String id, long offset, int rootDoc) {
+      int record = addedCount++;
+      recordOffsets[record] = offset;
+      docsByRecord[record] = rootDoc;
+      if (rootDoc != Segment.NONE) {
+        recordsByDoc[rootDoc] = record;
+      }
+      int hash = computeHash(id, hashSeed);
+      int slot = getFirstSlot(hash, slots.length);
+      while (slots[slot] != 0) {
+        slot = getNextSlot(slot, slots.length);
+      }
+      slots[slot] = (long) hash << Integer.SIZE | (record + 1);
+    }
+
+    void writeTables(IndexOutput output) throws IOException {
+      for (long[] table : List.of(slots, recordOffsets)) {
+        for (long value : table) {
+          output.writeLong(value);
+        }
+      }
+      for (int[] table : List.of(docsByRecord, recordsByDoc)) {
+        for (int value : table) {
+          output.writeInt(value);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package wulan.engine.store.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.SegmentReader;
+
+/**
+ * A segment at one point in time. Immutable.
+ *
+ * @param liveDocs null if no document is deleted
+ */
+public record SegmentView(
+    Segment segment,
+    Content content,
+    @Nullable FixedBitSet liveDocs,
+    int deletedDocCount,
+    int deletedWriteCount) {
+  /**
+   * The records and documents of a segment, deleted ones included.
+   *
+   * @param rootDocs the top-level documents, or null if there are no nested ones
+   * @param sizeBytes the file's length, or an estimate of it for the tail
+   * @param headBytes the total length of the heads before compression
+   * @param index valid while the segment is retained; can be null if there is no document
+   */
+  public record Content(
+      int recordCount,
+      int tombstoneCount,
+      int docCount,
+      @Nullable FixedBitSet rootDocs,
+      long sizeBytes,
+      long headBytes,
+      @Nullable SegmentIndex index) {}
+
+  public int getLiveDocCount() {
+    return content.docCount() - deletedDocCount;
+  }
+
+  public int getLiveWriteCount() {
+    return content.recordCount() - content.tombstoneCount() - deletedWriteCount;
+  }
+
+  public boolean isLive(int doc) {
+    return liveDocs == null || liveDocs.get(doc);
+  }
+
+  /** Returns whether {@code record} is a tombstone, or a write that is not deleted. */
+  public boolean isRecordLive(int record) throws IOException {
+    int doc = segment.getDoc(record);
+    return doc == Segment.NONE || isLive(doc);
+  }
+
+  public boolean isLiveWrite(int record) throws IOException {
+    int doc = segment.getDoc(record);
+    return doc != Segment.NONE && isLive(doc);
+  }
+
+  /** Returns the total length of the segment files among {@code views}. */
+  public static long sumFileBytes(List<SegmentView> views) {
+    return views.stream()
+        .filter(view -> view.segment() instanceof DiskSegment)
+        .mapToLong(view -> view.content().sizeBytes())
+        .sum();
+  }
+
+  /** Returns false if a merge would have to copy a record that is known to be corrupt. */
+  public boolean isMergeable() throws IOException {
+    int record = segment instanceof DiskSegment file ? file.getCorruptRecord() : Segment.NONE;
+    return record == Segment.NONE || !isRecordLive(record);
+  }
+
+  /** Returns whether release 0.1.0 wrote the segment, which only a conversion may then merge. */
+  public boolean isLayout2() {
+    return segment instanceof DiskSegment file && file.isLayout2();
+  }
+
+  /** Returns the share of {@code totalBytes} that the live documents have on average. */
+  public long estimateLiveBytes(long totalBytes) {
+    return content.docCount() == 0
+        ? totalBytes
+        : (long) ((double) totalBytes * getLiveDocCount() / content.docCount());
+  }
+
+  /**
+   * Returns whether {@code views} have a later record of {@code id} than {@code record} of the
+   * first of them.
+   */
+  public static boolean isSuperseded(List<SegmentView> views, int record, String id)
+      throws IOException {
+    return views.getFirst().findRecord(id) != record
+        || containsId(views.subList(1, views.size()), id);
+  }
+
+  static boolean containsId(List<SegmentView> views, String id) throws IOException {
+    for (SegmentView view : views) {
+      if (view.findRecord(id) != Segment.NONE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the newest record of {@code id} that the segment had at the time of this view. */
+  private int findRecord(String id) throws IOException {
+    return segment instanceof TailSegment tail
+        ? tail.findRecordBefore(id, content.recordCount())
+        : segment.findRecord(id);
+  }
+
+  /** Like {@link #openReader}, requires at least one document. */
+  public SegmentIndex getIndex() {
+    return requireNonNull(content.index());
+  }
+
+  /** Returns a reader that needs no closing. */
+  public LeafReader openReader() {
+    return new SegmentReader(getIndex(), liveDocs, getLiveDocCount());
+  }
+}

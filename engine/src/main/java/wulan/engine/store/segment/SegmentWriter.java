@@ -1,0 +1,227 @@
+package wulan.engine.store.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.format.IndexMerger;
+import wulan.engine.index.format.OrderGoal;
+import wulan.engine.store.file.BlockFileWriter;
+import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.value.ValueAppender;
+import wulan.replication.Operation;
+import wulan.runtime.codec.FormatVersions;
+
+/**
+ * Writes the live records of adjacent segments into one new segment file. It reads and writes large
+ * values only to take them out of a segment of layout 2. Used once.
+ */
+public final class SegmentWriter {
+  /**
+   * What to merge.
+   *
+   * @param olderSegments every segment of the store that precedes {@code inputs}
+   * @param inputs segments that receive no more records, unless the result is only searched
+   */
+  public record Task(
+      List<SegmentView> olderSegments,
+      List<SegmentView> inputs,
+      OrderGoal order,
+      TombstoneExpiry expiry) {}
+
+  /** A tombstone can be dropped if it is before {@code elapsedMillis} and up to {@code seqNo}. */
+  public record TombstoneExpiry(long elapsedMillis, long seqNo) {
+    public static final TombstoneExpiry NONE = new TombstoneExpiry(Long.MIN_VALUE, -1);
+    public static final TombstoneExpiry ALL = new TombstoneExpiry(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    boolean coversTombstone(Operation tombstone) {
+      return tombstone.elapsedMillis() < elapsedMillis && tombstone.seqNo() <= seqNo;
+    }
+  }
+
+  private final Task task;
+  private final @Nullable ValueAppender appender;
+  private final IORunnable abortCheck;
+  private final List<FixedBitSet> keptRecords = new ArrayList<>();
+  private int recordCount;
+  private int tombstoneCount;
+  private int docCount;
+  private long headBytes;
+  private long droppedSeqNo = -1;
+
+  /**
+   * Creates a writer.
+   *
+   * @param appender receives the values of inputs of layout 2; null if there is no such input
+   * @param abortCheck called regularly, and throws to stop the merge
+   */
+  public SegmentWriter(Task task, @Nullable ValueAppender appender, IORunnable abortCheck) {
+    this.task = task;
+    this.appender = appender;
+    this.abortCheck = abortCheck;
+  }
+
+  /** Returns the open segment, which is not yet durable, or null if no record is kept. */
+  public @Nullable DiskSegment writeSegment(StoreFiles files) throws IOException {
+    for (int index = 0; index < task.inputs().size(); index++) {
+      keptRecords.add(selectRecords(index));
+    }
+    if (recordCount == 0) {
+      return null;
+    }
+    DictionarySelector.Selection selection =
+        DictionarySelector.selectDictionary(task.olderSegments(), task.inputs());
+    String name = StoreFiles.createFileName("segment");
+    try (BlockFileWriter writer =
+        new BlockFileWriter(files.getDirectory(), name, SegmentLayout.FORMAT)) {
+      int[][] docMaps = writeIndex(writer);
+      SegmentTables.Builder tables = new SegmentTables.Builder(recordCount, docCount);
+      writeRecords(
+          writer.getFrameOutput(),
+          docMaps,
+          tables,
+          selection == null ? null : selection.dictionary());
+      SegmentLayout layout =
+          new SegmentLayout(
+              recordCount,
+              tombstoneCount,
+              docCount,
+              tables.getSlotCount(),
+              tables.getHashSeed(),
+              writer.getFrameOutput().getFilePointer(),
+              headBytes,
+              selection == null ? 0 : selection.sampleCount());
+      try (IndexOutput section = writer.createSection(SegmentTables.SECTION)) {
+        tables.writeTables(section);
+      }
+      if (selection != null) {
+        byte[] dictionary = selection.dictionary().getBytes();
+        try (IndexOutput section = writer.createSection(SegmentLayout.DICTIONARY_SECTION)) {
+          section.writeBytes(dictionary, dictionary.length);
+        }
+      }
+      return writer.finishFile(
+          SegmentLayout.CODEC.encodeVersioned(layout, FormatVersions.BASE),
+          _ -> openWrittenSegment(files, name));
+    }
+  }
+
+  /** Returns the highest sequence number of an expired tombstone that was dropped, or -1. */
+  public long getDroppedSeqNo() {
+    return droppedSeqNo;
+  }
+
+  private static DiskSegment openWrittenSegment(StoreFiles files, String name) throws IOException {
+    DiskSegment segment = new DiskSegment(files, name, false);
+    if (segment.needsReindexing()) {
+      segment.releaseReference();
+      throw new IOException("the new segment " + name + " does not match its checksums");
+    }
+    return segment;
+  }
+
+  private FixedBitSet selectRecords(int inputIndex) throws IOException {
+    SegmentView input = task.inputs().get(inputIndex);
+    FixedBitSet kept = new FixedBitSet(input.content().recordCount());
+    for (int record = 0; record < kept.length(); record++) {
+      int doc = input.segment().getDoc(record);
+      if (doc == Segment.NONE ? isTombstoneNeeded(inputIndex, record) : input.isLive(doc)) {
+        kept.set(record);
+        recordCount++;
+        tombstoneCount += doc == Segment.NONE ? 1 : 0;
+      }
+    }
+    docCount += input.getLiveDocCount();
+    return kept;
+  }
+
+  /**
+   * A lookup returns the newest record of an ID without consulting deletions, so an expired
+   * tombstone stays as long as an older segment has a record that it hides.
+   */
+  private boolean isTombstoneNeeded(int inputIndex, int record) throws IOException {
+    List<SegmentView> views = task.inputs().subList(inputIndex, task.inputs().size());
+    Operation tombstone = views.getFirst().segment().readRecord(record, false).getHeader();
+    if (SegmentView.isSuperseded(views, record, tombstone.id())) {
+      return false;
+    }
+    if (!task.expiry().coversTombstone(tombstone)
+        || SegmentView.containsId(task.olderSegments(), tombstone.id())) {
+      return true;
+    }
+    droppedSeqNo = Math.max(droppedSeqNo, tombstone.seqNo());
+    return false;
+  }
+
+  /** Returns for each input the new doc ID of each of its live documents. */
+  private int[][] writeIndex(BlockFileWriter writer) throws IOException {
+    int[][] docMaps = new int[task.inputs().size()][];
+    List<IndexMerger.Input> inputs =
+        task.inputs().stream()
+            .filter(view -> view.getLiveDocCount() > 0)
+            .map(
+                view ->
+                    new IndexMerger.Input(
+                        view.getIndex(), view.liveDocs(), view.content().rootDocs()))
+            .toList();
+    if (!inputs.isEmpty()) {
+      try (IndexOutput section = writer.createSection(SegmentLayout.INDEX_SECTION)) {
+        Iterator<int[]> results =
+            List.of(IndexMerger.writeIndex(inputs, task.order(), section, abortCheck)).iterator();
+        Arrays.setAll(
+            docMaps,
+            index -> task.inputs().get(index).getLiveDocCount() > 0 ? results.next() : new int[0]);
+      }
+    }
+    return docMaps;
+  }
+
+  private void writeRecords(
+      IndexOutput output,
+      int[][] docMaps,
+      SegmentTables.Builder tables,
+      @Nullable HeadDictionary dictionary)
+      throws IOException {
+    try (ZstdCompressCtx compressor = dictionary == null ? null : dictionary.createCompressor()) {
+      for (int inputIndex = 0; inputIndex < keptRecords.size(); inputIndex++) {
+        SegmentView input = task.inputs().get(inputIndex);
+        Segment.RecordReader scanner = input.segment().openScanner();
+        FixedBitSet kept = keptRecords.get(inputIndex);
+        for (int record = 0; record < kept.length(); record++) {
+          if (!kept.get(record)) {
+            continue;
+          }
+          abortCheck.run();
+          StoredRecord stored = scanner.readRecord(record, true);
+          Operation header = stored.getHeader();
+          int rootDoc = Segment.NONE;
+          if (!header.isDelete()) {
+            rootDoc = docMaps[inputIndex][input.segment().getDoc(record)];
+            if (input.isLayout2()) {
+              stored =
+                  StoredRecord.storeSource(
+                      header, stored.decodeHead(), List.of(), requireNonNull(appender));
+            }
+            Head head = requireNonNull(stored.getHead());
+            headBytes += head.length();
+            stored =
+                stored.withHead(
+                    dictionary == null
+                        ? Head.wrapJson(head.decodeJson())
+                        : dictionary.compressHead(requireNonNull(compressor), head));
+          }
+          tables.addRecord(header.id(), output.getFilePointer(), rootDoc);
+          RecordFormat.writeRecord(output, stored);
+        }
+      }
+    }
+  }
+}

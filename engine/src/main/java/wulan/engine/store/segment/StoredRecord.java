@@ -1,0 +1,122 @@
+package wulan.engine.store.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.store.value.ValueAppender;
+import wulan.engine.store.value.ValueFileSet;
+import wulan.engine.store.value.ValueReference;
+import wulan.replication.Operation;
+import wulan.replication.source.OmittedValue;
+import wulan.replication.source.PartialSource;
+import wulan.replication.source.ValueDigest;
+import wulan.replication.source.ValueSelector;
+
+/** A write or a tombstone as a segment has it. Immutable. */
+public final class StoredRecord {
+  /** The source in the header of a write. */
+  static final byte[] NO_SOURCE = new byte[0];
+
+  private final Operation header;
+  private final @Nullable Head head;
+  private final List<StoredValue> values;
+
+  StoredRecord(Operation header, @Nullable Head head, List<StoredValue> values) {
+    this.header = header;
+    this.head = head;
+    this.values = values;
+  }
+
+  public static StoredRecord createTombstone(Operation delete) {
+    return new StoredRecord(delete, null, List.of());
+  }
+
+  /**
+   * Splits {@code source} into a head and values, and appends the values that it contains.
+   *
+   * @param previousValues has at least the values that {@code source} omits
+   */
+  public static StoredRecord storeSource(
+      Operation write,
+      PartialSource source,
+      List<StoredValue> previousValues,
+      ValueAppender appender)
+      throws IOException {
+    Map<ValueDigest, StoredValue> valuesByDigest = new HashMap<>();
+    if (!source.isWhole()) {
+      previousValues.forEach(value -> valuesByDigest.put(value.omitted().digest(), value));
+      valuesByDigest.keySet().retainAll(source.collectDigests());
+    }
+    PartialSource split =
+        source.omitLargeValues(
+            (digest, offset) -> {
+              if (!valuesByDigest.containsKey(digest)) {
+                ValueReference reference =
+                    appender.appendValue(source.json(), offset, digest.length());
+                valuesByDigest.put(
+                    digest,
+                    new StoredValue(new OmittedValue(offset, digest), reference, write.seqNo()));
+              }
+              return true;
+            });
+    List<StoredValue> values = new ArrayList<>(split.omittedValues().size());
+    for (OmittedValue omitted : split.omittedValues()) {
+      StoredValue value = requireNonNull(valuesByDigest.get(omitted.digest()));
+      values.add(new StoredValue(omitted, value.reference(), value.seqNo()));
+    }
+    return new StoredRecord(
+        write.withSource(PartialSource.wrapWhole(NO_SOURCE)),
+        Head.wrapJson(split.json()),
+        List.copyOf(values));
+  }
+
+  /** Returns the operation, in which a write has an empty source. */
+  public Operation getHeader() {
+    return header;
+  }
+
+  /** Returns the large values in the order of their positions. A 0.1.0 segment has none. */
+  public List<StoredValue> getValues() {
+    return values;
+  }
+
+  /** Returns the source without any large value. Requires a write that was read with its head. */
+  public PartialSource decodeHead() {
+    byte[] json = requireNonNull(head).decodeJson();
+    return values.isEmpty()
+        ? PartialSource.wrapWhole(json)
+        : new PartialSource(json, values.stream().map(StoredValue::omitted).toList());
+  }
+
+  /** Like {@link #decodeHead}, with the values that {@code selector} selects. */
+  public PartialSource readSource(ValueFileSet files, ValueSelector selector) throws IOException {
+    return values.isEmpty()
+        ? decodeHead()
+        : decodeHead().restoreValues(selector, index -> readValue(files, index));
+  }
+
+  /** Returns the bytes of {@code getValues().get(index)}. */
+  public byte[] readValue(ValueFileSet files, int index) throws IOException {
+    StoredValue value = values.get(index);
+    return files.readValue(value.reference(), value.omitted().digest().length(), header.id());
+  }
+
+  /** Returns whether {@code files} has every large value of the record. */
+  public boolean hasValuesIn(ValueFileSet files) {
+    return values.isEmpty() || values.stream().allMatch(value -> files.hasValue(value.reference()));
+  }
+
+  /** Returns null for a tombstone, and if the head was not requested. */
+  @Nullable Head getHead() {
+    return head;
+  }
+
+  StoredRecord withHead(@Nullable Head newHead) {
+    return newHead == head ? this : new StoredRecord(header, newHead, values);
+  }
+}

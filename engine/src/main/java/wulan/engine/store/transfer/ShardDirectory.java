@@ -1,0 +1,64 @@
+package wulan.engine.store.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.apache.lucene.util.IOUtils;
+import wulan.engine.store.file.StoreDirectory;
+
+/**
+ * The directories of one shard. {@code index} is the store. {@code incoming} collects received
+ * files, which are linked into {@code staging}; renaming that to {@code installed} is the atomic
+ * step that replaces the store.
+ */
+public record ShardDirectory(Path root) {
+  private static final String DELETED_SUFFIX = ".deleted";
+
+  public Path getIndexPath() {
+    return root.resolve("index");
+  }
+
+  public Path getIncomingPath() {
+    return root.resolve("incoming");
+  }
+
+  public Path getStagingPath() {
+    return root.resolve("staging");
+  }
+
+  public Path getInstalledPath() {
+    return root.resolve("installed");
+  }
+
+  /** Durably creates the store's directory and completes an interrupted installation. */
+  public void prepareIndex() throws IOException {
+    if (Files.exists(getInstalledPath())) {
+      IOUtils.rm(getIndexPath());
+      Files.move(getInstalledPath(), getIndexPath(), StandardCopyOption.ATOMIC_MOVE);
+      StoreDirectory.syncDirectory(root);
+    } else if (!Files.exists(getIndexPath())) {
+      Files.createDirectories(getIndexPath());
+      StoreDirectory.syncDirectory(root);
+      StoreDirectory.syncDirectory(requireNonNull(root.getParent()));
+    }
+  }
+
+  /** Deletes the shard atomically: a crash leaves all of it, or a directory that is ignored. */
+  public void deleteAll() throws IOException {
+    Path deleted = root.resolveSibling(root.getFileName() + DELETED_SUFFIX);
+    IOUtils.rm(deleted);
+    if (Files.exists(root)) {
+      Files.move(root, deleted, StandardCopyOption.ATOMIC_MOVE);
+      StoreDirectory.syncDirectory(requireNonNull(root.getParent()));
+      IOUtils.rm(deleted);
+    }
+  }
+
+  /** Returns whether {@code path} is the remainder of an interrupted {@link #deleteAll}. */
+  public static boolean isDeleted(Path path) {
+    return path.toString().endsWith(DELETED_SUFFIX);
+  }
+}

@@ -1,0 +1,152 @@
+package wulan.engine.store.value;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.zip.CRC32;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.Compression;
+import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.file.SyncingStream;
+
+/**
+ * Appends values to new files, where they can be read at once. It never appends to a file of an
+ * earlier process, so a committed byte is never overwritten. One thread at a time; it is unusable
+ * after an exception.
+ */
+public final class ValueAppender implements Closeable {
+  /** Level 3 makes large values at most 16% smaller, for up to 2.5 times the CPU time. */
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> Compression.createCompressor(1));
+
+  private final StoreFiles files;
+  private final AtomicInteger nextOrigin;
+  private final LongSupplier maxFileBytes;
+  private final Consumer<ValueFile> fileListener;
+  private @Nullable OpenFile openFile;
+
+  /**
+   * Creates an appender without a file.
+   *
+   * @param nextOrigin the store's counter of appended files
+   * @param fileListener receives each new file before its first value, and retains it
+   */
+  public ValueAppender(
+      StoreFiles files,
+      AtomicInteger nextOrigin,
+      LongSupplier maxFileBytes,
+      Consumer<ValueFile> fileListener) {
+    this.files = files;
+    this.nextOrigin = nextOrigin;
+    this.maxFileBytes = maxFileBytes;
+    this.fileListener = fileListener;
+  }
+
+  /** Returns an appender that adds its files to {@code output}, whose owner releases them. */
+  public static ValueAppender createCollecting(
+      StoreFiles files, AtomicInteger nextOrigin, long maxFileBytes, List<ValueFile> output) {
+    return new ValueAppender(
+        files,
+        nextOrigin,
+        () -> maxFileBytes,
+        file -> {
+          file.retainReference();
+          output.add(file);
+        });
+  }
+
+  public ValueReference appendValue(byte[] bytes, int offset, int length) throws IOException {
+    OpenFile target = openFile;
+    if (target == null || target.length >= target.maxLength) {
+      sealFile();
+      target = new OpenFile(nextOrigin.getAndIncrement());
+      openFile = target;
+    }
+    byte[] frame =
+        Compression.compressBytes(
+            COMPRESSOR.get(), bytes, offset, length, ValueFile.CHECKSUM_LENGTH);
+    ValueReference reference =
+        ValueReference.createReference(target.origin, target.length, frame.length);
+    ByteBuffer.wrap(frame).putInt(ValueFile.computeChecksum(reference.id(), frame));
+    target.appendBytes(frame);
+    return reference;
+  }
+
+  /** Returns the file that receives the next value, or null. */
+  public @Nullable ValueFile getOpenFile() {
+    return openFile == null ? null : openFile.file;
+  }
+
+  /**
+   * Extends the open file's entry to all of its values. Like every store file, that prefix ends
+   * with the CRC-32 of the preceding bytes.
+   */
+  public void prepareCommit() throws IOException {
+    OpenFile target = openFile;
+    if (target != null && target.file.getEntry().length() < target.length) {
+      long checksum = target.checksum.getValue();
+      target.appendBytes(ByteBuffer.allocate(Long.BYTES).putLong(checksum).array());
+      target.file.setEntry(target.createEntry(checksum));
+      target.stream.postponeSync();
+    }
+  }
+
+  /** Completes the open file, so that the next value starts another one. */
+  public void sealFile() throws IOException {
+    prepareCommit();
+    close();
+  }
+
+  @Override
+  public void close() throws IOException {
+    OpenFile target = openFile;
+    openFile = null;
+    if (target != null) {
+      target.stream.close();
+    }
+  }
+
+  private final class OpenFile {
+    final String name = StoreFiles.createFileName(ValueFile.NAME_PREFIX);
+    final long maxLength = maxFileBytes.getAsLong();
+    final CRC32 checksum = new CRC32();
+    final int origin;
+    final SyncingStream stream;
+    final ValueFile file;
+    long length;
+
+    OpenFile(int origin) throws IOException {
+      this.origin = origin;
+      stream = new SyncingStream(files.getDirectory(), name);
+      try {
+        file = new ValueFile(files, createEntry(0));
+        fileListener.accept(file);
+        file.releaseReference();
+        ByteBuffersDataOutput header = new ByteBuffersDataOutput();
+        ValueFile.FORMAT.writeHeader(header);
+        appendBytes(header.toArrayCopy());
+      } catch (IOException | RuntimeException exception) {
+        IOUtils.closeWhileHandlingException(stream);
+        throw exception;
+      }
+    }
+
+    ValueFileEntry createEntry(long prefixChecksum) {
+      return new ValueFileEntry(name, length, prefixChecksum, List.of(origin), false);
+    }
+
+    void appendBytes(byte[] bytes) throws IOException {
+      stream.write(bytes, 0, bytes.length);
+      checksum.update(bytes);
+      length += bytes.length;
+      file.setSizeBytes(length);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package wulan.engine.store.value;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.store.RandomAccessInput;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.BlockFile;
+import wulan.engine.store.file.FileFormat;
+import wulan.engine.store.file.ReadableFile;
+import wulan.engine.store.file.ReferenceCount;
+import wulan.engine.store.file.Section;
+import wulan.engine.store.file.StoreFiles;
+import wulan.replication.CorruptRecordException;
+import wulan.runtime.CorruptDataException;
+
+/**
+ * An open file of frames, each a checksum and one compressed value. An appended file needs no
+ * index, because a reference has the offset. A compacted one is a {@link BlockFile} with a sorted
+ * table of IDs and offsets. Thread-safe.
+ */
+public final class ValueFile {
+  static final FileFormat FORMAT = new FileFormat("WulanValues", 1);
+  static final String NAME_PREFIX = "values";
+  static final String TABLE_SECTION = "offsets";
+  static final int CHECKSUM_LENGTH = Integer.BYTES;
+
+  private static final int TABLE_ENTRY_LENGTH = 2 * Long.BYTES;
+
+  private final ReadableFile file;
+  private final @Nullable Section table;
+  private final ReferenceCount references;
+  private final Set<Long> corruptIds = ConcurrentHashMap.newKeySet();
+  private volatile ValueFileEntry entry;
+  private volatile long sizeBytes;
+  private volatile @Nullable String damage;
+
+  /** Opens a file without reading a value. The caller holds the first reference. */
+  public ValueFile(StoreFiles files, ValueFileEntry entry) throws IOException {
+    this.entry = entry;
+    file = new ReadableFile(files.getDirectory(), entry.name());
+    Closeable resource = file;
+    try {
+      sizeBytes = file.readLength();
+      if (sizeBytes < entry.length()) {
+        throw new CorruptDataException(
+            "%s must have at least %d bytes, but has %d"
+                .formatted(file, entry.length(), sizeBytes));
+      }
+      if (entry.compacted()) {
+        BlockFile blocks =
+            new BlockFile(file, BlockFile.readContents(file).sections(), files.getCache(), _ -> {});
+        resource = blocks;
+        table = blocks.getSection(TABLE_SECTION);
+      } else {
+        table = null;
+      }
+    } catch (IOException | RuntimeException exception) {
+      IOUtils.closeWhileHandlingException(resource);
+      throw exception;
+    }
+    references = files.retainOpenFile(entry.name(), List.of(resource));
+  }
+
+  /** The ID is part of the checksum, so that the intact frame of another value does not match. */
+  static int computeChecksum(long id, byte[] frame) {
+    return ReadableFile.computeChecksum(frame, CHECKSUM_LENGTH, frame.length - CHECKSUM_LENGTH)
+        ^ Long.hashCode(id * 0x9E3779B97F4A7C15L);
+  }
+
+  /** Describes the file as far as a commit can include it. */
+  public ValueFileEntry getEntry() {
+    return entry;
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns why the file does not match its checksum, or null. */
+  public @Nullable String getDamage() {
+    return damage;
+  }
+
+  public void setDamage(String description) {
+    damage = description;
+  }
+
+  public void retainReference() {
+    references.retainReference();
+  }
+
+  public void releaseReference() {
+    references.releaseReference();
+  }
+
+  void setEntry(ValueFileEntry newEntry) {
+    entry = newEntry;
+  }
+
+  void setSizeBytes(long newSizeBytes) {
+    sizeBytes = newSizeBytes;
+  }
+
+  public boolean isKnownCorrupt(ValueReference reference) {
+    return corruptIds.contains(reference.id());
+  }
+
+  /** Returns the verified frame of a value of the document {@code documentId}. */
+  byte[] readFrame(ValueReference reference, String documentId) throws IOException {
+    try {
+      long offset = findOffset(reference);
+      byte[] frame = file.readBytes(offset, reference.frameLength());
+      if (ByteBuffer.wrap(frame).getInt() != computeChecksum(reference.id(), frame)) {
+        throw new CorruptDataException(
+            "the frame at offset %d fails its checksum in %s".formatted(offset, file));
+      }
+      return frame;
+    } catch (CorruptDataException exception) {
+      String description =
+          "a value of document [%s] is corrupt: %s".formatted(documentId, exception.getMessage());
+      corruptIds.add(reference.id());
+      damage = description;
+      throw new CorruptRecordException(description);
+    }
+  }
+
+  private long findOffset(ValueReference reference) throws IOException {
+    if (table == null) {
+      return reference.getOriginalOffset();
+    }
+    RandomAccessInput entries = table.openInput().randomAccessSlice(0, table.getLength());
+    long low = 0;
+    long high = table.getLength() / TABLE_ENTRY_LENGTH;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      long id = entries.readLong(middle * TABLE_ENTRY_LENGTH);
+      if (id == reference.id()) {
+        return entries.readLong(middle * TABLE_ENTRY_LENGTH + Long.BYTES);
+      } else if (id < reference.id()) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    throw new CorruptDataException("%s has no value %x".formatted(file, reference.id()));
+  }
+}

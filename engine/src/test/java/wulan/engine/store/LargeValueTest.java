@@ -1,0 +1,238 @@
+package wulan.engine.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.engine.store.ListingHistory.INDEX;
+import static wulan.engine.store.TestIndices.SHARD_ID;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.LeafReaderContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.replication.CorruptRecordException;
+import wulan.replication.Operation;
+import wulan.replication.ShardStore;
+import wulan.replication.ShardStore.OperationReader;
+import wulan.replication.source.ValueSelector;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Json;
+
+/** What a store reads, writes and keeps of the large values of its documents. */
+class LargeValueTest {
+  private static final int ID_COUNT = 100;
+  private static final String VALUES = "values";
+
+  @TempDir Path root;
+
+  private final ListingHistory history = new ListingHistory(1, ID_COUNT);
+  private LuceneStoreProvider provider;
+  private FaultyDirectory directory;
+  private ShardStore store;
+
+  @BeforeEach
+  void loadListings() throws IOException {
+    provider =
+        TestIndices.createProvider(
+            root,
+            path -> {
+              directory = new FaultyDirectory(path);
+              return directory;
+            });
+    store = provider.openStore(SHARD_ID, INDEX);
+    editListings("price");
+    store.commitStore(new byte[0]);
+    reopenStore();
+  }
+
+  @AfterEach
+  void closeProvider() throws IOException {
+    provider.close();
+  }
+
+  @Test
+  void openingMergingAndLookupsWithoutSourcesTouchNoValue() throws IOException {
+    store.applyOperations(INDEX, List.of(history.addOperation("id1")));
+    store.getDocument("id2", false);
+    store.commitStore(new byte[0]);
+
+    assertThat(directory.getWrittenBytes("segment")).isPositive();
+    assertThat(directory.getReadBytes(VALUES)).isZero();
+    assertThat(directory.getWrittenBytes(VALUES)).isZero();
+  }
+
+  @Test
+  void priceEditsWriteNoValueAndReadOnlyTheIndexedOne() throws IOException {
+    long valueBytes = sumFileBytes(VALUES);
+
+    editListings("price");
+    store.commitStore(new byte[0]);
+
+    assertThat(directory.getWrittenBytes(VALUES)).isZero();
+    assertThat(directory.getReadBytes(VALUES)).isBetween(1L, valueBytes / 3);
+    verifyStore();
+  }
+
+  @Test
+  void fetchReadsOnlyTheSelectedValues() throws IOException {
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      LeafReaderContext leaf = snapshot.getReader().leaves().getFirst();
+      byte[] head = snapshot.getSource(leaf, 0, ValueSelector.NONE);
+      assertThat(directory.getReadBytes(VALUES)).isZero();
+      byte[] withSpecs =
+          snapshot.getSource(leaf, 0, (keys, _) -> keys.equals(List.of("details", "specs")));
+
+      assertThat(directory.getReadBytes(VALUES)).isBetween(1L, 1000L);
+      assertThat(Json.parseJson(head).at("/details/specs")).isEmpty();
+      assertThat(Json.parseJson(withSpecs).at("/details/specs")).hasSize(400);
+      assertThat(Json.parseJson(withSpecs).get("photo").asText()).isEmpty();
+    }
+  }
+
+  @Test
+  void garbageStaysBoundedWhileAnOldSnapshotKeepsItsValues() throws IOException {
+    long initialBytes = sumFileBytes("");
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      for (int round = 0; round < 10; round++) {
+        editListings("photo", "description");
+        store.commitStore(new byte[0]);
+      }
+      history.verifySnapshot(snapshot);
+    }
+
+    TestIndices.waitUntil(() -> sumFileBytes("") < 1.4 * initialBytes);
+    verifyStore();
+    reopenStore();
+    verifyStore();
+  }
+
+  @Test
+  void sizeCountsEveryFile() throws IOException {
+    assertThat(store.getStats().sizeBytes())
+        .isEqualTo(sumFileBytes(""))
+        .isGreaterThan(sumFileBytes(VALUES));
+  }
+
+  @Test
+  void smallFilesOfManyRestartsAreMerged() throws IOException {
+    long initialCount = listFiles(VALUES).size();
+    for (int restart = 0; restart < 40; restart++) {
+      store.applyOperations(INDEX, List.of(history.addOperation("new" + restart, "price")));
+      store.commitStore(new byte[0]);
+      reopenStore();
+    }
+
+    TestIndices.waitUntil(() -> listFiles(VALUES).size() < initialCount + 30);
+    verifyStore();
+  }
+
+  @Test
+  void catchUpSendsOnlyTheValuesWrittenSinceItsStart() throws IOException {
+    long afterSeqNo = history.getLastSeqNo();
+    store.applyOperations(
+        INDEX,
+        List.of(
+            history.addOperation("id1", "photo"),
+            history.addOperation("id1", "price"),
+            history.addOperation("id2", "price")));
+
+    try (OperationReader reader = store.openOperations(afterSeqNo)) {
+      List<Operation> operations = reader.readOperations(1 << 20);
+
+      assertThat(operations).extracting(Operation::id).containsExactly("id1", "id2");
+      assertThat(operations)
+          .extracting(write -> Json.parseJson(write.source()).get("photo").asText().isEmpty())
+          .containsExactly(false, true);
+      assertThat(operations)
+          .allMatch(write -> Json.parseJson(write.source()).at("/details/specs").isEmpty());
+    }
+  }
+
+  @Test
+  void aPatchOfAnotherVersionFailsTheStore() throws IOException {
+    history.addOperation("id1", "photo");
+    Operation patch = history.addOperation("id1", "price");
+    Operation unrelated = TestIndices.createOperation(INDEX, patch.seqNo() - 1, "other", "{}");
+
+    assertThatThrownBy(() -> store.applyOperations(INDEX, List.of(unrelated, patch)))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("omits a value that the stored version of document [id1] lacks");
+  }
+
+  @Test
+  void aCorruptValueFailsOnlyItsDocumentUntilThatIsOverwritten() throws IOException {
+    Path file = listFiles(VALUES).getFirst();
+    byte[] content = Files.readAllBytes(file);
+    content[100] ^= 1;
+    Files.write(file, content, StandardOpenOption.WRITE);
+    List<String> corruptIds =
+        IntStream.range(0, ID_COUNT)
+            .mapToObj(number -> "id" + number)
+            .filter(this::isCorrupt)
+            .toList();
+
+    assertThat(corruptIds).hasSize(1);
+    assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
+    assertThatThrownBy(store::pinLastCommit)
+        .isInstanceOf(CorruptRecordException.class)
+        .hasMessageContaining("document [" + corruptIds.getFirst() + "]");
+
+    store.applyOperations(INDEX, List.of(history.addOperation(corruptIds.getFirst())));
+    store.commitStore(new byte[0]);
+    try (ShardStore.PinnedCommit pinned = store.pinLastCommit();
+        LuceneStoreProvider target =
+            TestIndices.createProvider(root.resolve("target"), FaultyDirectory::new)) {
+      TestIndices.installCommit(pinned, target);
+      history.verifyDocuments(target.openStore(SHARD_ID, INDEX), history.getLastSeqNo());
+    }
+    assertThat(store.findFault()).isNull();
+  }
+
+  private boolean isCorrupt(String id) {
+    try {
+      store.getDocument(id, true);
+      return false;
+    } catch (IOException exception) {
+      assertThat(exception).isInstanceOf(CorruptRecordException.class);
+      return true;
+    }
+  }
+
+  private void editListings(String... keys) throws IOException {
+    store.applyOperations(
+        INDEX,
+        IntStream.range(0, ID_COUNT)
+            .mapToObj(number -> history.addOperation("id" + number, keys))
+            .toList());
+    store.refreshReader();
+  }
+
+  private void verifyStore() throws IOException {
+    history.verifyDocuments(store, history.getLastSeqNo());
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      history.verifySnapshot(snapshot);
+    }
+  }
+
+  private void reopenStore() throws IOException {
+    store.close();
+    store = provider.openStore(SHARD_ID, INDEX);
+  }
+
+  private List<Path> listFiles(String prefix) throws IOException {
+    return directory.listFiles().stream()
+        .filter(name -> name.startsWith(prefix))
+        .map(directory.getPath()::resolve)
+        .toList();
+  }
+
+  private long sumFileBytes(String prefix) throws IOException {
+    return listFiles(prefix).stream().mapToLong(path -> path.toFile().length()).sum();
+  }
+}
