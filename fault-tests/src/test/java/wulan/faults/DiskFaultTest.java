@@ -9,9 +9,7 @@ import wulan.server.launcher.NodeProcess;
 
 /** Nodes that return with an empty or an old disk. */
 class DiskFaultTest extends FaultScenario {
-  /**
-   * Longer than the 30 s that the master waits for the other in-sync copies of a restarted shard.
-   */
+  /** Longer than any timeout of the master, none of which may promote a restarted copy. */
   private static final Duration PROMOTION_DELAY = Duration.ofSeconds(36);
 
   @Test
@@ -60,14 +58,26 @@ class DiskFaultTest extends FaultScenario {
     cluster.killNodes(cluster.getDataNodes());
     cluster.restoreDisk(node);
     cluster.startNodes(List.of(node));
-    load.runLoad(PROMOTION_DELAY);
-    assertThat(
-            load.openSession(cluster.getMasters().getFirst())
-                .sendGet("/_cluster/health/listings")
-                .json()
-                .path("status")
-                .asText())
-        .isEqualTo("red");
+    assertShardsStayUnavailable();
+  }
+
+  /**
+   * The masters have no WAL position of the writes that the disk lacks, so it does not look old.
+   */
+  @Test
+  void neverPromotesADiskThatWasCopiedWhileNoMasterRan() throws Exception {
+    startCluster(2);
+    NodeProcess node = cluster.getDataNodes().getFirst();
+    cluster.killNodes(cluster.getMasters());
+    cluster.pauseNodes(List.of(node));
+    cluster.backUpDisk(node);
+    cluster.resumeNodes(List.of(node));
+    load.waitUntilWritable(cluster.getDataNodes());
+    load.runLoad(SHORT_LOAD);
+    cluster.killNodes(cluster.getNodes());
+    cluster.restoreDisk(node);
+    cluster.startNodes(cluster.getNodesExcept(List.of(cluster.getDataNodes().getLast())));
+    assertShardsStayUnavailable();
   }
 
   @Test
@@ -84,6 +94,17 @@ class DiskFaultTest extends FaultScenario {
     load.runLoad(LONG_FAULT);
     load.recoverCluster();
     load.waitUntilMetadataChanges();
+  }
+
+  private void assertShardsStayUnavailable() throws Exception {
+    load.runLoad(PROMOTION_DELAY);
+    assertThat(
+            load.openSession(cluster.getMasters().getFirst())
+                .sendGet("/_cluster/health/listings")
+                .json()
+                .path("status")
+                .asText())
+        .isEqualTo("red");
   }
 
   private void wipeAndRecover(NodeProcess node) throws Exception {

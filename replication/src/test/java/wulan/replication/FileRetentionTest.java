@@ -216,7 +216,7 @@ final class FileRetentionTest {
 
   private void acceptDataLoss(DataNode node) {
     AcceptDataLossRequest request =
-        new AcceptDataLossRequest(SHARD, node.getId(), fixture.getRouting().primaryTerm());
+        AcceptDataLossRequest.createRequest(fixture.master.getState(), SHARD, node.getId());
     fixture.master.commitBatch(
         builder -> fixture.master.executeRequest(builder, node.runtime.getIdentity(), request));
   }

@@ -425,7 +425,7 @@ final class RecoveryTest {
             fixture.master.executeRequest(
                 builder,
                 node.runtime.getIdentity(),
-                new AcceptDataLossRequest(
-                    SHARD, node.getId(), fixture.getRouting().primaryTerm())));
+                AcceptDataLossRequest.createRequest(
+                    fixture.master.getState(), SHARD, node.getId())));
   }
 }

@@ -182,10 +182,8 @@ final class CheckedCluster {
           history.countEvent("discards of retained files");
           admin.submitRequest(
               cluster.drawElement(cluster.listProcesses()),
-              new AcceptDataLossRequest(
-                  new ShardId(index.metadata().uuid(), number),
-                  primary.nodeId(),
-                  routing.primaryTerm()),
+              AcceptDataLossRequest.createRequest(
+                  state, new ShardId(index.metadata().uuid(), number), primary.nodeId()),
               _ -> {});
         }
       }
@@ -204,7 +202,8 @@ final class CheckedCluster {
         NodeProcess target = cluster.drawElement(cluster.listDataNodes()).getProcess();
         admin.submitRequest(
             target,
-            new AcceptDataLossRequest(shardId, target.getIdentity().id(), routing.primaryTerm()),
+            AcceptDataLossRequest.createRequest(
+                checker.getLatestState(), shardId, target.getIdentity().id()),
             _ -> {});
       }
     }

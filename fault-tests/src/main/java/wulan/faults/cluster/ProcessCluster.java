@@ -130,6 +130,10 @@ public final class ProcessCluster implements AutoCloseable {
     sendSignal("STOP", targets);
   }
 
+  public void resumeNodes(List<NodeProcess> targets) throws IOException, InterruptedException {
+    sendSignal("CONT", targets);
+  }
+
   /** Blocks what {@code sources} send to {@code destinations}, but not the opposite direction. */
   public void blockOneWay(List<NodeProcess> sources, List<NodeProcess> destinations) {
     for (NodeProcess source : sources) {
@@ -158,7 +162,7 @@ public final class ProcessCluster implements AutoCloseable {
   /** Ends every partition, resumes the paused nodes and starts the stopped ones. */
   public void endFaults() throws IOException, InterruptedException {
     proxy.unblockAll();
-    sendSignal("CONT", nodes);
+    resumeNodes(nodes);
     startNodes(nodes);
   }
 
@@ -167,7 +171,7 @@ public final class ProcessCluster implements AutoCloseable {
     runCommand(List.of("rm", "-rf", node.dataDirectory()));
   }
 
-  /** Copies the data directory of a stopped node, for {@link #restoreDisk}. */
+  /** Copies the data directory of a stopped or paused node, for {@link #restoreDisk}. */
   public void backUpDisk(NodeProcess node) throws IOException, InterruptedException {
     runCommand(List.of("rm", "-rf", getBackupDirectory(node)));
     runCommand(List.of("cp", "-a", node.dataDirectory(), getBackupDirectory(node)));

@@ -43,14 +43,15 @@ final class DataLossOverride {
     ShardCopy primary = routing.findActivePrimary(state);
     ShardCopy copy = routing.findCopy(node.getId());
     boolean holdsActiveCopy = copy != null && copy.isActive(state);
-    if (routing.primaryTerm() != request.primaryTerm()) {
+    if (routing.primaryTerm() != request.primaryTerm()
+        || (primary != null) != request.primaryActive()) {
       if (copy != null && routing.historyId() == request.primaryTerm() + 1) {
         return; // A repeated request.
       }
       throw WulanException.createIllegalArgument(
           "shard "
               + shard
-              + " has just got a new primary; check whether it still needs this command");
+              + " has just gained or lost a primary; check whether it still needs this command");
     }
     ShardRouting updated;
     if (primary == null || routing.findRetainedFiles(node.getId()) != null) {

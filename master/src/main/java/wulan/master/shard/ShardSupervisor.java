@@ -46,7 +46,6 @@ public final class ShardSupervisor implements MasterComponent {
   private final Set<ShardId> dirtyShards = new TreeSet<>();
   private final ChangeCursor changeCursor = new ChangeCursor();
   private boolean scanned;
-  private boolean nodesChanged;
 
   /** Whether an offline node has come back with an empty disk; dropped when a node changes. */
   private final Map<NodeId, Boolean> emptyDisks = new HashMap<>();
@@ -91,10 +90,7 @@ public final class ShardSupervisor implements MasterComponent {
   @Override
   public void reconcileState(StateBuilder builder) {
     collectChanges(builder);
-    if (nodesChanged) {
-      nodesChanged = false;
-      dirtyShards.addAll(elections.keySet());
-    }
+
     ClusterState state = builder.getState();
     for (ShardId shardId : dirtyShards) {
       ShardRouting routing = state.getShard(shardId);
@@ -131,10 +127,9 @@ public final class ShardSupervisor implements MasterComponent {
     }
   }
 
-  /** A node that joins can be the empty disk of another, so every election is examined again. */
   private void markNodeChanged(ClusterState state, NodeId nodeId) {
     dirtyShards.addAll(locations.listShards(state, nodeId));
-    nodesChanged = true;
+
     emptyDisks.clear();
   }
 
@@ -280,6 +275,7 @@ public final class ShardSupervisor implements MasterComponent {
     }
   }
 
+  /** Nodes repeat their reports, so each waiting shard is examined again within a second. */
   private void recordReport(Report report, long bootId) {
     RestartElection election = elections.get(report.shardId());
     if (election == null || election.getPrimaryTerm() != report.primaryTerm()) {

@@ -172,9 +172,9 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
                   + type
                   + "] can lose acknowledged writes; confirm by setting [accept_data_loss] to true");
         }
-        long term = index.shards().get(shardId.number()).primaryTerm();
+
         return new Command(
-            new AcceptDataLossRequest(shardId, resolveNode.apply("node"), term),
+            AcceptDataLossRequest.createRequest(state, shardId, resolveNode.apply("node")),
             type.equals("allocate_empty_primary"));
       }
       default ->
