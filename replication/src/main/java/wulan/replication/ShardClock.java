@@ -10,8 +10,7 @@ import wulan.state.IndexSettings;
  * along the log, does not depend on a wall clock, and does not advance while there is no primary.
  */
 public final class ShardClock {
-  /** A monotonic clock can run this much too fast. */
-  private static final int MAX_DRIFT_PERCENT = 10;
+  
 
   private final long promotionNanos;
 
@@ -28,7 +27,7 @@ public final class ShardClock {
   public static long computeExpiryMillis(IndexMetadata index, long nowMillis) {
     long retentionMillis =
         Math.max(0, Nanos.toMillis(IndexSettings.TOMBSTONE_RETENTION.getValue(index.settings())));
-    return nowMillis - retentionMillis - retentionMillis * MAX_DRIFT_PERCENT / 100;
+    return nowMillis - Nanos.addClockDrift(retentionMillis);
   }
 
   /**

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.api.document.SourceFilter;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -67,6 +68,9 @@ final class WriteResolver {
 
   /** What matching a query adds to the bytes read, so that other requests wait only briefly. */
   private static final int MATCH_COST_BYTES = 16 << 10;
+
+  /** Matching analyzes the source, which costs several times as much as reading it. */
+  private static final int MATCH_COST_FACTOR = 4;
 
   private final DocumentProcessor documents;
   private final FilterCompiler filters;
@@ -217,13 +221,13 @@ final class WriteResolver {
       if (matcher == null) {
         matcher = filters.compileFilter(index, filter);
       }
-      readBytes += MATCH_COST_BYTES;
+      readBytes += MATCH_COST_BYTES + (long) MATCH_COST_FACTOR * StoredDocument.countSourceBytes(live);
       return matcher.matchesDocument(live.toOperation(id));
     }
 
     /** Adds the source to the result of a recognized retry, if the document still has it. */
     private WriteResult restoreSource(WriteItem item, WriteResult known) throws IOException {
-      if (returnsSource(item) && known instanceof WriteResult.Success success) {
+      if (getReturnedSource(item).enabled() && known instanceof WriteResult.Success success) {
         StoredDocument latest = findLatest(item.id(), true);
         if (latest != null && latest.seqNo() == success.seqNo()) {
           return createSuccess(item, success.kind(), latest);
@@ -242,27 +246,31 @@ final class WriteResolver {
         memoryExhausted = true;
         return null;
       }
-      if (update.returnSource()) {
-        reserveResponseBytes(source.length);
-      }
+      
       byte[] merged = documents.mergeSource(patchedIndex, source, update.partial());
       // An event that changes nothing still has to store its version, or an older one would win.
       if (merged == null
           && update.detectNoop()
           && !(item.condition() instanceof WriteItem.ExternalVersion)) {
-        return createSuccess(item, Kind.NOOP, live);
+        return reserveResponse(createSuccess(item, Kind.NOOP, live));
       }
       String routing = item.routing() != null ? item.routing() : live.routing();
       return resolveWrite(item, itemIndex, live, routing, merged != null ? merged : source);
     }
 
-    private void reserveResponseBytes(int byteCount) {
+    /** Returns {@code result}, or throws a 429 if the response has no room for its source. */
+    private WriteResult reserveResponse(WriteResult.Success result) {
+      byte[] source = result.source();
+      if (source == null) {
+        return result;
+      }
       try {
-        write.call.responseBudget.reserveBytes(byteCount);
+        write.call.responseBudget.reserveBytes(source.length);
       } catch (WulanException failure) {
         throw WulanException.createRejection(failure.getFailure().reason());
       }
-      responseBytes += byteCount;
+      responseBytes += source.length;
+ return result;
     }
 
     private WriteResult resolveWrite(
@@ -277,10 +285,7 @@ final class WriteResolver {
               : documents.validateDocument(
                   patchedIndex, item.id(), source, () -> findLiveSource(item.id()));
       checkCondition(item, latest);
-      if (patch != null) {
-        patchedIndex = patchedIndex.withMapping(patchedIndex.mapping().mergePatch(patch));
-        patches.put(itemIndex, patch);
-      }
+      
       Operation operation =
           new Operation(
               shard.primaryTerm(),
@@ -293,10 +298,17 @@ final class WriteResolver {
               DocumentVersions.computeExternalVersion(item.condition(), latest),
               shard.elapsedMillis());
       boolean existed = latest != null && !latest.deleted();
+      WriteResult result =
+          reserveResponse(
+              createSuccess(
+                  item, getResultKind(item, existed), StoredDocument.fromOperation(operation, true)));
+      if (patch != null) {
+        patchedIndex = patchedIndex.withMapping(patchedIndex.mapping().mergePatch(patch));
+        patches.put(itemIndex, patch);
+      }
       entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
       operations.put(item.id(), operation);
-      return createSuccess(
-          item, getResultKind(item, existed), StoredDocument.fromOperation(operation, true));
+ return result;
     }
 
     private byte @Nullable [] findLiveSource(String id) {
@@ -334,12 +346,13 @@ final class WriteResolver {
     }
   }
 
-  private static boolean returnsSource(WriteItem item) {
-    return item.action() instanceof WriteItem.Update update && update.returnSource();
+  private static SourceFilter getReturnedSource(WriteItem item) {
+    return item.action() instanceof WriteItem.Update update ? update.returnedSource() : SourceFilter.NONE;
   }
 
   /** The copy counts are filled in at the acknowledgement. */
-  private static WriteResult createSuccess(WriteItem item, Kind kind, StoredDocument document) {
+  private static WriteResult.Success createSuccess(WriteItem item, Kind kind, StoredDocument document) {
+ SourceFilter returned = getReturnedSource(item);
     return new WriteResult.Success(
         kind,
         document.version(),
@@ -347,7 +360,7 @@ final class WriteResolver {
         document.primaryTerm(),
         0,
         0,
-        returnsSource(item) ? document.source() : null);
+        returned.enabled() ? returned.filterSource(requireNonNull(document.source())) : null);
   }
 
   private WulanException createConflict(WriteItem item, String reason) {

@@ -54,7 +54,7 @@ final class TombstoneExpiryTest extends WriteTestBase {
     writeAndMerge(primary, replica);
     assertThat(sendLateEvent()).containsExactly("409");
 
-    fixture.runForMillis(3000);
+    fixture.runForMillis(4000);
     writeAndMerge(primary, replica);
 
     assertThat(replica.getStore().getAppliedDocuments()).doesNotContainKey("a");

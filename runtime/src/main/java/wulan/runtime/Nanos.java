@@ -17,4 +17,12 @@ public final class Nanos {
   public static long toMillis(long nanos) {
     return TimeUnit.NANOSECONDS.toMillis(nanos);
   }
+
+  /**
+   * Returns a bound on what another node's clock measures while this one measures {@code duration},
+   * in the same unit. The rates of two clocks differ by at most 10%.
+   */
+  public static long addClockDrift(long duration) {
+    return duration + duration / 8;
+  }
 }

@@ -1,5 +1,6 @@
 package wulan.server;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -75,6 +76,29 @@ class DataDirectoryFixtureTest {
       cluster.sendOk("POST", "/listings/_refresh", null);
       assertThat(searchIds(cluster, "/jakarta", "{\"match_all\":{}}"))
           .containsExactly("6", "1", "5");
+    }
+  }
+
+  
+  @Test
+  void unversionedWriteKeepsTheVersionOfFormat1AsExternalVersion() throws IOException {
+    FixtureCluster.extractArchive(
+        FIXTURE_DIRECTORY.resolve("0.1.0.zip"), directory.resolve("node-0"));
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.waitForGreen();
+      Map.of("1", 1, "2", 2, "5", 1)
+          .forEach(
+              (id, version) -> {
+                cluster.sendExpecting(200, "POST", "/listings/_update/" + id, "{'doc':{'price':1}}");
+                cluster.sendExpecting(409, "PUT", formatExternalPath(id, version), "{}");
+                cluster.sendExpecting(200, "PUT", formatExternalPath(id, version + 1), "{}");
+              });
+
+      // The tombstones were written long ago by the wall clock, but start at age 0.
+      cluster.sendExpecting(200, "PUT", "/listings/_settings", "{'gc_deletes':'10m'}");
+      cluster.sendOk("POST", "/listings/_forcemerge?max_num_segments=1", null);
+      cluster.sendExpecting(409, "PUT", formatExternalPath("3", 8), "{}");
+      cluster.sendExpecting(409, "PUT", formatExternalPath("4", 8), "{}");
     }
   }
 

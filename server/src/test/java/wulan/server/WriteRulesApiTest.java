@@ -149,7 +149,7 @@ class WriteRulesApiTest {
   }
 
   @Test
-  void executesABulkOfUpdatesBeyondTheUpdateMemory() {
+  void executesABulkOfUpdatesBeyondTheUpdateAndResponseMemory() {
     cluster.sendExpecting(
         200, "PUT", "/large", "{'settings':{'number_of_shards':4},'mappings':{'dynamic':false}}");
     StringBuilder documents = new StringBuilder();
@@ -159,22 +159,23 @@ class WriteRulesApiTest {
       updates.append("{'update':{'_id':%d}}\n{'doc':{'price':2}}\n".formatted(id));
     }
     cluster.sendExpecting(200, "POST", "/large/_bulk", documents.toString());
-    setUpdateMemory("'1mb'");
+    setMemoryLimits("'1mb'");
     try {
-      JsonNode response = cluster.sendExpecting(200, "POST", "/large/_bulk", updates.toString());
+      JsonNode response = cluster.sendExpecting(200, "POST", "/large/_bulk?_source=price", updates.toString());
 
       assertThat(listStatuses(response)).hasSize(120).containsOnly(200);
+ assertThat(response.at("/items/119/update/get/_source")).hasToString("{\"price\":2}");
     } finally {
-      setUpdateMemory("null");
+      setMemoryLimits("null");
     }
   }
 
-  private static void setUpdateMemory(String json) {
+  private static void setMemoryLimits(String json) {
     cluster.sendExpecting(
         200,
         "PUT",
         "/_cluster/settings",
-        "{'transient':{'document.max_update_memory':" + json + "}}");
+        "{'transient':{'document.max_update_memory':%s,'http.max_response_size':%s}}".formatted(json, json));
   }
 
   private static List<Integer> listStatuses(JsonNode bulkResponse) {

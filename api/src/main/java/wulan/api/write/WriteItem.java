@@ -1,5 +1,6 @@
 package wulan.api.write;
 
+import wulan.api.document.SourceFilter;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.TypeId;
 
@@ -26,12 +27,17 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    *
    * @param upsert the source to index if the document is missing (for {@code doc_as_upsert}, the
    *     same as {@code partial}), or null for a 404
-   * @param returnSource whether the result carries the updated source
+   * @param returnedSource the parts of the updated source that the result carries
    */
   @TypeId(3)
   public record Update(
-      byte[] partial, byte @Nullable [] upsert, boolean detectNoop, boolean returnSource)
-      implements Action {}
+      byte[] partial, byte @Nullable [] upsert, boolean detectNoop, SourceFilter returnedSource)
+      implements Action {
+    /** Creates an update that returns all of the source, or none. */
+    public Update(byte[] partial, byte @Nullable [] upsert, boolean detectNoop, boolean returnsSource) {
+      this(partial, upsert, detectNoop, returnsSource ? SourceFilter.ALL : SourceFilter.NONE);
+    }
+  }
 
   /** Deletes the document and leaves a tombstone. */
   @TypeId(4)

@@ -26,7 +26,7 @@ public sealed interface WriteResult {
    *
    * @param totalCopyCount the configured number of copies
    * @param successfulCopyCount the copies that hold the write durably
-   * @param source the updated source if {@code returnSource} was set; null otherwise, and for a
+   * @param source the parts of the updated source that an update asked for; null otherwise, and for a
    *     recognized retry whose document has been overwritten since
    */
   @TypeId(1)

@@ -263,7 +263,7 @@ final class HeartbeatClient {
     highestTerm = reply.term();
     previousMasterVersion = previous == null ? Long.MAX_VALUE : previous.reply().version();
     poller.renewLease(
-        reply.version(), reply.sentNanos() - Leases.addClockDrift(reply.confirmationAgeNanos()));
+        reply.version(), reply.sentNanos() - Nanos.addClockDrift(reply.confirmationAgeNanos()));
     joinIfNeeded();
   }
 

@@ -10,11 +10,4 @@ public final class Leases {
   public static final long STATE_LEASE_NANOS = Nanos.ofSeconds(5);
 
   private Leases() {}
-
-  /**
-   * Returns a bound on what another node's clock measures while this one measures {@code nanos}.
-   */
-  public static long addClockDrift(long nanos) {
-    return nanos + nanos / 8;
-  }
 }

@@ -30,7 +30,7 @@ import wulan.state.NodeInfo;
  * whose offline mark is acknowledged can never renew its lease, and is no longer waited for.
  */
 final class AcknowledgementTracker {
-  private static final long LEASE_WAIT_NANOS = Leases.addClockDrift(Leases.STATE_LEASE_NANOS);
+  private static final long LEASE_WAIT_NANOS = Nanos.addClockDrift(Leases.STATE_LEASE_NANOS);
   private static final long WAITER_TIMEOUT_NANOS = Nanos.ofSeconds(10);
   private static final int MAX_WAITER_COUNT = 32_768;
   private static final int MAX_SAMPLE_COUNT = 1024;

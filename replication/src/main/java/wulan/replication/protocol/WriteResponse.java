@@ -1,5 +1,6 @@
 package wulan.replication.protocol;
 
+import wulan.runtime.Nanos;
 import java.util.List;
 import wulan.api.write.WriteResult;
 import wulan.runtime.Failure;
@@ -40,7 +41,7 @@ public record WriteResponse(List<Outcome> shards) implements Message {
   public record RetryUnverified(long seqNo, long ageNanos) implements Outcome {
     /** {@code elapsedNanos} runs from before the first attempt until this outcome arrived. */
     public boolean precedesFirstAttempt(long elapsedNanos) {
-      return ageNanos > elapsedNanos + elapsedNanos / 8; // Clocks drift by up to 10%.
+      return ageNanos > Nanos.addClockDrift(elapsedNanos);
     }
   }
 }

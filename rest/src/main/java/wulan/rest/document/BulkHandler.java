@@ -107,7 +107,7 @@ final class BulkHandler implements RestHandler {
       generator.writeObjectFieldStart(spec.operation);
       switch (outcome.result()) {
         case WriteResult.Success success ->
-            WriteResponses.writeSuccess(generator, outcome, success, refresh, spec.sourceFilter);
+            WriteResponses.writeSuccess(generator, outcome, success, refresh);
         case WriteResult.Failed(Failure failure) -> {
           generator.writeStringField("_index", outcome.index());
           generator.writeStringField("_id", outcome.id());

@@ -73,7 +73,7 @@ final class UpdateParser {
         partial,
         docAsUpsert ? partial : upsert,
         detectNoop,
-        spec.sourceFilter != null && spec.sourceFilter.enabled());
+        spec.sourceFilter == null ? SourceFilter.NONE : spec.sourceFilter);
   }
 
   /** Reads the {@code _source} value that starts at the current token. */

@@ -61,11 +61,11 @@ final class WriteHandler implements RestHandler {
             callback.onResult(
                 outcomes ->
                     callback.onSuccess(
-                        createResponse(outcomes.getFirst(), options, spec.sourceFilter))));
+                        createResponse(outcomes.getFirst(), options))));
   }
 
   private static RestResponse createResponse(
-      WriteOutcome outcome, WriteOptions options, @Nullable SourceFilter sourceFilter) {
+      WriteOutcome outcome, WriteOptions options) {
     return switch (outcome.result()) {
       case WriteResult.Failed(Failure failure) -> RestResponse.ofFailure(failure);
       case WriteResult.Success success ->
@@ -74,7 +74,7 @@ final class WriteHandler implements RestHandler {
               generator -> {
                 generator.writeStartObject();
                 WriteResponses.writeSuccess(
-                    generator, outcome, success, options.refresh(), sourceFilter);
+                    generator, outcome, success, options.refresh());
                 generator.writeEndObject();
               });
     };

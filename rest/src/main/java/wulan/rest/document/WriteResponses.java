@@ -30,8 +30,7 @@ final class WriteResponses {
       JsonGenerator generator,
       WriteOutcome outcome,
       WriteResult.Success success,
-      RefreshPolicy refresh,
-      @Nullable SourceFilter sourceFilter)
+      RefreshPolicy refresh)
       throws IOException {
     generator.writeStringField("_index", outcome.index());
     generator.writeStringField("_id", outcome.id());
@@ -54,12 +53,12 @@ final class WriteResponses {
     generator.writeNumberField("failed", 0);
     generator.writeEndObject();
     writeSequenceNumber(generator, success.seqNo(), success.primaryTerm());
-    if (success.source() != null && sourceFilter != null) {
+    if (success.source() != null) {
       generator.writeObjectFieldStart("get");
       writeSequenceNumber(generator, success.seqNo(), success.primaryTerm());
       generator.writeBooleanField("found", true);
       generator.writeFieldName("_source");
-      RawJson.writeValue(generator, sourceFilter.filterSource(success.source()));
+      RawJson.writeValue(generator, success.source());
       generator.writeEndObject();
     }
   }
