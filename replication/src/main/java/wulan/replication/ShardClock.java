@@ -10,7 +10,6 @@ import wulan.state.IndexSettings;
  * along the log, does not depend on a wall clock, and does not advance while there is no primary.
  */
 public final class ShardClock {
-  
 
   private final long promotionNanos;
 

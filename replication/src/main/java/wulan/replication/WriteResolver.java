@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.api.document.SourceFilter;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
@@ -221,7 +221,8 @@ final class WriteResolver {
       if (matcher == null) {
         matcher = filters.compileFilter(index, filter);
       }
-      readBytes += MATCH_COST_BYTES + (long) MATCH_COST_FACTOR * StoredDocument.countSourceBytes(live);
+      readBytes +=
+          MATCH_COST_BYTES + (long) MATCH_COST_FACTOR * StoredDocument.countSourceBytes(live);
       return matcher.matchesDocument(live.toOperation(id));
     }
 
@@ -246,7 +247,7 @@ final class WriteResolver {
         memoryExhausted = true;
         return null;
       }
-      
+
       byte[] merged = documents.mergeSource(patchedIndex, source, update.partial());
       // An event that changes nothing still has to store its version, or an older one would win.
       if (merged == null
@@ -270,7 +271,7 @@ final class WriteResolver {
         throw WulanException.createRejection(failure.getFailure().reason());
       }
       responseBytes += source.length;
- return result;
+      return result;
     }
 
     private WriteResult resolveWrite(
@@ -285,7 +286,7 @@ final class WriteResolver {
               : documents.validateDocument(
                   patchedIndex, item.id(), source, () -> findLiveSource(item.id()));
       checkCondition(item, latest);
-      
+
       Operation operation =
           new Operation(
               shard.primaryTerm(),
@@ -301,14 +302,16 @@ final class WriteResolver {
       WriteResult result =
           reserveResponse(
               createSuccess(
-                  item, getResultKind(item, existed), StoredDocument.fromOperation(operation, true)));
+                  item,
+                  getResultKind(item, existed),
+                  StoredDocument.fromOperation(operation, true)));
       if (patch != null) {
         patchedIndex = patchedIndex.withMapping(patchedIndex.mapping().mergePatch(patch));
         patches.put(itemIndex, patch);
       }
       entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
       operations.put(item.id(), operation);
- return result;
+      return result;
     }
 
     private byte @Nullable [] findLiveSource(String id) {
@@ -347,12 +350,15 @@ final class WriteResolver {
   }
 
   private static SourceFilter getReturnedSource(WriteItem item) {
-    return item.action() instanceof WriteItem.Update update ? update.returnedSource() : SourceFilter.NONE;
+    return item.action() instanceof WriteItem.Update update
+        ? update.returnedSource()
+        : SourceFilter.NONE;
   }
 
   /** The copy counts are filled in at the acknowledgement. */
-  private static WriteResult.Success createSuccess(WriteItem item, Kind kind, StoredDocument document) {
- SourceFilter returned = getReturnedSource(item);
+  private static WriteResult.Success createSuccess(
+      WriteItem item, Kind kind, StoredDocument document) {
+    SourceFilter returned = getReturnedSource(item);
     return new WriteResult.Success(
         kind,
         document.version(),

@@ -1,6 +1,5 @@
 package wulan.server;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,7 +79,6 @@ class DataDirectoryFixtureTest {
     }
   }
 
-  
   @Test
   void unversionedWriteKeepsTheVersionOfFormat1AsExternalVersion() throws IOException {
     FixtureCluster.extractArchive(
@@ -89,9 +88,11 @@ class DataDirectoryFixtureTest {
       Map.of("1", 1, "2", 2, "5", 1)
           .forEach(
               (id, version) -> {
-                cluster.sendExpecting(200, "POST", "/listings/_update/" + id, "{'doc':{'price':1}}");
+                cluster.sendExpecting(
+                    200, "POST", "/listings/_update/" + id, "{'doc':{'price':1}}");
                 cluster.sendExpecting(409, "PUT", formatExternalPath(id, version), "{}");
-                cluster.sendExpecting(200, "PUT", formatExternalPath(id, version + 1), "{}");
+                cluster.sendExpecting(
+                    200, "PUT", formatExternalPath(id, version + 1), EXPECTED_SOURCES.get(id));
               });
 
       // The tombstones were written long ago by the wall clock, but start at age 0.

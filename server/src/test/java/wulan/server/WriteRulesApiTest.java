@@ -161,10 +161,11 @@ class WriteRulesApiTest {
     cluster.sendExpecting(200, "POST", "/large/_bulk", documents.toString());
     setMemoryLimits("'1mb'");
     try {
-      JsonNode response = cluster.sendExpecting(200, "POST", "/large/_bulk?_source=price", updates.toString());
+      JsonNode response =
+          cluster.sendExpecting(200, "POST", "/large/_bulk?_source=price", updates.toString());
 
       assertThat(listStatuses(response)).hasSize(120).containsOnly(200);
- assertThat(response.at("/items/119/update/get/_source")).hasToString("{\"price\":2}");
+      assertThat(response.at("/items/119/update/get/_source")).hasToString("{\"price\":2}");
     } finally {
       setMemoryLimits("null");
     }
@@ -175,7 +176,8 @@ class WriteRulesApiTest {
         200,
         "PUT",
         "/_cluster/settings",
-        "{'transient':{'document.max_update_memory':%s,'http.max_response_size':%s}}".formatted(json, json));
+        "{'transient':{'document.max_update_memory':%s,'http.max_response_size':%s}}"
+            .formatted(json, json));
   }
 
   private static List<Integer> listStatuses(JsonNode bulkResponse) {

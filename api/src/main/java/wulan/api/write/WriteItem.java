@@ -1,7 +1,7 @@
 package wulan.api.write;
 
-import wulan.api.document.SourceFilter;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -34,7 +34,8 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       byte[] partial, byte @Nullable [] upsert, boolean detectNoop, SourceFilter returnedSource)
       implements Action {
     /** Creates an update that returns all of the source, or none. */
-    public Update(byte[] partial, byte @Nullable [] upsert, boolean detectNoop, boolean returnsSource) {
+    public Update(
+        byte[] partial, byte @Nullable [] upsert, boolean detectNoop, boolean returnsSource) {
       this(partial, upsert, detectNoop, returnsSource ? SourceFilter.ALL : SourceFilter.NONE);
     }
   }

@@ -26,8 +26,8 @@ public sealed interface WriteResult {
    *
    * @param totalCopyCount the configured number of copies
    * @param successfulCopyCount the copies that hold the write durably
-   * @param source the parts of the updated source that an update asked for; null otherwise, and for a
-   *     recognized retry whose document has been overwritten since
+   * @param source the parts of the updated source that an update asked for; null otherwise, and for
+   *     a recognized retry whose document has been overwritten since
    */
   @TypeId(1)
   record Success(

@@ -1,10 +1,10 @@
 package wulan.replication.protocol;
 
-import wulan.runtime.Nanos;
 import java.util.List;
 import wulan.api.write.WriteResult;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
+import wulan.runtime.Nanos;
 import wulan.runtime.codec.TypeId;
 
 /** One outcome for each shard of a {@link WriteRequest}, in the same order. */

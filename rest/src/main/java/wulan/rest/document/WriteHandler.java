@@ -2,9 +2,7 @@ package wulan.rest.document;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentWrite;
-import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.WriteResult;
@@ -59,13 +57,10 @@ final class WriteHandler implements RestHandler {
             writes,
             options,
             callback.onResult(
-                outcomes ->
-                    callback.onSuccess(
-                        createResponse(outcomes.getFirst(), options))));
+                outcomes -> callback.onSuccess(createResponse(outcomes.getFirst(), options))));
   }
 
-  private static RestResponse createResponse(
-      WriteOutcome outcome, WriteOptions options) {
+  private static RestResponse createResponse(WriteOutcome outcome, WriteOptions options) {
     return switch (outcome.result()) {
       case WriteResult.Failed(Failure failure) -> RestResponse.ofFailure(failure);
       case WriteResult.Success success ->
@@ -73,8 +68,7 @@ final class WriteHandler implements RestHandler {
               WriteResponses.getStatus(success),
               generator -> {
                 generator.writeStartObject();
-                WriteResponses.writeSuccess(
-                    generator, outcome, success, options.refresh());
+                WriteResponses.writeSuccess(generator, outcome, success, options.refresh());
                 generator.writeEndObject();
               });
     };

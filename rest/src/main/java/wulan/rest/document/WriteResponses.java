@@ -2,8 +2,6 @@ package wulan.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteResult;
