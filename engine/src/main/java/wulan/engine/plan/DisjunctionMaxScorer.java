@@ -10,6 +10,9 @@ final class DisjunctionMaxScorer extends CompositeScorer {
   private final List<ScoringMatcher> clauses;
   private final float tieBreaker;
 
+ /** A clause whose bound is lower cannot give a document a score that matters. */
+ private float minClauseScore;
+
   DisjunctionMaxScorer(List<ScoringMatcher> clauses, float tieBreaker) {
     super(BooleanFilter.matchAny(clauses), clauses);
     this.clauses = clauses;
@@ -37,7 +40,9 @@ final class DisjunctionMaxScorer extends CompositeScorer {
   }
 
   @Override
-  void computeScores(PlanContext context, int[] docs, int count, float[] scores)
+ void setMinScore(float minScore) { minClauseScore = tieBreaker == 0 ? minScore : 0; }
+
+ @Override void computeScores(PlanContext context, int[] docs, int count, float[] scores)
       throws IOException {
     Workspace.Batch buffers = context.workspace.acquireBatch();
     float[] clauseScores = buffers.scores;
@@ -45,7 +50,7 @@ final class DisjunctionMaxScorer extends CompositeScorer {
     Arrays.fill(scores, 0, count, NO_MATCH);
     Arrays.fill(otherSums, 0, count, 0);
     for (ScoringMatcher clause : clauses) {
-      if (clause.getMaxScore() == NO_MATCH) {
+      if (clause.getMaxScore() < minClauseScore) {
         continue;
       }
       clause.computeScores(context, docs, count, clauseScores);

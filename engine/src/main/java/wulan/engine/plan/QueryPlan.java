@@ -226,10 +226,12 @@ public final class QueryPlan {
         start < docs.getEnd() && rootScorer.getMaxScore() >= collector.getMinCompetitiveScore();
         start += length, length *= 2) {
       window.copyBlocks(docs, (int) start, (int) Math.min(docs.getEnd(), start + length));
-      rootScorer.retainCompetitive(context, window, collector.getMinCompetitiveScore());
+      rootScorer.setMinScore(collector.getMinCompetitiveScore());
+ rootScorer.retainCompetitive(context, window, collector.getMinCompetitiveScore());
       scoreAll(window, collector);
     }
-    context.workspace.returnSet(window);
+    rootScorer.setMinScore(0);
+ context.workspace.returnSet(window);
   }
 
   /**

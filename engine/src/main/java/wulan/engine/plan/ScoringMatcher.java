@@ -23,6 +23,9 @@ abstract class ScoringMatcher extends Matcher {
    */
   abstract float getMaxScore();
 
+  /** Allows {@link #computeScores} to return any lower value for a score below {@code minScore}. */
+  void setMinScore(float minScore) {}
+
   /** May remove from {@code docs}, which match no exhausted leaf, those below {@code minScore}. */
   void retainCompetitive(PlanContext context, DocSet docs, float minScore) throws IOException {}
 
