@@ -10,8 +10,8 @@ final class DisjunctionMaxScorer extends CompositeScorer {
   private final List<ScoringMatcher> clauses;
   private final float tieBreaker;
 
- /** A clause whose bound is lower cannot give a document a score that matters. */
- private float minClauseScore;
+  /** A clause whose bound is lower cannot give a document a score that matters. */
+  private float minClauseScore;
 
   DisjunctionMaxScorer(List<ScoringMatcher> clauses, float tieBreaker) {
     super(BooleanFilter.matchAny(clauses), clauses);
@@ -40,9 +40,12 @@ final class DisjunctionMaxScorer extends CompositeScorer {
   }
 
   @Override
- void setMinScore(float minScore) { minClauseScore = tieBreaker == 0 ? minScore : 0; }
+  void setMinScore(float minScore) {
+    minClauseScore = tieBreaker == 0 ? minScore : 0;
+  }
 
- @Override void computeScores(PlanContext context, int[] docs, int count, float[] scores)
+  @Override
+  void computeScores(PlanContext context, int[] docs, int count, float[] scores)
       throws IOException {
     Workspace.Batch buffers = context.workspace.acquireBatch();
     float[] clauseScores = buffers.scores;

@@ -227,11 +227,11 @@ public final class QueryPlan {
         start += length, length *= 2) {
       window.copyBlocks(docs, (int) start, (int) Math.min(docs.getEnd(), start + length));
       rootScorer.setMinScore(collector.getMinCompetitiveScore());
- rootScorer.retainCompetitive(context, window, collector.getMinCompetitiveScore());
+      rootScorer.retainCompetitive(context, window, collector.getMinCompetitiveScore());
       scoreAll(window, collector);
     }
     rootScorer.setMinScore(0);
- context.workspace.returnSet(window);
+    context.workspace.returnSet(window);
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
@@ -14,6 +15,7 @@ import wulan.coordinator.search.ScoreStatistics;
 import wulan.coordinator.search.SearchJob;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.ShardSnapshots;
@@ -116,12 +118,27 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           for (List<Shard> indexShards : groupByIndex(shards)) {
             IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
             warmer.recordSearch(indexShards.getFirst().id().index(), job);
+            recordFilters(search, indexShards);
             results.add(
                 Cancellation.runCancellable(
                     checkDeadline, () -> search.searchShards(indexShards, executorFactory)));
           }
           return PartialResult.mergeResults(job.body(), results);
         });
+  }
+
+  /** The group's first copy decides whether the search is in the sample of all of them. */
+  private void recordFilters(IndexSearch search, List<Shard> shards) {
+    FilterStatistics first = snapshots.findFilterStatistics(shards.getFirst().id());
+    if (first != null && first.shouldRecordSearch()) {
+      Set<String> fields = search.findSortableFields();
+      for (Shard shard : shards) {
+        FilterStatistics statistics = snapshots.findFilterStatistics(shard.id());
+        if (statistics != null) {
+          statistics.recordSearch(fields);
+        }
+      }
+    }
   }
 
   @Override

@@ -2,7 +2,6 @@ package wulan.engine.store;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
@@ -52,6 +52,8 @@ final class LuceneShardStore implements ShardStore {
   private final StoreHealth health;
   private final TailUsage usage;
   private final RetentionLeases leases = new RetentionLeases();
+  private final FilterStatistics filterStatistics =
+      new FilterStatistics(System::nanoTime, this::scheduleMerge);
   private final SegmentCompactor compactor;
   private final ValueCollector collector;
   private final StoreVerifier verifier;
@@ -103,7 +105,8 @@ final class LuceneShardStore implements ShardStore {
             collector,
             this::recommitIdleStore);
     maintenance =
-        nodeMaintenance.registerShard(health, compactor, collector, usage, this::recommitIdleStore);
+        nodeMaintenance.registerShard(
+            health, compactor, collector, usage, filterStatistics, this::recommitIdleStore);
   }
 
   /** Returns null if the store is closed or has failed. */
@@ -117,6 +120,10 @@ final class LuceneShardStore implements ShardStore {
     try (StoreSnapshot snapshot = state.acquireSnapshot()) {
       return snapshot == null ? null : compactor.copyTails(snapshot);
     }
+  }
+
+  FilterStatistics getFilterStatistics() {
+    return filterStatistics;
   }
 
   StoreHealth getHealth() {
@@ -359,11 +366,15 @@ final class LuceneShardStore implements ShardStore {
     }
   }
 
+  private void scheduleMerge() {
+    maintenance.scheduleMerge();
+  }
+
   private OrderGoal createOrderGoal() {
     IndexSchema schema = schemas.getSchema(index);
     return new OrderGoal(
         schema.getIndexSort(),
-        Map.of(),
+        filterStatistics.getShares(),
         path -> {
           SchemaField field = schema.findField(path);
           return field != null && field.getType() == FieldType.GEO_POINT;

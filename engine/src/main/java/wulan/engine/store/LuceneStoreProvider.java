@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.file.BlockCache;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
@@ -124,6 +125,12 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
         : maintenance.isPinningTooMuch()
             ? store.acquireSnapshotWithoutTail()
             : store.acquireSnapshot();
+  }
+
+  @Override
+  public @Nullable FilterStatistics findFilterStatistics(ShardId shardId) {
+    LuceneShardStore store = openStores.get(shardId);
+    return store == null ? null : store.getFilterStatistics();
   }
 
   @Override

@@ -3,6 +3,8 @@ package wulan.engine.store;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.format.FilterStatistics;
+import wulan.engine.index.format.StoredIndex;
 import wulan.engine.store.segment.SegmentView;
 
 /**
@@ -69,6 +71,20 @@ final class MergePlanner {
   static @Nullable Range selectConversion(List<SegmentView> views) throws IOException {
     for (int index = views.size() - 1; index >= 0; index--) {
       if (views.get(index).isLayout2() && views.get(index).isMergeable()) {
+        return new Range(index, index + 1);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the oldest segment that is ordered for other searches than today's, or null. */
+  static @Nullable Range selectReordering(List<SegmentView> views, FilterStatistics statistics)
+      throws IOException {
+    for (int index = 0; index < views.size(); index++) {
+      SegmentView view = views.get(index);
+      if (view.content().index() instanceof StoredIndex stored
+          && statistics.isOrderOutdated(stored)
+          && isOrdinaryInput(view)) {
         return new Range(index, index + 1);
       }
     }

@@ -2,6 +2,7 @@ package wulan.engine.store;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.format.FilterStatistics;
 import wulan.runtime.ShardId;
 
 /** The searchable view of this node's shard copies. Thread-safe. */
@@ -20,4 +21,7 @@ public interface ShardSnapshots {
 
   /** Throws if the copy is closed or has failed, as it has if a search read a corrupt block. */
   void verifyAfterSearchFailure(ShardId shardId) throws IOException;
+
+  /** Returns what orders the copy's segments, or null if it is not open. Never blocks. */
+  @Nullable FilterStatistics findFilterStatistics(ShardId shardId);
 }

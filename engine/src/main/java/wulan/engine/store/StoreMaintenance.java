@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.replication.StoreRefusedException;
 
@@ -86,8 +87,9 @@ final class StoreMaintenance implements Closeable {
       SegmentCompactor compactor,
       ValueCollector collector,
       TailUsage usage,
+      FilterStatistics filterStatistics,
       IORunnable mergeListener) {
-    Shard shard = new Shard(health, compactor, collector, usage, mergeListener);
+    Shard shard = new Shard(health, compactor, collector, usage, filterStatistics, mergeListener);
     shards.add(shard);
     return shard;
   }
@@ -161,6 +163,7 @@ final class StoreMaintenance implements Closeable {
     private final SegmentCompactor compactor;
     private final ValueCollector collector;
     private final TailUsage usage;
+    private final FilterStatistics filterStatistics;
     private final IORunnable mergeListener;
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
@@ -176,9 +179,11 @@ final class StoreMaintenance implements Closeable {
         SegmentCompactor compactor,
         ValueCollector collector,
         TailUsage usage,
+        FilterStatistics filterStatistics,
         IORunnable mergeListener) {
       this.health = health;
       this.collector = collector;
+      this.filterStatistics = filterStatistics;
       this.mergeListener = mergeListener;
       this.compactor = compactor;
       this.usage = usage;
@@ -304,7 +309,9 @@ final class StoreMaintenance implements Closeable {
           mergeRequested = false;
           replacedFiles =
               (collector.isCollectionDue() && collector.collectGarbage())
-                  || compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()));
+                  || compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()))
+                  || compactor.mergeSegments(
+                      views -> MergePlanner.selectReordering(views, filterStatistics));
         }
         if (replacedFiles) {
           mergeListener.run();

@@ -12,6 +12,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -87,7 +88,14 @@ class ExecutorEquivalenceTest {
       RandomSearches documents = new RandomSearches(random.split());
       SplittableRandom editRandom = random.split();
       for (int shard = 0; shard < SHARD_COUNT; shard++) {
-        stores.add(provider.openStore(new ShardId(index.uuid(), shard), index));
+        ShardId id = new ShardId(index.uuid(), shard);
+        stores.add(provider.openStore(id, index));
+        // Random searches have no common filter, so these decide the segments' first order.
+        Set<String> filteredFields =
+            seed % 2 == 0 ? Set.of("kind", "place") : Set.of("stock", "sold", "tags");
+        for (int i = 0; i < 100; i++) {
+          provider.findFilterStatistics(id).recordSearch(filteredFields);
+        }
         editShard(shard, List.of(4_000, 150, 1_500).get(shard), true, documents, editRandom);
       }
       LuceneNodeSearcher executor = new LuceneNodeSearcher(provider, schemas);

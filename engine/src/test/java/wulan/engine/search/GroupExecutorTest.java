@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -14,6 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.engine.index.SegmentReader;
+import wulan.engine.index.format.StoredIndex;
+import wulan.engine.store.ShardSnapshot;
+import wulan.engine.store.TestIndices;
 
 class GroupExecutorTest {
   private SearchedShard shard;
@@ -81,6 +86,42 @@ class GroupExecutorTest {
                 "{'match':{'title':{'query':'%s','minimum_should_match':48}}}"
                     .formatted(listWords(700))))
         .containsExactly(49L, 48L);
+  }
+
+  @Test
+  void reordersSegmentsForTheObservedFiltersWithoutChangingAnAnswer() throws IOException {
+    shard.addDocuments(4_000, n -> "{\"kind\":\"k%d\",\"price\":%d}".formatted(3 - n % 4, n % 2));
+    shard.getStore().forceMerge(1);
+    assertThat(getSortFields()).isEmpty();
+    Map<String, List<Long>> expectedSeqNos =
+        Map.of(
+            "{'size':3}", List.of(0L, 1L, 2L),
+            "{'size':3,'sort':[{'_doc':'desc'}]}", List.of(3_999L, 3_998L, 3_997L),
+            "{'size':3,'sort':['price']}", List.of(0L, 2L, 4L),
+            "{'size':3,'sort':['_doc'],'search_after':[6]}", List.of(7L, 8L, 9L),
+            "{'size':3,'collapse':{'field':'kind'}}", List.of(0L, 1L, 2L),
+            "{'terminate_after':3,'sort':['kind']}", List.of(2L, 1L, 0L));
+    checkSearches(expectedSeqNos);
+    for (int i = 0; i < 100; i++) {
+      findMatches("{'term':{'kind':'k1'}}");
+    }
+    TestIndices.waitUntil(() -> getSortFields().equals(List.of("kind")));
+    checkSearches(expectedSeqNos);
+  }
+
+  private void checkSearches(Map<String, List<Long>> expectedSeqNos) throws IOException {
+    for (Map.Entry<String, List<Long>> search : expectedSeqNos.entrySet()) {
+      assertThat(shard.findSeqNos(search.getKey().replace('\'', '"')))
+          .as(search.getKey())
+          .isEqualTo(search.getValue());
+    }
+  }
+
+  private List<String> getSortFields() {
+    try (ShardSnapshot snapshot = shard.acquireSnapshot()) {
+      return ((StoredIndex) SegmentReader.getIndex(snapshot.getReader().leaves().getFirst()))
+          .getSortFields();
+    }
   }
 
   private static String listWords(int count) {

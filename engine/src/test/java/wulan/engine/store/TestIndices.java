@@ -37,7 +37,7 @@ import wulan.state.Settings;
 import wulan.state.mapping.Mapping;
 
 /** Index definitions and operations for the store's tests. */
-final class TestIndices {
+public final class TestIndices {
   static final ShardId SHARD_ID = new ShardId(new IndexUuid(-7), 3);
 
   static final long VALUE_FILE_BYTES = 32 << 10;
@@ -131,7 +131,7 @@ final class TestIndices {
   }
 
   /** Waits for background work of a store. */
-  static void waitUntil(IOBooleanSupplier condition) throws IOException {
+  public static void waitUntil(IOBooleanSupplier condition) throws IOException {
     long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
     while (!condition.get()) {
       assertThat(System.nanoTime() - deadlineNanos).as("the time past the timeout").isNegative();

@@ -31,6 +31,7 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -92,6 +93,20 @@ class IndexFormatTest {
         mergeAndCompare(
             List.of(new IndexMerger.Input(tail, null, null)), Map.of(), new SplittableRandom(1));
     assertThat(merged.byteCount()).as("more than one chunk").isGreaterThan(1_300_000);
+  }
+
+  @Test
+  void dropsTheFieldsThatOnlyDeletedDocumentsHave() throws IOException {
+    RandomSegments segments = new RandomSegments(new SplittableRandom(1));
+    SegmentIndex tail =
+        RandomSegments.indexDocuments(
+            200, doc -> doc == 7 ? new Document() : segments.generateDocument());
+    FixedBitSet liveDocs = new FixedBitSet(200);
+    liveDocs.set(7);
+    Merged merged =
+        mergeAndCompare(
+            List.of(new IndexMerger.Input(tail, liveDocs, null)), SHARES, new SplittableRandom(1));
+    assertThat(merged.index().getFieldInfos()).isEmpty();
   }
 
   @Test
