@@ -29,3 +29,13 @@ bound (by a metric, by ascending count) ask for all buckets at once.
 
 The limit: a field with more than 65,535 equally frequent terms on a node cannot be proven. The
 response then has a non-zero `doc_count_error_upper_bound` instead of a claim that is not shown.
+
+## `sum_other_doc_count` with `min_doc_count`
+
+The sum leaves out terms below `min_doc_count`, but a node cannot know that about the terms that it omits.
+With 600 terms, one of them repeated, the sum was 88 instead of 0: the 600 less the node's 512 buckets.
+
+Refining until every count is known would be exact, but it would also compute the sub-aggregations of up to
+65,535 buckets on each node, and could turn a working search into a 429. Instead, a node lists the keys and counts
+that it omits, without sub-aggregations, and only if `min_doc_count` is above 1. A list of more than 65,535 keys is
+dropped, and its counts stay in the sum. Only this option was built.

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.miscellaneous.LimitTokenCountFilter;
 
 /** Character filters, a tokenizer and token filters, applied in that order. */
 final class ChainAnalyzer extends Analyzer {
@@ -118,7 +119,8 @@ final class ChainAnalyzer extends Analyzer {
 
   @Override
   protected TokenStream normalize(String fieldName, TokenStream input) {
-    return applyStages(tokenFilters, input, true);
+    // With preserve_original, asciifolding emits the original after the folded token.
+    return new LimitTokenCountFilter(applyStages(tokenFilters, input, true), 1, true);
   }
 
   @Override

@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.join.ToParentBlockJoinQuery;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
+import org.apache.lucene.search.uhighlight.LabelledCharArrayMatcher;
 import org.apache.lucene.search.uhighlight.MultiFieldsOffsetStrategy;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;
 import org.apache.lucene.search.uhighlight.Passage;
@@ -106,6 +108,18 @@ final class FieldHighlighting extends UnifiedHighlighter {
   @Override
   protected Predicate<String> getFieldMatcher(String path) {
     return options.requiresFieldMatch() ? path::equals : _ -> true;
+  }
+
+  /**
+   * A token counts for the first pattern that matches it. Lucene lists the patterns in a hash order
+   * that differs between processes, so copies would select different passages.
+   */
+  @Override
+  protected LabelledCharArrayMatcher[] getAutomata(
+      String path, Query query, Set<HighlightFlag> flags) {
+    return Stream.of(super.getAutomata(path, query, flags))
+        .sorted(Comparator.comparing(LabelledCharArrayMatcher::getLabel))
+        .toArray(LabelledCharArrayMatcher[]::new);
   }
 
   @Override

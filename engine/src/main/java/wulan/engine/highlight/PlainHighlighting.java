@@ -11,6 +11,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.highlight.DefaultEncoder;
+import org.apache.lucene.search.highlight.Fragmenter;
 import org.apache.lucene.search.highlight.InvalidTokenOffsetsException;
 import org.apache.lucene.search.highlight.NullFragmenter;
 import org.apache.lucene.search.highlight.QueryScorer;
@@ -33,6 +34,7 @@ final class PlainHighlighting {
   private final Highlight.Field options;
   private final Analyzer analyzer;
   private final org.apache.lucene.search.highlight.Highlighter highlighter;
+  private final QueryScorer scorer;
   private int matchCount;
 
   PlainHighlighting(IndexSchema schema, SchemaField field, Highlight.Field options, Query query) {
@@ -40,7 +42,7 @@ final class PlainHighlighting {
     this.options = options;
     analyzer =
         OffsetLimitAnalyzer.limitAnalyzer(schema.getIndexAnalyzer(), options.maxAnalyzerOffset());
-    QueryScorer scorer =
+    scorer =
         new QueryScorer(query, options.requiresFieldMatch() ? path : null) {
           @Override
           protected WeightedSpanTermExtractor newTermExtractor(String defaultField) {
@@ -60,12 +62,6 @@ final class PlainHighlighting {
             options.encodesHtml() ? new SimpleHTMLEncoder() : new DefaultEncoder(),
             scorer);
     highlighter.setMaxDocCharsToAnalyze(Integer.MAX_VALUE);
-    highlighter.setTextFragmenter(
-        options.fragmentCount() == 0
-            ? new NullFragmenter()
-            : options.fragmenter() == Highlight.Fragmenter.SIMPLE
-                ? new SimpleFragmenter(options.fragmentSize())
-                : new SimpleSpanFragmenter(scorer, options.fragmentSize()));
   }
 
   List<String> findFragments(List<String> values) {
@@ -75,6 +71,7 @@ final class PlainHighlighting {
       for (String value : values) {
         // Lucene allocates the requested count, and a value has at most one fragment per character.
         int maxCount = Math.max(1, Math.min(options.fragmentCount(), value.length()));
+        highlighter.setTextFragmenter(createFragmenter());
         try (TokenStream tokens = analyzer.tokenStream(path, value)) {
           for (TextFragment fragment :
               highlighter.getBestTextFragments(tokens, value, false, maxCount)) {
@@ -105,6 +102,19 @@ final class PlainHighlighting {
     } catch (RuntimeException exception) {
       throw QueryCompiler.translateFailure(exception);
     }
+  }
+
+  /**
+   * Each value needs its own fragmenter: after a phrase that ends a value, Lucene's span fragmenter
+   * would not split the next value before that position.
+   */
+  private Fragmenter createFragmenter() {
+    if (options.fragmentCount() == 0) {
+      return new NullFragmenter();
+    }
+    return options.fragmenter() == Highlight.Fragmenter.SIMPLE
+        ? new SimpleFragmenter(options.fragmentSize())
+        : new SimpleSpanFragmenter(scorer, options.fragmentSize());
   }
 
   /** Returns the text up to the last token that ends within {@code no_match_size} characters. */

@@ -101,7 +101,10 @@ class FieldMatch {
               List.of(clauses.removeLast(), new BoostQuery(createPrefixes.apply(lastTerms), 0)),
               Occur.SHOULD));
     }
-    return combineQueries(clauses, getOperator());
+    // The prefixes of one position stay one clause for minimum_should_match.
+    return clauses.size() == 1 && !(clauses.getFirst() instanceof BooleanQuery)
+        ? clauses.getFirst()
+        : createBooleanQuery(clauses, getOperator());
   }
 
   /** Returns the query for one analyzed term. */

@@ -120,8 +120,8 @@ final class QueryStringCompiler extends QueryParser {
       return getRangeQuery(field, text, text, true, true);
     }
     Query words = match.findQuery(fields, query.match().type(), text, options, null);
-    // The parser joins a run of words, and its current token is the last of them.
-    wordRunQuery = text.length() > token.image.length() ? words : null;
+    // The parser joins a run of words with spaces, and its current token is the last word.
+    wordRunQuery = countSpaces(text) > countSpaces(token.image) ? words : null;
     return words;
   }
 
@@ -248,6 +248,10 @@ final class QueryStringCompiler extends QueryParser {
     return clauses.isEmpty()
         ? null
         : Compilation.fixPureNegative(new BooleanQuery.Builder().add(clauses).build());
+  }
+
+  private static long countSpaces(String text) {
+    return text.chars().filter(character -> character == ' ').count();
   }
 
   private List<BoostedField> resolveFields(String field, @Nullable String suffix) {

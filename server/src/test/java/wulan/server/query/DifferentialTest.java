@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -24,13 +26,15 @@ import wulan.engine.cases.Scenario;
 import wulan.server.TestCluster;
 
 /**
- * Sends random searches to Wulan Search and to OpenSearch 3.5, and compares the answers. Options:
- * {@code -Dwulan.peer.url}, {@code -Dwulan.differential.seed}, {@code -Dwulan.differential.count}.
+ * Sends random searches to Wulan Search and to OpenSearch 3.5, and compares the responses. {@code
+ * bin/test-differential} starts the peer. Options: {@code -Dwulan.peer.url}, {@code
+ * -Dwulan.differential.seed}, {@code -Dwulan.differential.count}.
  */
 @EnabledIfSystemProperty(named = SearchServer.PEER_PROPERTY, matches = ".+")
 class DifferentialTest {
   private static final long SEED = Long.getLong("wulan.differential.seed", 1);
   private static final int REQUEST_COUNT = Integer.getInteger("wulan.differential.count", 1000);
+  private static final int CONCURRENCY = 4;
   private static final String SINGLE_INDEX = "wulan-test-single-" + SEED;
   private static final String SHARDED_INDEX = "wulan-test-sharded-" + SEED;
 
@@ -69,27 +73,41 @@ class DifferentialTest {
 
   @Test
   void matchesAndScoresAsThePeerDoes() {
-    compareSearches(SINGLE_INDEX, new RandomRequests(SEED)::createQuerySearch);
+    compareSearches(SINGLE_INDEX, false, new RandomRequests(SEED)::createQuerySearch);
+  }
+
+  @Test
+  void scoresWithGlobalStatisticsAsThePeerDoes() {
+    RandomRequests requests = new RandomRequests(SEED + 1);
+    // OpenSearch omits the statistics of a shard on which a fuzzy term has no expansion.
+    compareSearches(
+        SHARDED_INDEX,
+        true,
+        () ->
+            Stream.generate(requests::createQuerySearch)
+                .filter(body -> !body.get("query").has("fuzzy"))
+                .findFirst()
+                .orElseThrow());
   }
 
   @Test
   void aggregatesAsThePeerDoes() {
-    compareSearches(SHARDED_INDEX, new RandomRequests(SEED)::createAggregationSearch);
+    compareSearches(SHARDED_INDEX, false, new RandomRequests(SEED)::createAggregationSearch);
   }
 
   @Test
   void highlightsAsThePeerDoes() {
-    compareSearches(SINGLE_INDEX, new RandomRequests(SEED)::createHighlightSearch);
+    compareSearches(SINGLE_INDEX, false, new RandomRequests(SEED)::createHighlightSearch);
   }
 
   @Test
   void searchesAnalyzedFieldsAsThePeerDoes() {
-    compareSearches(ANALYSIS_INDEX, new RandomAnalysisRequests(SEED)::createSearch);
+    compareSearches(ANALYSIS_INDEX, false, new RandomAnalysisRequests(SEED)::createSearch);
   }
 
   @Test
   void handlesExtremeNumbersAsThePeerDoes() {
-    compareSearches(NUMBER_INDEX, new RandomNumberRequests(SEED)::createSearch);
+    compareSearches(NUMBER_INDEX, false, new RandomNumberRequests(SEED)::createSearch);
   }
 
   /** The engine's own tests run these cases on Wulan Search. */
@@ -119,29 +137,36 @@ class DifferentialTest {
     assertThat(String.join("\n", differences)).isEmpty();
   }
 
-  private static void compareSearches(String index, Supplier<ObjectNode> generator) {
+  private static void compareSearches(
+      String index, boolean usesGlobalStatistics, Supplier<ObjectNode> generator) {
     List<String> differences =
-        Stream.generate(generator).limit(REQUEST_COUNT).toList().parallelStream()
-            .flatMap(
-                body ->
-                    Stream.ofNullable(findDifference(index, body))
-                        .map(difference -> body + "\n    " + difference))
+        Stream.generate(generator)
+            .limit(REQUEST_COUNT)
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENCY,
+                    body ->
+                        Optional.ofNullable(findDifference(index, body, usesGlobalStatistics))
+                            .map(difference -> body + "\n    " + difference)))
+            .flatMap(Optional::stream)
             .sorted(Comparator.comparingInt(difference -> difference.indexOf('\n')))
             .toList();
+
     assertThat(differences.size())
         .withFailMessage(
             "seed %d: %d of %d searches differ; the shortest:\n%s",
             SEED,
             differences.size(),
             REQUEST_COUNT,
-            String.join("\n", differences.subList(0, Math.min(200, differences.size()))))
+            String.join("\n", differences.subList(0, Math.min(25, differences.size()))))
         .isZero();
   }
 
   /** Describes how the two responses differ, or returns null if they do not. */
-  private static String findDifference(String index, ObjectNode body) {
-    JsonNode expected = peer.summarizeSearch(index, body);
-    JsonNode actual = actualServer.summarizeSearch(index, body);
+  private static String findDifference(
+      String index, ObjectNode body, boolean usesGlobalStatistics) {
+    JsonNode expected = peer.summarizeSearch(index, body, usesGlobalStatistics);
+    JsonNode actual = actualServer.summarizeSearch(index, body, usesGlobalStatistics);
     if (expected.path("status").asInt() >= 500 || expected.path("failed").asInt() > 0) {
       return actual.path("status").asInt() >= 500 ? actual.toString() : null;
     } else if (expected.has("status") || actual.has("status")) {

@@ -102,6 +102,11 @@ final class RandomAnalysisRequests extends RandomJson {
 
   private ObjectNode createQuery(String field, String text) {
     String operator = pickOrNull("and");
+    // Without slop, OpenSearch tries only the shortest of the alternatives at one position.
+    Integer slop =
+        field.matches("(catenated_graph|flatten_graph|synonym)_filter")
+            ? Integer.valueOf(1)
+            : pickOrNull(1);
     String shortenedText = text.substring(0, text.length() - random.nextInt(2));
     return switch (random.nextInt(10)) {
       case 0, 1 ->
@@ -116,9 +121,8 @@ final class RandomAnalysisRequests extends RandomJson {
               pickOrNull("2"),
               "auto_generate_synonyms_phrase_query",
               pickOrNull(false));
-      case 2, 3 -> createLeaf("match_phrase", field, "query", text, "slop", pickOrNull(1));
-      case 4 ->
-          createLeaf("match_phrase_prefix", field, "query", shortenedText, "slop", pickOrNull(1));
+      case 2, 3 -> createLeaf("match_phrase", field, "query", text, "slop", slop);
+      case 4 -> createLeaf("match_phrase_prefix", field, "query", shortenedText, "slop", slop);
       case 5 ->
           createLeaf("match_bool_prefix", field, "query", shortenedText, "operator", operator);
       case 6 ->
@@ -147,20 +151,28 @@ final class RandomAnalysisRequests extends RandomJson {
               100,
               "boost_terms",
               pickOrNull(2));
-      default ->
-          createCompound(
-              pickChoice("query_string", "simple_query_string"),
-              "query",
-              text.replaceAll("[-/<>]", "\\\\$0") + pickChoice("", "*", ".*", " -murah"),
-              "fields",
-              List.of(field + pickChoice("", "^2")),
-              "default_operator",
-              operator,
-              "analyze_wildcard",
-              pickOrNull(true),
-              "minimum_should_match",
-              pickOrNull("100%"));
+      default -> createSyntaxQuery(field, text, operator);
     };
+  }
+
+  private ObjectNode createSyntaxQuery(String field, String text, String operator) {
+    String type = pickChoice("query_string", "simple_query_string");
+    // OpenSearch's lowercase tokenizer does not apply to a prefix that is not analyzed.
+    boolean analyzesWildcard = field.equals("lowercase_tokenizer") || random.nextInt(3) == 0;
+    // In its simple syntax, a prefix without tokens is a clause that matches nothing.
+    String words = analyzesWildcard && type.startsWith("simple") ? text.split(" ")[0] : text;
+    return createCompound(
+        type,
+        "query",
+        words.replaceAll("[-/<>]", "\\\\$0") + pickChoice("", "*", ".*", " -murah"),
+        "fields",
+        List.of(field + pickChoice("", "^2")),
+        "default_operator",
+        operator,
+        "analyze_wildcard",
+        analyzesWildcard,
+        "minimum_should_match",
+        pickOrNull("100%"));
   }
 
   private String pickExcerpt() {

@@ -63,7 +63,7 @@ final class RandomNumberRequests extends RandomJson {
                   1e300,
                   Double.MAX_VALUE),
               "scaled_float",
-              List.of(-1e12, -0.015, 0, 0.004, 4.7, 4.705, 99_999_999.99),
+              List.of(-1e12, -0.015, 0, 0.005, 4.7, 4.715, 99_999_999.99),
               "date",
               List.of(0, 1, 1_704_067_200_000L, 253_402_300_799_999L)));
   private static final String[] TYPES = VALUES_BY_TYPE.keySet().toArray(String[]::new);
@@ -123,7 +123,15 @@ final class RandomNumberRequests extends RandomJson {
                       "id"),
                   "search_after",
                   pickOrNull(List.of(pickValue(type), "d0030")));
-          default -> createObject("size", 0, "aggs", createObject("a", createAggregation(type)));
+          // OpenSearch's composite omits a document's other values if the query is on its field.
+          default ->
+              createObject(
+                  "size",
+                  0,
+                  "query",
+                  createQuery(type.equals("byte") ? "short" : "byte"),
+                  "aggs",
+                  createObject("a", createAggregation(type)));
         });
   }
 
@@ -147,7 +155,7 @@ final class RandomNumberRequests extends RandomJson {
       case 0 ->
           createObject(
               pickChoice("min", "max", "value_count", "cardinality"),
-              createObject("field", type, "missing", pickOrNull(pickValue(type))));
+              createObject("field", type, "missing", pickMissingValue(type)));
       case 1 ->
           createObject(
               "terms",
@@ -157,7 +165,7 @@ final class RandomNumberRequests extends RandomJson {
                   "size",
                   20,
                   "missing",
-                  type.equals("long") ? null : pickOrNull(pickValue(type)),
+                  pickMissingValue(type),
                   pickChoice("include", "exclude"),
                   type.endsWith("float")
                       ? null
@@ -185,6 +193,11 @@ final class RandomNumberRequests extends RandomJson {
     Number value = pickValue(type);
     return pickChoice(
         value, value, value.toString(), type.equals("date") ? value : pickChoice(-0.5, 0.5));
+  }
+
+  /** OpenSearch parses the missing value of an aggregation as a double. */
+  private Number pickMissingValue(String type) {
+    return type.equals("long") ? null : pickOrNull(pickValue(type));
   }
 
   private Number pickValue(String type) {

@@ -116,7 +116,13 @@ final class RandomRequests extends RandomJson {
   }
 
   ObjectNode createHighlightSearch() {
-    String type = pickChoice("unified", "unified", "plain", "fvh");
+    ObjectNode query =
+        random.nextInt(5) > 0
+            ? createTextQuery()
+            : createCompound("bool", "should", generateList(3, this::createTextQuery));
+    // With a phrase prefix, OpenSearch's plain type also marks values that lack the prefix.
+    String type =
+        query.toString().contains("_prefix") ? "unified" : pickChoice("unified", "plain", "fvh");
     ObjectNode options =
         createObject(
             "type",
@@ -127,10 +133,16 @@ final class RandomRequests extends RandomJson {
             pickOrNull(pickChoice(0, 1, 2)),
             "no_match_size",
             type.equals("fvh") ? null : pickOrNull(20),
+            // OpenSearch's other types weight a term by whichever field comes last in a hash order.
             "require_field_match",
-            pickOrNull(false),
+            type.equals("unified") ? pickOrNull(false) : null,
             "order",
-            pickOrNull("score"),
+            type.equals("fvh") ? null : pickOrNull("score"),
+            // OpenSearch's span fragmenter carries the end of a phrase over to the next value.
+            "fragmenter",
+            type.equals("plain") && query.toString().matches(".*(phrase|string|cooker|nasi).*")
+                ? "simple"
+                : null,
             "boundary_scanner",
             pickOrNull(pickChoice("sentence", "sentence", "word")));
     return createObject(
@@ -141,9 +153,7 @@ final class RandomRequests extends RandomJson {
         "sort",
         "id",
         "query",
-        random.nextInt(5) > 0
-            ? createTextQuery()
-            : createCompound("bool", "should", generateList(3, this::createTextQuery)),
+        query,
         "highlight",
         createObject(
             "fields",

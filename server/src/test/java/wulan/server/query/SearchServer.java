@@ -56,10 +56,6 @@ record SearchServer(URI uri) {
             body.toString()));
   }
 
-  JsonNode summarizeSearch(String index, JsonNode body) {
-    return summarizeSearch(index, body, false);
-  }
-
   JsonNode sendRequest(String method, String path, String body) {
     HttpRequest request =
         HttpRequest.newBuilder(uri.resolve(path))
