@@ -104,6 +104,10 @@ final class CatchUpTarget extends RecoveryTarget {
   }
 
   private void requestBatch() {
+    if (context.diskMonitor.isAtFloodStage()) {
+      abortRecovery(StoreFailures.createRefusal("the disk is at the flood stage"));
+      return;
+    }
     callSourceOrAbort(
         new RecoveryMessages.ReadChanges(header, nextBatchIndex++),
         batch -> {

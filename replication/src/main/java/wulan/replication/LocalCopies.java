@@ -25,14 +25,12 @@ import wulan.wal.WriteAheadLog;
 
 /** The shard copies of this node, kept in line with the cluster state. Data loop only. */
 final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
-  /** Recoveries can make the WAL this many times as long as it otherwise is. */
-  private static final int MAX_LEASED_WAL_FACTOR = 4;
-
   private static final int REPORT_TICKS = 10;
   private static final long REPORT_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   private final ReplicationContext context;
   private final NavigableMap<ShardId, LocalCopy> copies = new TreeMap<>();
+  private final WalTrimmer walTrimmer;
   private boolean joined;
   private long tickCount;
   private boolean reportScheduled;
@@ -41,6 +39,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   /** Finds the copies on disk. Blocks. */
   LocalCopies(ReplicationContext context) throws IOException {
     this.context = context;
+    this.walTrimmer = new WalTrimmer(context, copies.values());
     context.stores.listShards().forEach(this::addCopy);
     context.nodeLog.listShards().forEach(this::addCopy);
   }
@@ -77,10 +76,12 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     }
     context.throttle.applySettings(state);
     context.pacer.applySettings(state);
+    context.diskMonitor.updateFloodStage();
     listCopies().forEach(LocalCopy::reconcileState);
   }
 
   void handleTick() {
+    context.diskMonitor.handleTick(sumUncommittedBytes());
     if (!joined) {
       return;
     }
@@ -89,7 +90,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     if (tickCount % REPORT_TICKS == 0) {
       sendReports();
     }
-    trimWal();
+    walTrimmer.trimWal();
     context.throttle.handleTick();
     context.fileCopies.admitWaiting();
   }
@@ -124,6 +125,15 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     }
   }
 
+  private long sumUncommittedBytes() {
+    long bytes = 0;
+    for (LocalCopy copy : copies.values()) {
+      StoreDriver store = copy.getStore();
+      bytes += store == null ? 0 : store.getUncommittedBytes();
+    }
+    return bytes;
+  }
+
   private void addIfAssigned(ShardId shardId, ShardRouting routing) {
     if (routing.findCopy(context.identity.id()) != null) {
       addCopy(shardId);
@@ -148,49 +158,5 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
         MasterClient.Completion.APPLIED_LOCALLY,
         REPORT_TIMEOUT_NANOS,
         Callback.createCallback(_ -> reportInFlight = false, _ -> reportInFlight = false));
-  }
-
-  /** Releases the oldest segment, after flushing or rewriting what the copies still need of it. */
-  private void trimWal() {
-    WriteAheadLog wal = context.nodeLog.getWal();
-    int excessSegmentCount = wal.getSegmentCount() - context.options.retainedSegmentCount();
-    if (excessSegmentCount <= 0) {
-      return;
-    }
-    // Flushing all copies at once would delay requests, so they take turns while the WAL allows.
-    int flushQuota = excessSegmentCount * excessSegmentCount;
-    boolean leasesApply =
-        wal.getSegmentCount() <= MAX_LEASED_WAL_FACTOR * context.options.retainedSegmentCount();
-    long position = wal.getOldestSegmentEnd();
-    boolean pinned = false;
-    for (LocalCopy copy : copies.values()) {
-      ShardLog log = copy.log;
-      Primary primary = copy.getPrimary();
-      pinned |= leasesApply && primary != null && primary.recoveries.retainsLogBefore(position);
-      // Files that are not assigned keep their log too, which can hold acknowledged writes.
-      if (!log.isUnflushedBefore(position)
-          || (copy.getAssignment() == null && !log.isRewritable())) {
-        continue;
-      }
-      pinned = true;
-      StoreDriver store = copy.getStore();
-      boolean overdue = wal.getSegmentCount() > 2 * context.options.retainedSegmentCount();
-      boolean flushable = store != null && log.getCommitPoint() > log.getFlushedSeqNo();
-      if (flushable && flushQuota-- > 0) {
-        requireNonNull(store).requestFlush();
-      }
-      if (flushable || copy.getPhase() == CopyStats.Phase.OPENING) {
-        if (overdue) {
-          // A rewrite holds the entries in memory and lengthens the WAL, so a large log waits for
-          // its flush.
-          log.rewriteUnflushed(context.options.segmentBytes() / 16, context.backgroundExecutor);
-        }
-      } else if (store != null || overdue) {
-        log.rewriteUnflushed(Long.MAX_VALUE, context.backgroundExecutor);
-      }
-    }
-    if (!pinned) {
-      context.nodeLog.releaseOldestSegment(this::trimWal);
-    }
   }
 }

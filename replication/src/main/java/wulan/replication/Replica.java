@@ -176,7 +176,8 @@ final class Replica {
             reportedAppliedSeqNo,
             reportedRefreshedSeqNo,
             store.applier.isServing(),
-            store.applier.isSearchBlocked()));
+            store.applier.isSearchBlocked(),
+            context.diskMonitor.isAtFloodStage()));
   }
 
   private void sendUnmatched(Header replyHeader, Reason reason) {

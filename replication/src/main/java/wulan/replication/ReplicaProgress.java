@@ -89,6 +89,7 @@ final class ReplicaProgress {
   private long refreshedSeqNo = -1;
   private boolean serving;
   private boolean searchBlocked;
+  private boolean floodStage;
 
   private int ticksSinceSend;
   private int silentTicks;
@@ -259,9 +260,16 @@ final class ReplicaProgress {
     return lastSendTime;
   }
 
-  /** Returns whether more operations may be sent before the copy acknowledges earlier ones. */
+  /**
+   * Returns whether more operations may be sent before the copy acknowledges earlier ones. A copy
+   * with a full disk receives only those that a commit requires of it.
+   */
   boolean isWindowOpen() {
-    return isStreaming() && unacknowledgedBytes < WINDOW_BYTES && !isSilent();
+    return isStreaming() && unacknowledgedBytes < WINDOW_BYTES && !isSilent() && (!floodStage || isRequiredForCommit());
+  }
+
+  boolean isAtFloodStage() {
+    return floodStage;
   }
 
   /** Records a message that the copy must confirm by echoing {@code sendTime}. */
@@ -334,6 +342,7 @@ final class ReplicaProgress {
     nextSeqNo = Math.max(nextSeqNo, ack.lastSeqNo() + 1);
     serving |= ack.serving();
     searchBlocked = ack.searchBlocked();
+    floodStage = ack.sendTime() == confirmedSendTime ? ack.floodStage() : floodStage;
     while (!unacknowledgedBatches.isEmpty()
         && unacknowledgedBatches.getFirst().lastSeqNo <= durableSeqNo) {
       unacknowledgedBytes -= unacknowledgedBatches.removeFirst().bytes;

@@ -82,7 +82,8 @@ final class ReplicaStream {
         progress.getConfirmedSendTime()
                 < Math.max(progress.getLastSendTime(), term.getBarrierSendTime())
             || (required && progress.getRefreshedSeqNo() < term.getAwaitedSeqNo())
-            || (targets.mayServe() && !progress.isServing());
+            || (targets.mayServe() && !progress.isServing())
+            || progress.isAtFloodStage(); // No write flows, so only this learns of free space.
     if (!progress.countTick(logAwaited, storeAwaited, replyAwaited)) {
       return;
     }

@@ -48,6 +48,7 @@ final class ReplicationContext {
   final AlignedTimer refreshTimer;
   final RecoveryThrottle throttle;
   final FileCopyAdmission fileCopies;
+  final DiskMonitor diskMonitor;
 
   long inFlightWriteBytes;
   long writtenOperationCount;
@@ -85,6 +86,8 @@ final class ReplicationContext {
     this.refreshTimer = new AlignedTimer(scheduler);
     this.throttle = new RecoveryThrottle(scheduler);
     this.fileCopies = new FileCopyAdmission(clusterView);
+    // The other pools have long tasks, behind which a filling disk would be noticed too late.
+    this.diskMonitor = new DiskMonitor(disk, nodeLog.getWal(), clusterView, runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler), options.segmentBytes());
   }
 
   boolean isBacklogFull() {

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.runtime.NodeId;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,19 @@ final class ReplicationGroup {
       }
     }
     return false;
+  }
+
+  /** Returns a node that would have to store the next write but is at the flood stage, or null. */
+  @Nullable NodeId findFullNode() {
+    if (context.diskMonitor.isAtFloodStage()) {
+      return context.identity.id();
+    }
+    for (ReplicaProgress replica : inSync.getReplicas()) {
+      if (replica.isAtFloodStage() && replica.isRequiredForCommit() && !replica.isFailing()) {
+        return replica.node.id();
+      }
+    }
+    return null;
   }
 
   void applyRouting(ClusterState state, ShardRouting routing) {

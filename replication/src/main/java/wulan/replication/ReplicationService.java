@@ -20,10 +20,7 @@ public final class ReplicationService {
   private final ReplicationContext context;
   private final LocalCopies copies;
   private final WriteAheadLog wal;
-  private final Disk disk;
-  private volatile Disk.Usage diskUsage;
   private volatile ReplicationStats stats;
-  private boolean readingDiskUsage;
 
   /** Replays the WAL and registers the handlers. Blocks. */
   public ReplicationService(
@@ -40,8 +37,6 @@ public final class ReplicationService {
             runtime, clusterView, masterClient, stores, documents, filters, options);
     copies = new LocalCopies(context);
     wal = context.nodeLog.getWal();
-    disk = runtime.getDisk();
-    diskUsage = disk.getUsage();
     stats = collectStats();
     new ShardRequestHandlers(context, copies)
         .registerHandlers(runtime.getLane(Lane.Kind.DATA).rpc());
@@ -49,7 +44,7 @@ public final class ReplicationService {
     context.scheduler.executeTask(
         () -> {
           context.scheduler.scheduleRepeating(ReplicationContext.TICK_NANOS, copies::handleTick);
-          context.scheduler.scheduleRepeating(STATUS_INTERVAL_NANOS, this::updateStatus);
+          context.scheduler.scheduleRepeating(STATUS_INTERVAL_NANOS, () -> stats = collectStats());
         });
   }
 
@@ -70,7 +65,9 @@ public final class ReplicationService {
    * Returns the heartbeat report; before any write, with the WAL end found on disk. Thread-safe.
    */
   public NodeReport createNodeReport() {
-    return new NodeReport(wal.getDurablePosition(), wal.getOldestPendingSyncNanos(), diskUsage);
+    // A full disk is not a stalled one. Taking the node offline would only end its searches.
+    long pendingSyncNanos = context.diskMonitor.isWalOutOfSpace() ? 0 : wal.getOldestPendingSyncNanos();
+    return new NodeReport(wal.getDurablePosition(), pendingSyncNanos, context.diskMonitor.getUsage());
   }
 
   /**
@@ -102,21 +99,6 @@ public final class ReplicationService {
       }
     }
     wal.close();
-  }
-
-  private void updateStatus() {
-    stats = collectStats();
-    if (!readingDiskUsage) {
-      readingDiskUsage = true;
-      context.backgroundExecutor.submitTask(
-          disk::getUsage,
-          Callback.createCallback(
-              usage -> {
-                diskUsage = usage;
-                readingDiskUsage = false;
-              },
-              _ -> readingDiskUsage = false));
-    }
   }
 
   private ReplicationStats collectStats() {

@@ -54,6 +54,10 @@ final class StoreDriver implements StoreApplier.Owner {
   private final Deque<Runnable> queuedMerges = new ArrayDeque<>();
   private long flushTarget = -1;
   private long unflushedBytes;
+
+  /** The size of the operations that the running or a refused commit was to store. */
+  private long committingBytes;
+
   private long unflushedSinceNanos;
   private boolean maintaining;
   private boolean commitDue;
@@ -85,6 +89,11 @@ final class StoreDriver implements StoreApplier.Owner {
 
   long getAppliedSeqNo() {
     return applier.getAppliedSeqNo();
+  }
+
+  /** Returns the size of the applied operations that no commit has stored yet. */
+  long getUncommittedBytes() {
+    return unflushedBytes + committingBytes;
   }
 
   IndexMetadata getIndex() {
@@ -290,6 +299,7 @@ final class StoreDriver implements StoreApplier.Owner {
     maintaining = true;
     commitDue = false;
     committingTerm = terms.getTerm(log.getCommitPoint());
+    committingBytes += unflushedBytes;
     unflushedBytes = 0;
     runTask(
         context.backgroundExecutor,
@@ -297,6 +307,7 @@ final class StoreDriver implements StoreApplier.Owner {
         Callback.createCallback(
             commit -> {
               log.recordFlush(commit.seqNo());
+              committingBytes = 0;
               List<FlushWaiter> flushed =
                   flushWaiters.stream().filter(waiter -> waiter.seqNo <= commit.seqNo()).toList();
               flushWaiters.removeIf(waiter -> waiter.seqNo <= commit.seqNo());

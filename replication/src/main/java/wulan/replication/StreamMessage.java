@@ -68,6 +68,7 @@ sealed interface StreamMessage extends Message {
    * @param visibleSeqNo see {@link StoreApplier#getVisibleSeqNo}
    * @param serving whether the copy has been told that it may answer searches
    * @param searchBlocked whether searches have recently waited for that permission
+   * @param floodStage whether the disk of the copy's node is at the flood stage
    */
   @TypeId(606)
   record Ack(
@@ -80,7 +81,8 @@ sealed interface StreamMessage extends Message {
       long appliedSeqNo,
       long refreshedSeqNo,
       boolean serving,
-      boolean searchBlocked)
+      boolean searchBlocked,
+      boolean floodStage)
       implements ToPrimary {}
 
   /** Reports that the copy has no session. */

@@ -1,5 +1,8 @@
 package wulan.replication;
 
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.runtime.NodeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -270,8 +273,15 @@ final class WritePipeline {
   }
 
   private @Nullable Failure findWriteBlock() {
-    IndexState index = context.clusterView.getState().getIndex(group.shardId.index());
-    return index == null ? null : IndexBlock.findWriteBlock(index.metadata());
+    ClusterState state = context.clusterView.getState();
+    IndexState index = state.getIndex(group.shardId.index());
+    if (index == null) {
+      return null;
+    }
+    Failure block = IndexBlock.findWriteBlock(index.metadata());
+    NodeId fullNodeId = block == null ? group.findFullNode() : null;
+    NodeInfo fullNode = fullNodeId == null ? null : state.getNode(fullNodeId);
+    return fullNode == null ? block : DiskMonitor.createWriteRefusal(index.metadata().name(), fullNode.name());
   }
 
   /** The items that this attempt or an earlier one has executed keep their results. */

@@ -137,7 +137,14 @@ final class RandomFaultTest {
             RefreshPolicy.NONE,
             fixture.createAttempt(node, attempt, knownCommitPoint, item)),
         outcome -> {
-          if (outcome instanceof WriteResponse.Completed(List<WriteResult> results)) {
+          if (outcome instanceof WriteResponse.Completed(List<WriteResult> refused)
+              && refused.getFirst() instanceof WriteResult.Failed failed) {
+            // A full disk has refused the retry for good. If any attempt took effect all the same,
+            // the version of the next write shows it.
+            assertThat(failed.failure().status()).isEqualTo(429);
+            startWrite(
+                writer, fixture.createRequestId(), 1, knownCommitPoint, fixture.simulation.getNanos());
+          } else if (outcome instanceof WriteResponse.Completed(List<WriteResult> results)) {
             assertThat(((WriteResult.Success) results.getFirst()).version()).isEqualTo(count);
             acknowledgedCounts[writer] = count;
             startWrite(

@@ -37,6 +37,7 @@ public final class NodeFormat {
                 Math.max(previous.formatVersion(), FormatVersions.BASE),
                 previous.formatClusterUuid());
     file.writeRecord(current, current.formatVersion());
+    file.reserveNextWrite();
     return new NodeFormat(file, current);
   }
 
@@ -78,6 +79,7 @@ public final class NodeFormat {
       FormatVersions.checkReadable(version, "the cluster");
       BootRecord raised = new BootRecord(record.nodeId(), record.bootCount(), version, clusterUuid);
       file.writeRecord(raised, version);
+      file.reserveNextWrite();
       record = raised;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

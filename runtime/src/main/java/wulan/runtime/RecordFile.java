@@ -1,5 +1,7 @@
 package wulan.runtime;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -14,7 +16,12 @@ import wulan.runtime.codec.RecordCodec;
  * value. Every method blocks.
  */
 public final class RecordFile<T> {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
   private static final int HEADER_BYTES = 8;
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+
+  /** How much larger than the current value a reserved one can be. */
+  private static final int RESERVED_GROWTH_BYTES = 512;
 
   private final Disk disk;
   private final String name;
@@ -63,14 +70,27 @@ public final class RecordFile<T> {
         .putInt(computeChecksum(formatVersion, encoded))
         .put(encoded)
         .flip();
-    String temporaryName = name + ".tmp";
-    try (DiskFile file = disk.openFile(temporaryName)) {
-      file.truncateFile(0);
+    int length = content.remaining();
+    try (DiskFile file = disk.openFile(name + TEMPORARY_SUFFIX)) {
       file.writeBytes(0, content);
+      file.truncateFile(length);
       file.syncFile();
     }
-    disk.renameFile(temporaryName, name);
+    disk.renameFile(name + TEMPORARY_SUFFIX, name);
     disk.syncDirectory();
+  }
+
+  /**
+   * Allocates the space of the next write, so that it succeeds on a full disk. Called directly after
+   * a write, it takes the space that the replaced value has freed. Does nothing if that fails.
+   */
+  public void reserveNextWrite() {
+    try (DiskFile current = disk.openFile(name);
+        DiskFile next = disk.openFile(name + TEMPORARY_SUFFIX)) {
+      next.writeBytes(0, ByteBuffer.allocate((int) current.getSize() + RESERVED_GROWTH_BYTES));
+    } catch (IOException exception) {
+      LOG.debug("cannot reserve the next version of file {}", name, exception);
+    }
   }
 
   private static int computeChecksum(int formatVersion, byte[] bytes) {

@@ -95,6 +95,9 @@ final class SegmentFiles {
         file.writeBytes(offset, ByteBuffer.wrap(zeros));
       }
       file.syncFile();
+    } catch (IOException exception) {
+      disk.deleteFile(UNFINISHED_SPARE_NAME); // It would take the last free bytes of a full disk.
+      throw exception;
     }
     disk.renameFile(UNFINISHED_SPARE_NAME, SPARE_NAME);
   }

@@ -70,6 +70,7 @@ public final class WriteAheadLog {
   private long syncCount;
   private volatile long durablePosition;
   private volatile long syncStartNanos;
+  private volatile boolean writeFailing;
 
   /** Opens the log in the {@code wal} directory and replays it to {@code visitor}. Blocks. */
   public WriteAheadLog(NodeRuntime runtime, int segmentBytes, Visitor visitor) throws IOException {
@@ -186,6 +187,11 @@ public final class WriteAheadLog {
     return startNanos == 0 ? 0 : scheduler.getNanos() - startNanos;
   }
 
+  /** Returns whether the last attempt to write a group has failed. Thread-safe. */
+  public boolean isWriteFailing() {
+    return writeFailing;
+  }
+
   public long getSyncCount() {
     return syncCount;
   }
@@ -266,7 +272,10 @@ public final class WriteAheadLog {
               }
             },
             failure -> {
-              LOG.warn("cannot write the WAL, retrying: {}", failure.getMessage());
+              if (!writeFailing) {
+                LOG.warn("cannot write the WAL, retrying: {}", failure.getMessage());
+              }
+              writeFailing = true;
               scheduler.scheduleTask(WRITE_RETRY_NANOS, () -> writeGroup(group));
             }));
   }
@@ -285,6 +294,7 @@ public final class WriteAheadLog {
 
   private void completeGroup(Group group) {
     syncStartNanos = 0;
+    writeFailing = false;
     if (frozen) {
       return;
     }

@@ -64,6 +64,7 @@ final class MembershipFile {
     }
     content = new Content(content.clusterUuid(), List.of(runtime.getIdentity().bootId()), boots);
     file.writeRecord(content);
+    file.reserveNextWrite();
   }
 
   /** Returns the stored cluster UUID, or 0 before the first contact. Callable from any thread. */
@@ -124,6 +125,7 @@ final class MembershipFile {
         .submitTask(
             () -> {
               file.writeRecord(newContent);
+              file.reserveNextWrite();
               return Unit.INSTANCE;
             },
             Callback.createCallback(

@@ -48,6 +48,7 @@ public final class MemoryStore implements ShardStore {
   }
 
   private static final int CONTENT_FILE_COUNT = 3;
+  private static final int OPERATION_HEADER_BYTES = 100;
 
   private final MemoryStoreProvider provider;
   private final ShardId shardId;
@@ -155,6 +156,7 @@ public final class MemoryStore implements ShardStore {
   @Override
   public Commit commitStore(byte[] metadata) throws IOException {
     beginWrite();
+    provider.checkFreeSpace("commit", documents.values().stream().mapToLong(MemoryStore::measureOperation).sum());
     return writeCommit(metadata);
   }
 
@@ -197,7 +199,7 @@ public final class MemoryStore implements ShardStore {
         long bytes = 0;
         while (bytes < maxBytes && !remaining.isEmpty()) {
           batch.add(remaining.remove());
-          bytes += RecordCodec.getCodec(Operation.class).encodeValue(batch.getLast()).length;
+          bytes += measureOperation(batch.getLast());
         }
         provider.chargeRead(bytes);
         return batch;
@@ -317,7 +319,7 @@ public final class MemoryStore implements ShardStore {
   @Override
   public void forceMerge(int maxSegmentCount) throws IOException {
     beginWrite();
-    provider.checkFreeSpace(provider.getPaddingBytes(committed));
+    provider.checkFreeSpace("merge", provider.getPaddingBytes(committed));
     mergedSinceCommit = true;
     long expiryMillis = ShardClock.computeExpiryMillis(index, getElapsedMillis());
     long maxSeqNo = leasedSeqNos.stream().min(Long::compare).orElse(Long.MAX_VALUE);
@@ -351,6 +353,10 @@ public final class MemoryStore implements ShardStore {
     operations.forEach(
         (id, operation) -> converted.put(id, StoredDocument.fromOperation(operation, true)));
     return converted;
+  }
+
+  private static long measureOperation(Operation operation) {
+    return OPERATION_HEADER_BYTES + (operation.isDelete() ? 0 : operation.source().length);
   }
 
   private void putOperation(IndexMetadata newIndex, Operation operation) {

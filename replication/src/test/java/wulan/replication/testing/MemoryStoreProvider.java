@@ -163,11 +163,11 @@ public class MemoryStoreProvider implements ShardStoreProvider {
     }
   }
 
-  void checkFreeSpace(long requiredBytes) throws IOException {
+  void checkFreeSpace(String task, long requiredBytes) throws IOException {
     long freeBytes = commits.getUsage().freeBytes();
     if (freeBytes < requiredBytes) {
       throw new StoreRefusedException(
-          "the merge needs %d bytes, but %d are free".formatted(requiredBytes, freeBytes));
+          "the %s needs %d bytes, but %d are free".formatted(task, requiredBytes, freeBytes));
     }
   }
 

@@ -1,5 +1,6 @@
 package wulan.replication.testing;
 
+import java.io.Closeable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -80,6 +81,11 @@ public abstract class ShardStoreContract {
   final void closeStores() throws IOException {
     source.close();
     target.close();
+    for (ShardStoreProvider provider : List.of(sourceProvider, targetProvider)) {
+      if (provider instanceof Closeable closeable) {
+        closeable.close();
+      }
+    }
   }
 
   @Test
