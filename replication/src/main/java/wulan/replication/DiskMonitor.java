@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.BlockingExecutor;
@@ -9,8 +10,6 @@ import wulan.runtime.Failure;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterView;
 import wulan.wal.WriteAheadLog;
-
-import java.io.IOException;
 
 /**
  * Follows the free space of the node's disk, and tells when it is at the flood stage, in which the

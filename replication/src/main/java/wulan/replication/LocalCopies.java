@@ -1,15 +1,11 @@
 package wulan.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.log.ShardLog;
-import wulan.replication.protocol.CopyStats;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
@@ -21,7 +17,6 @@ import wulan.state.NodeInfo;
 import wulan.state.ShardRouting;
 import wulan.state.StateChange;
 import wulan.state.shard.ReportCopiesRequest;
-import wulan.wal.WriteAheadLog;
 
 /** The shard copies of this node, kept in line with the cluster state. Data loop only. */
 final class LocalCopies implements LocalCopy.Owner, ReadableCopies {

@@ -265,7 +265,10 @@ final class ReplicaProgress {
    * with a full disk receives only those that a commit requires of it.
    */
   boolean isWindowOpen() {
-    return isStreaming() && unacknowledgedBytes < WINDOW_BYTES && !isSilent() && (!floodStage || isRequiredForCommit());
+    return isStreaming()
+        && unacknowledgedBytes < WINDOW_BYTES
+        && !isSilent()
+        && (!floodStage || isRequiredForCommit());
   }
 
   boolean isAtFloodStage() {

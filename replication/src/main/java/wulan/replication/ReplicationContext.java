@@ -87,7 +87,13 @@ final class ReplicationContext {
     this.throttle = new RecoveryThrottle(scheduler);
     this.fileCopies = new FileCopyAdmission(clusterView);
     // The other pools have long tasks, behind which a filling disk would be noticed too late.
-    this.diskMonitor = new DiskMonitor(disk, nodeLog.getWal(), clusterView, runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler), options.segmentBytes());
+    this.diskMonitor =
+        new DiskMonitor(
+            disk,
+            nodeLog.getWal(),
+            clusterView,
+            runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler),
+            options.segmentBytes());
   }
 
   boolean isBacklogFull() {

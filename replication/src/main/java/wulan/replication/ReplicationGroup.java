@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.runtime.NodeId;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.state.ClusterState;

@@ -1,8 +1,6 @@
 package wulan.replication;
 
 import java.io.IOException;
-import wulan.runtime.Callback;
-import wulan.runtime.Disk;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
@@ -66,8 +64,10 @@ public final class ReplicationService {
    */
   public NodeReport createNodeReport() {
     // A full disk is not a stalled one. Taking the node offline would only end its searches.
-    long pendingSyncNanos = context.diskMonitor.isWalOutOfSpace() ? 0 : wal.getOldestPendingSyncNanos();
-    return new NodeReport(wal.getDurablePosition(), pendingSyncNanos, context.diskMonitor.getUsage());
+    long pendingSyncNanos =
+        context.diskMonitor.isWalOutOfSpace() ? 0 : wal.getOldestPendingSyncNanos();
+    return new NodeReport(
+        wal.getDurablePosition(), pendingSyncNanos, context.diskMonitor.getUsage());
   }
 
   /**

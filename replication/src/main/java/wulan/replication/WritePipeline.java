@@ -1,8 +1,5 @@
 package wulan.replication;
 
-import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.runtime.NodeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,11 +17,14 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.MemoryPool;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
 import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexState;
+import wulan.state.NodeInfo;
 
 /**
  * Executes the writes of one primary. One batch of requests is resolved at a time, off the loop;
@@ -281,7 +281,9 @@ final class WritePipeline {
     Failure block = IndexBlock.findWriteBlock(index.metadata());
     NodeId fullNodeId = block == null ? group.findFullNode() : null;
     NodeInfo fullNode = fullNodeId == null ? null : state.getNode(fullNodeId);
-    return fullNode == null ? block : DiskMonitor.createWriteRefusal(index.metadata().name(), fullNode.name());
+    return fullNode == null
+        ? block
+        : DiskMonitor.createWriteRefusal(index.metadata().name(), fullNode.name());
   }
 
   /** The items that this attempt or an earlier one has executed keep their results. */

@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.runtime.NodeRuntime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createIndexItem;
@@ -15,6 +14,7 @@ import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.WriteResponse;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.Failure;
+import wulan.runtime.NodeRuntime;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.ShardRouting;
 import wulan.state.StateChange;

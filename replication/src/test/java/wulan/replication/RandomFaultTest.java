@@ -143,7 +143,11 @@ final class RandomFaultTest {
             // the version of the next write shows it.
             assertThat(failed.failure().status()).isEqualTo(429);
             startWrite(
-                writer, fixture.createRequestId(), 1, knownCommitPoint, fixture.simulation.getNanos());
+                writer,
+                fixture.createRequestId(),
+                1,
+                knownCommitPoint,
+                fixture.simulation.getNanos());
           } else if (outcome instanceof WriteResponse.Completed(List<WriteResult> results)) {
             assertThat(((WriteResult.Success) results.getFirst()).version()).isEqualTo(count);
             acknowledgedCounts[writer] = count;

@@ -179,7 +179,11 @@ final class SearchVisibilityTest {
     fixture.nodes.forEach(node -> node.machine.losePower());
     fixture.master.commitBatch(
         builder -> fixture.nodes.forEach(node -> node.markOnline(builder, false)));
-    fixture.nodes.forEach(DataNode::startNode);
+    // The first two reports decide the election, so the unreachable copy starts after it.
+    primary.startNode();
+    replica.startNode();
+    fixture.waitUntil(() -> fixture.findPrimary() != null);
+    third.startNode();
     fixture.runForMillis(20_000);
     assertThat(fixture.findPrimary()).isSameAs(primary);
     assertThat(fixture.isActive(replica)).isTrue();

@@ -1,11 +1,11 @@
 package wulan.runtime;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
@@ -81,8 +81,9 @@ public final class RecordFile<T> {
   }
 
   /**
-   * Allocates the space of the next write, so that it succeeds on a full disk. Called directly after
-   * a write, it takes the space that the replaced value has freed. Does nothing if that fails.
+   * Allocates the space of the next write, so that it succeeds on a full disk. Called directly
+   * after a write, it takes the space that the replaced value has freed. Does nothing if that
+   * fails.
    */
   public void reserveNextWrite() {
     try (DiskFile current = disk.openFile(name);

@@ -156,7 +156,8 @@ public final class MemoryStore implements ShardStore {
   @Override
   public Commit commitStore(byte[] metadata) throws IOException {
     beginWrite();
-    provider.checkFreeSpace("commit", documents.values().stream().mapToLong(MemoryStore::measureOperation).sum());
+    provider.checkFreeSpace(
+        "commit", documents.values().stream().mapToLong(MemoryStore::measureOperation).sum());
     return writeCommit(metadata);
   }
 
