@@ -81,7 +81,8 @@ final class DiskMonitor {
     boolean due =
         ++ticksSincePoll >= IDLE_POLL_TICKS
             || walPosition - polledWalPosition > POLL_BYTES
-            || wal.isWriteFailing();
+            || wal.isWriteFailing()
+            || floodStage;
     if (!due || polling) {
       return;
     }

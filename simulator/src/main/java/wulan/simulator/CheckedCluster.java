@@ -133,8 +133,9 @@ final class CheckedCluster {
    */
   void verifyGuarantees(Supplier<List<IndexMetadata>> indices) {
     DamageTracker damage = checker.getDamage();
-    simulation.runFor(
-        Math.max(0, simulation.getNetwork().getLastArrivalNanos() - simulation.getNanos()));
+    long faultsEndNanos =
+        Math.max(simulation.getNetwork().getLastArrivalNanos(), supervisor.getFloodStageEndNanos());
+    simulation.runFor(Math.max(0, faultsEndNanos - simulation.getNanos()));
     discardRetainedFiles();
     waitUntilGreen(
         shardId ->

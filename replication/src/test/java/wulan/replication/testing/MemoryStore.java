@@ -48,7 +48,7 @@ public final class MemoryStore implements ShardStore {
   }
 
   private static final int CONTENT_FILE_COUNT = 3;
-  private static final int OPERATION_HEADER_BYTES = 100;
+  private static final long OPERATION_HEADER_BYTES = 100;
 
   private final MemoryStoreProvider provider;
   private final ShardId shardId;

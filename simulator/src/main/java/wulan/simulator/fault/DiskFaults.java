@@ -21,7 +21,11 @@ final class DiskFaults {
         "full disk",
         node -> {
           supervisor.expectDiskErrors(node);
-          return ProcessFaults.toggleFault(node.getMachine().getDisk()::setFull);
+          Runnable freeDisk = ProcessFaults.toggleFault(node.getMachine().getDisk()::setFull);
+          return () -> {
+            freeDisk.run();
+            supervisor.recordFreedDisk();
+          };
         });
     faults.put(
         "failed fsync",

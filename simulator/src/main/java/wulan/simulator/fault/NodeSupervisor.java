@@ -16,11 +16,16 @@ import wulan.simulator.cluster.SimulatedNode;
  * fault.
  */
 public final class NodeSupervisor {
+  /** Writes resume this soon after a full disk has space again. */
+  private static final long FLOOD_STAGE_DELAY_NANOS = Nanos.ofSeconds(1);
+
   private final SimulatedCluster cluster;
   private final List<SimulatedNode> heldNodes = new ArrayList<>();
   private final Set<SimulatedNode> nodesWithDiskErrors = new LinkedHashSet<>();
 
   private final Set<SimulatedNode> nodesWithCorruptMetadata = new LinkedHashSet<>();
+
+  private long floodStageEndNanos;
 
   public NodeSupervisor(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -32,6 +37,15 @@ public final class NodeSupervisor {
     Simulation simulation = cluster.getSimulation();
     simulation.scheduleEvent(
         simulation.getRandom().nextLong(Nanos.ofSeconds(3)), this::superviseNodes);
+  }
+
+  /** Returns the time by which every node has noticed that the full disks have space again. */
+  public long getFloodStageEndNanos() {
+    return floodStageEndNanos;
+  }
+
+  void recordFreedDisk() {
+    floodStageEndNanos = cluster.getSimulation().getNanos() + FLOOD_STAGE_DELAY_NANOS;
   }
 
   /** Keeps {@code node} from being restarted until the result is run. */
