@@ -31,11 +31,12 @@ final class DocumentVersions {
 
   /** Returns the {@code _version} after a write that has no conflict. */
   static long computeVersion(WriteItem.Condition condition, @Nullable StoredDocument latest) {
-    if (condition instanceof WriteItem.ExternalVersion(long version, _)) {
+    if (condition instanceof WriteItem.ExternalVersion(long externalVersion, _, long version)) {
       if (latest == null || version > latest.version()) {
         return version;
       }
-      boolean repeatsLastWrite = version == latest.version() && version == latest.externalVersion();
+      boolean repeatsLastWrite =
+          version == latest.version() && externalVersion == latest.externalVersion();
       if (repeatsLastWrite || latest.version() == Long.MAX_VALUE) {
         return latest.version();
       }
@@ -46,7 +47,7 @@ final class DocumentVersions {
   /** Returns the external version after a write that has no conflict. */
   static long computeExternalVersion(
       WriteItem.Condition condition, @Nullable StoredDocument latest) {
-    if (condition instanceof WriteItem.ExternalVersion(long version, _)) {
+    if (condition instanceof WriteItem.ExternalVersion(long version, _, _)) {
       return version;
     }
     return latest == null ? Operation.NO_EXTERNAL_VERSION : latest.externalVersion();
@@ -73,7 +74,8 @@ final class DocumentVersions {
       WriteItem.ExternalVersion provided, @Nullable StoredDocument latest) {
     if (latest == null
         || provided.version() > latest.externalVersion()
-        || (provided.allowEqual() && provided.version() == latest.externalVersion())) {
+        || (provided.version() == latest.externalVersion()
+            && (provided.allowEqual() || provided.documentVersion() > latest.version()))) {
       return null;
     }
     return "current version [%d] is higher %s the one provided [%d]"

@@ -46,6 +46,41 @@ class WriteRulesApiTest {
   }
 
   @Test
+  void reindexCopiesTheExternalVersionAndLaterUnversionedEdits() {
+    String reindex =
+        "{'source':{'index':'original'},'dest':{'index':'copy','version_type':'external'}}";
+    String event = "/_doc/1?version_type=external&version=";
+    cluster.sendExpecting(201, "PUT", "/original" + event + 10, "{'status':'active'}");
+    for (int views = 1; views <= 2; views++) {
+      cluster.sendExpecting(
+          200, "POST", "/original/_update/1?refresh", "{'doc':{'views':" + views + "}}");
+      cluster.sendExpecting(200, "POST", "/_reindex", reindex);
+      JsonNode copy = cluster.sendExpecting(200, "GET", "/copy/_doc/1", null);
+      assertThat(copy.at("/_source/views").asInt()).isEqualTo(views);
+      assertThat(copy.path("_version").asInt()).isEqualTo(10 + views);
+    }
+    cluster.sendExpecting(409, "POST", "/_reindex", reindex);
+
+    cluster.sendExpecting(409, "PUT", "/copy" + event + 10, "{'status':'active'}");
+    cluster.sendExpecting(200, "PUT", "/copy" + event + 11, "{'status':'sold'}");
+    cluster.sendExpecting(409, "POST", "/_reindex", reindex);
+  }
+
+  @Test
+  void restoresACopyOverTheTombstonesOfADeleteByQuery() {
+    String reindex =
+        "{'source':{'index':'%s'},'dest':{'index':'%s','version_type':'external_gte'}}";
+    cluster.sendExpecting(201, "PUT", "/live/_doc/1?version_type=external&version=5&refresh", "{}");
+    cluster.sendExpecting(200, "POST", "/_reindex?refresh", reindex.formatted("live", "backup"));
+    cluster.sendExpecting(200, "POST", "/live/_delete_by_query", "{'query':{'match_all':{}}}");
+
+    JsonNode response =
+        cluster.sendExpecting(200, "POST", "/_reindex", reindex.formatted("backup", "live"));
+
+    assertThat(response.path("created").asInt()).isOne();
+  }
+
+  @Test
   void updatesCarryExternalVersionsAloneAndInBulk() {
     cluster.sendExpecting(
         201,

@@ -75,6 +75,7 @@ final class HitCodec implements Codec<Hit> {
       writer.writeString(content.routing());
     }
     writer.writeLong(content.version());
+    writer.writeLong(content.externalVersion());
     writer.writeLong(content.primaryTerm());
     if (content.source() != null) {
       writer.writeBytes(content.source());
@@ -89,6 +90,7 @@ final class HitCodec implements Codec<Hit> {
         reader.readString(),
         reader.readString(),
         (flags & HAS_ROUTING) == 0 ? null : reader.readString(),
+        reader.readLong(),
         reader.readLong(),
         reader.readLong(),
         (flags & HAS_SOURCE) == 0 ? null : reader.readBytes(),

@@ -7,6 +7,7 @@ import wulan.runtime.Json;
 /**
  * The fetched parts of a hit.
  *
+ * @param externalVersion fetched with {@code version}; negative if the document has none
  * @param source the filtered source, or null if it was not requested
  * @param extras the further JSON fields of the hit ({@code fields}, {@code highlight}, {@code
  *     matched_queries}, {@code _explanation}, and {@code sort} if the sort values need formatting),
@@ -17,6 +18,7 @@ public record HitContent(
     String id,
     @Nullable String routing,
     long version,
+    long externalVersion,
     long primaryTerm,
     byte @Nullable [] source,
     @Nullable JsonNode extras) {

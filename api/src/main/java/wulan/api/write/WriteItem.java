@@ -57,7 +57,27 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
   @TypeId(2)
   public record IfSeqNo(long seqNo, long primaryTerm) implements Condition {}
 
-  /** {@code version_type=external}, or {@code external_gte} if {@code allowEqual} is set. */
+  /**
+   * {@code version_type=external}, or {@code external_gte} if {@code allowEqual} is set.
+   *
+   * @param documentVersion the {@code _version} to write. It exceeds {@code version} in the copy of
+   *     a document that has had unversioned writes, and then decides between equal versions
+   */
   @TypeId(3)
-  public record ExternalVersion(long version, boolean allowEqual) implements Condition {}
+  public record ExternalVersion(long version, boolean allowEqual, long documentVersion)
+      implements Condition {
+    public ExternalVersion(long version, boolean allowEqual) {
+      this(version, allowEqual, version);
+    }
+
+    /**
+     * Returns the condition that carries both versions of a document into another index. Without an
+     * external version, which is then negative, its {@code _version} becomes one.
+     */
+    public static ExternalVersion createForCopy(
+        long documentVersion, long externalVersion, boolean allowEqual) {
+      return new ExternalVersion(
+          externalVersion < 0 ? documentVersion : externalVersion, allowEqual, documentVersion);
+    }
+  }
 }

@@ -16,7 +16,6 @@ import wulan.coordinator.search.Preference;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
-import wulan.replication.Operation;
 import wulan.replication.StoredDocument;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
@@ -132,7 +131,7 @@ public final class RefreshedReader {
         content.routing(),
         content.source(),
         0,
-        Operation.NO_EXTERNAL_VERSION,
+        content.externalVersion(),
         0);
   }
 }

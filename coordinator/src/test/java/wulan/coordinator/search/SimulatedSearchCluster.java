@@ -165,7 +165,7 @@ final class SimulatedSearchCluster {
           .map(
               hit ->
                   hit.withContent(
-                      new HitContent("listings", formatId(hit), null, 1, 1, null, null)))
+                      new HitContent("listings", formatId(hit), null, 1, -1, 1, null, null)))
           .toList();
     }
 

@@ -180,6 +180,7 @@ public final class HitFetcher {
             snapshot.getId(leaf, rootDoc),
             nestedPath == null ? snapshot.getRouting(leaf, doc) : null,
             options.includeVersion() ? snapshot.getVersion(leaf, rootDoc) : 0,
+            options.includeVersion() ? snapshot.getExternalVersion(leaf, rootDoc) : 0,
             options.includeSeqNo() ? snapshot.getPrimaryTerm(leaf, rootDoc) : 0,
             source,
             extras.isEmpty() ? null : extras));

@@ -45,8 +45,8 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
       WriteItem.Condition condition =
           versionType.equals("internal")
               ? WriteItem.Condition.NONE
-              : new WriteItem.ExternalVersion(
-                  content.version(), versionType.equals("external_gte"));
+              : WriteItem.ExternalVersion.createForCopy(
+                  content.version(), content.externalVersion(), versionType.equals("external_gte"));
       return new DocumentWrite(
           index,
           content.id(),

@@ -113,6 +113,7 @@ public final class MemorySearcher implements NodeSearcher {
                   document.id(),
                   document.routing(),
                   document.version(),
+                  document.externalVersion(),
                   document.primaryTerm(),
                   document.source(),
                   null)));

@@ -11,11 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.lucene.document.Document;
-import org.apache.lucene.document.Field;
-import org.apache.lucene.document.NumericDocValuesField;
-import org.apache.lucene.document.StringField;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,20 +146,13 @@ public final class TailSegment extends Segment {
   private void addBlock(Operation operation, int record, List<Document> block, IndexSchema schema)
       throws IOException {
     Document root = block.getLast();
-    root.add(new StringField(MetaFields.ID, new BytesRef(operation.id()), Field.Store.NO));
-    root.add(new NumericDocValuesField(MetaFields.PRIMARY_TERM, operation.primaryTerm()));
-    root.add(new NumericDocValuesField(MetaFields.VERSION, operation.version()));
-    String routing = operation.routing();
-    if (routing != null) {
-      root.add(new StringField(MetaFields.ROUTING, new BytesRef(routing), Field.Store.NO));
-    }
+    MetaFields.addFields(block, operation);
     int endDoc = index.getDocCount() + block.size();
     if (endDoc > recordsByDoc.length) {
       recordsByDoc = ArrayUtil.grow(recordsByDoc, endDoc);
       rootDocs = FixedBitSet.ensureCapacity(rootDocs, recordsByDoc.length);
     }
     for (Document document : block) {
-      document.add(new NumericDocValuesField(MetaFields.SEQ_NO, operation.seqNo()));
       recordsByDoc[index.getDocCount()] = document == root ? record : NONE;
       index.addDocument(document, schema.getIndexAnalyzer());
     }
