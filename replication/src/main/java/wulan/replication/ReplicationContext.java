@@ -40,6 +40,9 @@ final class ReplicationContext {
   /** Runs the short tasks of all shards together in the write pool. */
   final BlockingExecutor batchingExecutor;
 
+  /** Like {@link #batchingExecutor}, in the refresh pool. */
+  final BlockingExecutor refreshExecutor;
+
   /** Like {@link #batchingExecutor}, for lookups, of which a few can run on the loop. */
   final BlockingExecutor lookupExecutor;
 
@@ -80,6 +83,9 @@ final class ReplicationContext {
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
     this.copyExecutor = runtime.getExecutor(NodeRuntime.Pool.COPY, scheduler);
     this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor, 0);
+    this.refreshExecutor =
+        new BatchingExecutor(
+            scheduler, runtime.getExecutor(NodeRuntime.Pool.REFRESH, scheduler), 0);
     this.lookupExecutor = new BatchingExecutor(scheduler, writeExecutor, MAX_INLINE_LOOKUPS);
     this.pacer = new WritePacer(scheduler);
     this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient);

@@ -71,6 +71,9 @@ final class StoreApplier {
   private long refreshedSeqNo;
   private long visibleSeqNo = -1;
 
+  /** The last commit point at which the backlog was short. */
+  private long shortBacklogSeqNo = -1;
+
   /** What the reader must include before the copy answers any search, or {@link #NOT_SERVING}. */
   private long servingSeqNo = NOT_SERVING;
 
@@ -222,10 +225,13 @@ final class StoreApplier {
   }
 
   private void advanceVisibleSeqNo() {
+    if (!isBacklogLong()) {
+      shortBacklogSeqNo = log.getCommitPoint();
+    }
     visibleSeqNo =
-        Math.max(
-            visibleSeqNo,
-            isBacklogLong() && isAwaitedBySearches() ? refreshedSeqNo : log.getCommitPoint());
+        isAwaitedBySearches()
+            ? Math.max(visibleSeqNo, Math.max(shortBacklogSeqNo, refreshedSeqNo))
+            : log.getCommitPoint();
   }
 
   private void scheduleTimers() {
@@ -274,14 +280,22 @@ final class StoreApplier {
     BlockingExecutor.Task<List<LogEntry>> reader =
         applies ? log.prepareRead(firstSeqNo, lastSeqNo) : List::of;
     IndexMetadata batchIndex = index;
+    owner.runTask(
+        chooseExecutor(firstSeqNo, lastSeqNo),
+        store -> applyEntries(store, batchIndex, firstSeqNo, reader.runTask(), refreshes),
+        Callback.createCallback(this::finishBatch, owner::reportFailure));
+  }
+
+  /** Searches must not wait for the bulk requests of other shards, which fill the write pool. */
+  private BlockingExecutor chooseExecutor(long firstSeqNo, long lastSeqNo) {
+    if (lastSeqNo <= shortBacklogSeqNo && isAwaitedBySearches()) {
+      return context.refreshExecutor;
+    }
     boolean shared =
         refreshIntervalNanos >= 0
             && refreshIntervalNanos <= MAX_ALIGNED_INTERVAL_NANOS
             && lastSeqNo - firstSeqNo < MAX_SHARED_TASK_OPERATIONS;
-    owner.runTask(
-        shared ? context.batchingExecutor : context.writeExecutor,
-        store -> applyEntries(store, batchIndex, firstSeqNo, reader.runTask(), refreshes),
-        Callback.createCallback(this::finishBatch, owner::reportFailure));
+    return shared ? context.batchingExecutor : context.writeExecutor;
   }
 
   private long findBatchEnd(long firstSeqNo) {

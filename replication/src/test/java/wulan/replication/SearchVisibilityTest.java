@@ -217,7 +217,7 @@ final class SearchVisibilityTest {
   void searchWaitsForAShortBacklogAndTheWriteDoesNot() {
     startShard(2);
     searchDocument(replica, "a");
-    replica.machine.setPoolStalled(NodeRuntime.Pool.WRITE, true);
+    replica.machine.setPoolStalled(NodeRuntime.Pool.REFRESH, true);
     fixture.putDocument("a", "1");
     assertThat(fixture.isActive(replica)).isTrue();
 
@@ -225,9 +225,19 @@ final class SearchVisibilityTest {
     fixture.runForMillis(20);
     assertThat(search.done).isFalse();
     fixture.putDocument("a", "2");
-    replica.machine.setPoolStalled(NodeRuntime.Pool.WRITE, false);
+    replica.machine.setPoolStalled(NodeRuntime.Pool.REFRESH, false);
 
     assertThat(fixture.awaitReply(search)).isEqualTo("1");
+  }
+
+  @Test
+  void searchDoesNotWaitForTheWritePool() {
+    startShard(2);
+    searchDocument(replica, "a");
+    replica.machine.setPoolStalled(NodeRuntime.Pool.WRITE, true);
+    fixture.putDocument("a", "1");
+
+    assertThat(searchDocument(replica, "a")).isEqualTo("1");
   }
 
   @Test

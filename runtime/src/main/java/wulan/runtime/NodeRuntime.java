@@ -12,6 +12,8 @@ public interface NodeRuntime {
     SYNC,
     /** Short CPU-bound tasks on the write path: lookups, validation, indexing and refresh. */
     WRITE,
+    /** Indexing and refresh of the few operations that searches wait for; never of a bulk load. */
+    REFRESH,
     /** Shard searches. */
     SEARCH,
     /** Long tasks: opening, flushing and deleting shards, and encoding snapshots. */

@@ -82,6 +82,7 @@ public final class ProcessRuntime implements NodeRuntime {
     int processorCount = Runtime.getRuntime().availableProcessors();
     createPool(Pool.SYNC, SYNC_THREAD_COUNT);
     createPool(Pool.WRITE, Math.max(2, processorCount));
+    createPool(Pool.REFRESH, Math.max(2, processorCount / 2));
     createPool(Pool.SEARCH, Math.max(2, processorCount));
     createPool(Pool.BACKGROUND, Math.max(3, processorCount / 2));
     createPool(Pool.COPY, COPY_THREAD_COUNT);
