@@ -111,7 +111,7 @@ final class InSyncTracker {
         continue;
       }
       NodeInfo node = state.getNode(copy.nodeId());
-      boolean inSync = node != null && copy.inSyncBootId() == node.identity().bootId();
+      boolean inSync = node != null && copy.isVerifiedIn(node.identity().bootId());
       if (copy.isInSync() && !inSync) {
         unverifiedCopies.add(copy);
       } else if (inSync && !copy.isActive(state)) {
@@ -242,7 +242,10 @@ final class InSyncTracker {
   private void checkInSyncCopiesRequired() {
     for (ShardCopy copy : routing.copies()) {
       if (copy.isInSync() && copy.allocationId() != routing.primaryAllocationId()) {
-        ReplicaProgress replica = findReplica(copy.allocationId(), copy.inSyncBootId());
+        ReplicaProgress replica =
+            copy.getSyncState() == ShardCopy.SyncState.IN_SYNC
+                ? findReplica(copy.allocationId(), copy.getInSyncBootId())
+                : null;
         Invariants.checkInvariant(
             replica == null ? unverifiedCopies.contains(copy) : replica.isRequiredForCommit(),
             "shard %s: commits do not require the in-sync copy %s",

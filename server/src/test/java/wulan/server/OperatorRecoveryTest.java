@@ -73,6 +73,7 @@ class OperatorRecoveryTest {
     leaveOnlyStaleCopy();
     assertThat(cluster.sendRequest("DELETE", "/_nodes/node-2", null).body())
         .contains("[listings][0]");
+    assertThat(cluster.sendRequest("DELETE", "/_nodes/,", null).status()).isEqualTo(400);
     assertThat(runAdmin("forget", "node-2")).isEqualTo(1);
     assertThat(runAdmin("forget", "node-2", "--accept-data-loss")).isZero();
 

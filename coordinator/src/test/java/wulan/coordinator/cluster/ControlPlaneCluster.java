@@ -85,6 +85,7 @@ final class ControlPlaneCluster {
     MasterService master;
     String name;
     String clusterName = ClusterState.DEFAULT_NAME;
+    List<NodeAddress> listedMasters = masterAddresses;
     long walPosition;
     long pendingSyncNanos;
 
@@ -101,7 +102,7 @@ final class ControlPlaneCluster {
           masterEligible
               ? new MasterService(
                   runtime,
-                  masterAddresses,
+                  listedMasters,
                   clusterName,
                   MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                   TestComponent::createComponents)
@@ -116,7 +117,7 @@ final class ControlPlaneCluster {
               dataNode,
               false,
               false);
-      service = new ClusterService(runtime, info, clusterName, masterAddresses);
+      service = new ClusterService(runtime, info, clusterName, listedMasters);
       service.getClusterView().addListener(ControlPlaneCluster.this::checkAppliedState);
       service.startService(
           () -> new NodeReport(walPosition, pendingSyncNanos, new Disk.Usage(100, 50)));

@@ -5,6 +5,7 @@ import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.Nodes;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
+import wulan.runtime.WulanException;
 import wulan.state.ForgetNodeRequest;
 
 /** {@code DELETE /_nodes/{nodes}}: removes offline nodes from the cluster state. */
@@ -12,6 +13,9 @@ public record ForgetNodeHandler(AdminContext context) implements RestHandler {
   @Override
   public Action prepareAction(RestRequest request) {
     List<String> namesOrIds = request.getList("node");
+    if (namesOrIds.isEmpty()) {
+      throw WulanException.createIllegalArgument("[node] must list at least one node name or ID");
+    }
     boolean acceptDataLoss = request.getBoolean("accept_data_loss", false);
     return context.prepareUpdate(
         request,

@@ -114,6 +114,6 @@ public final class StaleReadTracker {
   private static boolean isInSync(ClusterState state, ShardId shardId, NodeIdentity process) {
     ShardRouting routing = state.getShard(shardId);
     ShardCopy copy = routing == null ? null : routing.findCopy(process.id());
-    return copy != null && copy.inSyncBootId() == process.bootId();
+    return copy != null && copy.isVerifiedIn(process.bootId());
   }
 }
