@@ -88,7 +88,7 @@ public final class AdminRoutes {
         "/{index}");
     router.registerRoute(
         "GET",
-        Access.READ,
+        Access.SEARCH,
         new GetIndexHandler(context, List.of(Section.MAPPINGS)),
         "/_mapping",
         "/_mappings",
@@ -96,7 +96,7 @@ public final class AdminRoutes {
         "/{index}/_mappings");
     router.registerRoute(
         "GET",
-        Access.READ,
+        Access.SEARCH,
         new GetFieldMappingHandler(context),
         "/_mapping/field/{fields}",
         "/{index}/_mapping/field/{fields}");

@@ -1,4 +1,6 @@
 package wulan.coordinator.search;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 
 import java.util.Base64;
 import wulan.runtime.NodeId;
@@ -12,12 +14,21 @@ import wulan.runtime.codec.RecordCodec;
  * @param indexExpression what a client must be allowed to read in order to use it
  */
 public record ContextId(NodeId homeNodeId, long number, String indexExpression) {
-  /** Parses the text of {@link #formatId}; anything else is a 400. */
+  private static final Pattern PAGE_SUFFIX = Pattern.compile("\\.([0-9]{1,18})$");
+
+  /** Returns the page number of {@link #formatScrollId}. */
+  public static long parsePageNumber(String text) {
+    Matcher suffix = PAGE_SUFFIX.matcher(text);
+    return suffix.find() ? Long.parseLong(suffix.group(1)) : 0;
+  }
+
+  /** Parses the text of {@link #formatId} or {@link #formatScrollId}; anything else is a 400. */
   public static ContextId parseId(String text) {
+    String idText = PAGE_SUFFIX.matcher(text).replaceFirst("");
     try {
       ContextId id =
-          RecordCodec.getCodec(ContextId.class).decodeValue(Base64.getUrlDecoder().decode(text));
-      if (id.formatId().equals(text)) {
+          RecordCodec.getCodec(ContextId.class).decodeValue(Base64.getUrlDecoder().decode(idText));
+      if (id.formatId().equals(idText)) {
         return id;
       }
     } catch (RuntimeException _) {
@@ -25,6 +36,11 @@ public record ContextId(NodeId homeNodeId, long number, String indexExpression) 
     }
     throw WulanException.createIllegalArgument(
         "Cannot parse scroll id or point in time id [" + text + "]");
+  }
+
+  /** Returns the scroll ID of the page {@code pageNumber}, counted from 0. */
+  String formatScrollId(long pageNumber) {
+    return pageNumber == 0 ? formatId() : formatId() + "." + pageNumber;
   }
 
   public String formatId() {

@@ -14,9 +14,30 @@ public final class ContextMessages {
 
   private ContextMessages() {}
 
-  /** Returns the next page. With {@link #KEEP_ALIVE_UNCHANGED} the scroll is closed afterwards. */
+  /** Whether the page for a {@link ContinueScroll} has been passed to the client. */
+  enum DeliveryStatus {
+    @TypeId(0) PENDING,
+    @TypeId(1) DELIVERED,
+    @TypeId(2) LOST,
+    /** The forwarding node has restarted or forgotten the request. */
+    @TypeId(3) UNKNOWN
+  }
+
+  /** From the node that forwarded a {@link ContinueScroll}, when it ends or on request. */
+  @TypeId(791)
+  record Delivery(ContextId id, long requestId, DeliveryStatus status) implements Message {}
+
+  @TypeId(792)
+  record CheckDelivery(ContextId id, long requestId) implements Request<Delivery> {}
+
+  /**
+   * Returns the next page. With {@link #KEEP_ALIVE_UNCHANGED} the scroll is closed afterwards.
+   *
+   * @param pageNumber the page that the client's scroll ID came with, counted from 0
+   * @param requestId identifies this request in a {@link Delivery}
+   */
   @TypeId(705)
-  public record ContinueScroll(ContextId id, long keepAliveNanos)
+  public record ContinueScroll(ContextId id, long pageNumber, long requestId, long keepAliveNanos)
       implements Request<SearchResponse> {}
 
   @TypeId(706)

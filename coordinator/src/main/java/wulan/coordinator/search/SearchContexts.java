@@ -1,4 +1,8 @@
 package wulan.coordinator.search;
+import wulan.coordinator.search.ContextMessages.CheckDelivery;
+import wulan.coordinator.search.ContextMessages.DeliveryStatus;
+import wulan.coordinator.search.ContextMessages.Delivery;
+import wulan.runtime.NodeIdentity;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,6 +43,8 @@ final class SearchContexts {
   /** How much longer than this node the data nodes keep a context that nobody closes. */
   private static final long READER_GRACE_NANOS = Nanos.ofSeconds(30);
 
+  private static final long DELIVERY_CHECK_TIMEOUT_NANOS = Nanos.ofSeconds(5);
+
   private static final class Context {
     final ContextId id;
     final SearchTargets targets;
@@ -47,10 +53,8 @@ final class SearchContexts {
     Cancellable expiryTimer = () -> {};
     int runningSearchCount;
 
-    /** The search for a scroll's next page; null for a point in time. */
-    @Nullable SearchRequest scrollRequest;
-
-    @Nullable SearchResponse firstPage;
+    /** Null for a point in time. */
+    @Nullable ScrollPosition position;
 
     Context(ContextId id, SearchTargets targets, long creationMillis) {
       this.id = id;
@@ -75,7 +79,8 @@ final class SearchContexts {
     this.services = services;
     lane.rpc()
         .registerHandler(
-            ContinueScroll.class, (_, request, reply) -> continueScroll(request, reply));
+            ContinueScroll.class, this::continueScroll);
+    lane.network().registerHandler(Delivery.class, (_, delivery) -> recordDelivery(delivery));
     lane.rpc()
         .registerHandler(
             SearchPointInTime.class, (_, request, reply) -> searchPointInTime(request, reply));
@@ -125,9 +130,9 @@ final class SearchContexts {
         keepAliveNanos,
         callback.onResult(
             context -> {
-              context.scrollRequest = request;
-              searchNextPage(
-                  context,
+              context.position = new ScrollPosition(request);
+              searchPage(
+                  context, false, null,
                   Callback.createCallback(
                       callback::onSuccess,
                       failure -> {
@@ -186,18 +191,53 @@ final class SearchContexts {
         .startRound(targets.shards(), null);
   }
 
-  private void continueScroll(ContinueScroll request, Callback<SearchResponse> reply) {
+  private void continueScroll(NodeIdentity sender, ContinueScroll request, Callback<SearchResponse> reply) {
     Context context = getContext(request.id(), true);
-    if (context.runningSearchCount > 0) {
-      throw new WulanException(
-          409,
-          "illegal_state_exception",
-          "the previous page of this scroll is still being searched");
+    ScrollPosition position = requireNonNull(context.position);
+    if (context.runningSearchCount > 0 || position.getStatus(request.pageNumber()) != DeliveryStatus.PENDING) {
+      servePage(sender, request, reply);
+      return;
+    }
+    ScrollPosition.Recipient recipient = requireNonNull(position.getRecipient());
+    lane.rpc()
+        .callNode(
+            recipient.node(),
+            new CheckDelivery(context.id, recipient.requestId()),
+            DELIVERY_CHECK_TIMEOUT_NANOS,
+            reply.onResult(
+                delivery -> {
+                  recordDelivery(delivery);
+                  try {
+                    servePage(sender, request, reply);
+                  } catch (WulanException failure) {
+                    reply.onFailure(failure);
+                  }
+                }));
+  }
+
+  private void recordDelivery(Delivery delivery) {
+    Context context = contexts.get(delivery.id());
+    if (context != null && context.position != null) {
+      context.position.recordDelivery(delivery);
+    }
+  }
+
+  private void servePage(NodeIdentity sender, ContinueScroll request, Callback<SearchResponse> reply) {
+    Context context = getContext(request.id(), true);
+    DeliveryStatus status = requireNonNull(context.position).getStatus(request.pageNumber());
+    if (context.runningSearchCount > 0 || status == DeliveryStatus.PENDING) {
+      throw new WulanException(409, "illegal_state_exception", "the previous page of this scroll is still being searched");
+    } else if (status == DeliveryStatus.UNKNOWN) {
+      // Either page could be wrong.
+      closeContext(context);
+      throw createMissingFailure(context.id);
     }
     boolean lastPage = request.keepAliveNanos() == ContextMessages.KEEP_ALIVE_UNCHANGED;
     renewContext(context, request.keepAliveNanos());
-    searchNextPage(
+    searchPage(
         context,
+        status == DeliveryStatus.LOST,
+        new ScrollPosition.Recipient(sender.address(), request.requestId()),
         reply.onResult(
             response -> {
               if (lastPage) {
@@ -207,33 +247,14 @@ final class SearchContexts {
             }));
   }
 
-  private void searchNextPage(Context context, Callback<SearchResponse> callback) {
-    SearchRequest request = requireNonNull(context.scrollRequest);
+  private void searchPage(
+      Context context, boolean repeat, ScrollPosition.@Nullable Recipient recipient, Callback<SearchResponse> callback) {
+    ScrollPosition position = requireNonNull(context.position);
     searchContext(
         context,
-        request,
+        position.getRequest(repeat),
         context.creationMillis,
-        callback.onResult(
-            response -> {
-              List<Hit> hits = response.hits().hits();
-              if (!hits.isEmpty()) {
-                context.scrollRequest =
-                    request.withBody(request.body().toNextPage(SearchAfter.ofHit(hits.getLast())));
-              }
-              if (context.firstPage == null) {
-                context.firstPage =
-                    response.withPage(
-                        response.body(),
-                        response.hits().withHits(List.of()),
-                        context.id.formatId());
-              }
-              // Later pages are not counted, and report the first page's total and maximum score.
-              callback.onSuccess(
-                  response.withPage(
-                      context.firstPage.body(),
-                      context.firstPage.hits().withHits(hits),
-                      context.id.formatId()));
-            }));
+        callback.onResult(response -> callback.onSuccess(position.recordPage(context.id, repeat, recipient, response))));
   }
 
   private void searchPointInTime(SearchPointInTime request, Callback<SearchResponse> reply) {
@@ -284,7 +305,7 @@ final class SearchContexts {
         contexts.values().stream()
             .filter(
                 context ->
-                    (context.scrollRequest != null) == request.scrolls()
+                    (context.position != null) == request.scrolls()
                         && (request.ids() == null || request.ids().contains(context.id)))
             .toList();
     if (request.close()) {
@@ -295,7 +316,7 @@ final class SearchContexts {
 
   private Context getContext(ContextId id, boolean scroll) {
     Context context = contexts.get(id);
-    if (context == null || (context.scrollRequest != null) != scroll) {
+    if (context == null || (context.position != null) != scroll) {
       throw createMissingFailure(id);
     }
     return context;
@@ -306,7 +327,7 @@ final class SearchContexts {
       checkKeepAlive(keepAliveNanos);
       // A point in time is shared by clients, so one of them cannot shorten it.
       context.keepAliveNanos =
-          context.scrollRequest == null
+          context.position == null
               ? Math.max(context.keepAliveNanos, keepAliveNanos)
               : keepAliveNanos;
     }

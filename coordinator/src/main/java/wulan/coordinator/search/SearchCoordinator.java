@@ -1,4 +1,7 @@
 package wulan.coordinator.search;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.Ids;
+import java.util.function.BiFunction;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
@@ -41,6 +44,7 @@ public final class SearchCoordinator {
   private final Function<JsonNode, Query> filterParser;
   private final SearchServices services;
   private final SearchContexts contexts;
+  private final PageDeliveries deliveries;
   private final SlowQueryLog slowQueryLog;
 
   /**
@@ -65,6 +69,7 @@ public final class SearchCoordinator {
             latencyListener,
             masterKnown);
     this.contexts = new SearchContexts(runtime.getIdentity().id(), services, clusterView);
+    this.deliveries = new PageDeliveries(lane);
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());
   }
 
@@ -114,8 +119,16 @@ public final class SearchCoordinator {
 
   /** Returns the next page, which has no hits after the last one. A failed page can be retried. */
   public void continueScroll(ContextId id, long keepAliveNanos, Callback<SearchResponse> callback) {
-    callHomeNode(
-        id, new ContinueScroll(id, keepAliveNanos), SearchRequest.DEFAULT_TIMEOUT_NANOS, callback);
+    continueScroll(id, 0, keepAliveNanos, () -> false, callback);
+  }
+
+  /**
+   * Returns the page after the last one that the client has received, so a failed call can be
+   * repeated. {@code pageNumber} is that of the client's scroll ID.
+   */
+  public void continueScroll(ContextId id, long pageNumber, long keepAliveNanos, BooleanSupplier isCancelled, Callback<SearchResponse> callback) {
+    ContinueScroll request = new ContinueScroll(id, pageNumber, Ids.generateId(lane.scheduler().getRandom()), keepAliveNanos);
+    callHomeNode(id, request, SearchRequest.DEFAULT_TIMEOUT_NANOS, (node, done) -> deliveries.trackRequest(node, request, isCancelled, done), callback);
   }
 
   public void openPointInTime(
@@ -135,7 +148,7 @@ public final class SearchCoordinator {
   public void searchPointInTime(
       ContextId id, long keepAliveNanos, SearchRequest request, Callback<SearchResponse> callback) {
     callHomeNode(
-        id, new SearchPointInTime(id, keepAliveNanos, request), request.timeoutNanos(), callback);
+        id, new SearchPointInTime(id, keepAliveNanos, request), request.timeoutNanos(), (_, done) -> done, callback);
   }
 
   /** Returns the selected contexts of all reachable nodes. The others' contexts expire. */
@@ -189,6 +202,7 @@ public final class SearchCoordinator {
       ContextId id,
       Request<SearchResponse> request,
       long timeoutNanos,
+ BiFunction<NodeAddress, Callback<SearchResponse>, Callback<SearchResponse>> wrapCallback,
       Callback<SearchResponse> callback) {
     admitSearch(
         timeoutNanos,
@@ -203,16 +217,7 @@ public final class SearchCoordinator {
                   node.getAddress(),
                   request,
                   timeoutNanos + SELECT_TIMEOUT_NANOS,
-                  Callback.createCallback(
-                      done::onSuccess,
-                      failure -> {
-                        // Clients retry a 503, which would skip a scroll page whose response was
-                        // lost.
-                        boolean pageMayBeLost =
-                            request instanceof ContinueScroll && Rpc.isTransportFailure(failure);
-                        done.onFailure(
-                            pageMayBeLost ? SearchContexts.createMissingFailure(id) : failure);
-                      }));
+wrapCallback.apply(node.getAddress(), done));
         });
   }
 

@@ -2,6 +2,8 @@ package wulan.rest.http;
 
 /** The privilege that a request needs. */
 public enum Access {
+  /** Reading that applies the filter of an alias, or that returns nothing about documents. */
+  SEARCH,
   READ,
   WRITE,
   ADMIN

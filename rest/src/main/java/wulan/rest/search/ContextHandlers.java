@@ -41,7 +41,7 @@ final class ContextHandlers {
     }
     ContextId id = parseAuthorizedId(request, idText);
     return callback ->
-        coordinator.continueScroll(id, keepAliveNanos, writer.toCallback(callback, "_scroll_id"));
+        coordinator.continueScroll(id, ContextId.parsePageNumber(idText), keepAliveNanos, request::isCancelled, writer.toCallback(callback, "_scroll_id"));
   }
 
   Action prepareClearScroll(RestRequest request) {
@@ -148,7 +148,7 @@ final class ContextHandlers {
 
   private static ContextId parseAuthorizedId(RestRequest request, String text) {
     ContextId id = ContextId.parseId(text);
-    request.getAuthorizer().authorizeRequest(Access.READ, id.indexExpression());
+    request.getAuthorizer().authorizeRequest(Access.SEARCH, id.indexExpression());
     return id;
   }
 }

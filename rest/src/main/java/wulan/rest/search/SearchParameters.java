@@ -1,4 +1,8 @@
 package wulan.rest.search;
+import wulan.rest.http.Authorizer;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.search.SearchBody;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -100,7 +104,7 @@ public final class SearchParameters {
     request
         .getAuthorizer()
         .authorizeRequest(
-            Access.READ,
+            request.getAuthorizer() != Authorizer.UNRESTRICTED && revealsUnmatchedDocuments(parsed.body(), json) ? Access.READ : Access.SEARCH,
             pointInTimeId != null ? pointInTimeId.indexExpression() : scope.toIndexExpression());
     if (pointInTimeId == null
         && parsed.body().hits().sort().stream().anyMatch(SortKey.ShardDoc.class::isInstance)) {
@@ -150,5 +154,21 @@ public final class SearchParameters {
       throw WulanException.createIllegalArgument(
           "%s must be >= %d, but [%s] was %d".formatted(label, minimum, name, value));
     }
+  }
+
+  /**
+   * Returns whether the response can show terms of documents that an alias's filter excludes: as
+   * buckets without documents, or as the expansions and frequencies in an explanation.
+   */
+  private static boolean revealsUnmatchedDocuments(SearchBody body, JsonNode json) {
+    return listsAllTerms(body.aggregations())
+        || json.findValues("explain").stream().anyMatch(value -> !value.asText().equals("false"));
+  }
+
+  private static boolean listsAllTerms(List<Aggregation> aggregations) {
+    return aggregations.stream()
+        .anyMatch(aggregation ->
+            (aggregation.type() instanceof AggregationType.Terms terms && terms.minDocCount() == 0)
+                || listsAllTerms(aggregation.children()));
   }
 }

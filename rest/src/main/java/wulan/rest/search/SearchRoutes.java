@@ -22,7 +22,7 @@ public final class SearchRoutes {
         "/{index}/_msearch");
     router.registerRoute(
         "GET,POST",
-        Access.READ,
+        Access.SEARCH,
         new CountHandler(coordinator, lookups),
         "/_count",
         "/{index}/_count");
@@ -31,7 +31,7 @@ public final class SearchRoutes {
     router.registerRoute("GET,POST", null, contexts::prepareContinueScroll, scrollPaths);
     router.registerRoute("DELETE", null, contexts::prepareClearScroll, scrollPaths);
     router.registerRoute(
-        "POST", Access.READ, contexts::prepareOpenPointInTime, "/{index}/_search/point_in_time");
+        "POST", Access.SEARCH, contexts::prepareOpenPointInTime, "/{index}/_search/point_in_time");
     router.registerRoute(
         "DELETE", null, contexts::prepareClosePointsInTime, "/_search/point_in_time");
     router.registerRoute(

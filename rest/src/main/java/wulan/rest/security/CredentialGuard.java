@@ -55,38 +55,7 @@ public record CredentialGuard(String adminSecretHash, ClusterView clusterView)
         || !Secrets.matchesHash(nameAndSecret[1], credential.secretHash())) {
       throw createUnauthenticated("unknown name or wrong secret");
     }
-    return (access, indexExpression) -> checkGrants(name, credential, access, indexExpression);
-  }
-
-  /**
-   * A requested wildcard is covered when a grant matches its text, since the grant then matches
-   * every name that it can expand to. An exclusion after the first part only narrows the request.
-   */
-  private static void checkGrants(
-      String name, Credential credential, Access access, String indexExpression) {
-    Credential.Role requiredRole = Credential.Role.valueOf(access.name());
-    List<String> patterns =
-        credential.grants().stream()
-            .filter(grant -> grant.role().compareTo(requiredRole) >= 0)
-            .map(Credential.Grant::indexPattern)
-            .toList();
-    String[] parts = indexExpression.split(",", -1);
-    for (int i = 0; i < parts.length; i++) {
-      String part = parts[i].isEmpty() || parts[i].equals("_all") ? "*" : parts[i];
-      boolean isExclusion = part.startsWith("-");
-      if (!(isExclusion && i > 0) && !Wildcards.matchesAny(patterns, isExclusion ? "*" : part)) {
-        throw new WulanException(
-            403,
-            "security_exception",
-            "credential ["
-                + name
-                + "] has no ["
-                + access.name().toLowerCase(Locale.ROOT)
-                + "] role on ["
-                + part
-                + "]");
-      }
-    }
+    return new CredentialAuthorizer(name, credential, state);
   }
 
   private static WulanException createUnauthenticated(String reason) {
