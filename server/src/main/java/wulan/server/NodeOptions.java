@@ -47,7 +47,8 @@ public final class NodeOptions {
 
   @Option(
       names = "--roles",
-      split = ",",
+      split = "\\s*,\\s*",
+ splitSynopsisLabel = ",",
       paramLabel = "ROLE",
       defaultValue = "master,data",
       description = "master, data or both.")
@@ -79,7 +80,8 @@ public final class NodeOptions {
 
   @Option(
       names = "--masters",
-      split = ",",
+      split = "\\s*,\\s*",
+ splitSynopsisLabel = ",",
       paramLabel = "HOST:PORT",
       description =
           "The transport addresses of all masters. Without it, this node is the only master.")
@@ -142,6 +144,10 @@ public final class NodeOptions {
 
   /** Throws if the options contradict each other or would expose an unprotected node. */
   void validateOptions() throws IOException {
+    // An unset shell variable leaves an empty argument, which Java reads as the working directory.
+    if (Stream.of(dataDirectory, securityDirectory, pidFile).anyMatch(Path.of("")::equals)) {
+      throw new IllegalArgumentException("--data-dir, --security-dir and --pid-file must not be empty");
+    }
     if (name.isBlank()) {
       throw new IllegalArgumentException("--name must not be blank");
     }

@@ -1,85 +1,105 @@
 package wulan.server;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
-import wulan.runtime.Json;
 
 /**
  * Supplies an option that is not on the command line: {@code --data-dir} comes from {@code
- * WULAN_DATA_DIR}, or else from the key {@code data-dir} of the {@code --config} file.
+ * WULAN_DATA_DIR}, or else from the key {@code data-dir} of the {@code --config} file. A value that
+ * is empty or names an unset variable is an error, and never selects the option's default.
  */
-final class OptionDefaults implements IDefaultValueProvider {
+record OptionDefaults(Function<String, @Nullable String> environment) implements IDefaultValueProvider {
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\{([^}]*?)(?::-([^}]*))?}");
+
+  OptionDefaults() {
+    this(System::getenv);
+  }
+
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
-    if (!(argument instanceof OptionSpec option)) {
+    if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
       return null;
     }
     String key = option.longestName().substring(2);
-    String fromEnvironment = readEnvironment(key);
-    if (fromEnvironment != null
-        || key.equals("config")
-        || option.usageHelp()
-        || option.versionHelp()) {
-      return option.usageHelp() || option.versionHelp() ? null : fromEnvironment;
+    String source = getVariableName(key);
+    String text = environment.apply(source);
+    String configPath = findConfigPath(option.command());
+    if (text == null && configPath != null && !key.equals("config")) {
+      source = configPath + ": '" + key + "'";
+      text = readConfigFile(option.command(), configPath).get(key);
     }
-    JsonNode value = readConfigFile(option.command()).path(key);
-    if (value.isArray()) {
-      return value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","));
+    if (text == null) {
+      return null;
     }
-    return value.isMissingNode() ? null : value.asText();
+    String value = expandVariables(option.command(), source, text);
+    if (value.isBlank() && !key.equals("zone")) {
+      throw new ParameterException(option.command().commandLine(), source + " is empty");
+    }
+    // picocli would expand the variables in the result again.
+    return normalizeValue(option, value).replace("${", "$${");
   }
 
-  private static @Nullable String readEnvironment(String key) {
-    return System.getenv("WULAN_" + key.toUpperCase(Locale.ROOT).replace('-', '_'));
+  private static String getVariableName(String key) {
+    return "WULAN_" + key.toUpperCase(Locale.ROOT).replace('-', '_');
   }
 
-  private static JsonNode readConfigFile(CommandSpec command) {
+  /** Accepts YAML's other spellings of a boolean, and the shell's {@code ~} in a path. */
+  private static String normalizeValue(OptionSpec option, String value) {
+    if (option.type() == boolean.class) {
+      return value.replaceFirst("(?i)^(yes|on)$", "true").replaceFirst("(?i)^(no|off)$", "false");
+    }
+    return option.type() == Path.class && value.startsWith("~/")
+        ? System.getProperty("user.home") + value.substring(1)
+        : value;
+  }
+
+  private String expandVariables(CommandSpec command, String source, String text) {
+    return VARIABLE
+        .matcher(text)
+        .replaceAll(
+            reference -> {
+              String value = environment.apply(reference.group(1));
+              value = value == null || value.isEmpty() ? reference.group(2) : value;
+              if (value == null) {
+                throw new ParameterException(
+                    command.commandLine(),
+                    source + " uses the environment variable " + reference.group(1) + ", which is unset or empty; set it, or give a default as ${NAME:-DEFAULT}");
+              }
+              return Matcher.quoteReplacement(value);
+            });
+  }
+
+  private @Nullable String findConfigPath(CommandSpec command) {
     List<String> givenPaths = command.findOption("--config").originalStringValues();
-    String path = givenPaths.isEmpty() ? readEnvironment("config") : givenPaths.getLast();
-    if (path == null) {
-      return Json.createObject();
-    }
-    JsonNode config;
+    return givenPaths.isEmpty() ? environment.apply(getVariableName("config")) : givenPaths.getLast();
+  }
+
+  private static Map<String, String> readConfigFile(CommandSpec command, String path) {
+    Map<String, String> values;
     try {
-      config =
-          new YAMLMapper()
-              .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-              .readTree(Path.of(path).toFile());
+      values = ConfigFile.readValues(Path.of(path));
     } catch (IOException exception) {
-      throw new ParameterException(
-          command.commandLine(), "cannot read " + path + ": " + exception.getMessage(), exception);
+      throw new ParameterException(command.commandLine(), "cannot read " + path + ": " + Wulan.describeFailure(exception), exception);
     }
-    if (!config.isObject()) {
-      throw new ParameterException(
-          command.commandLine(), path + " must consist of 'key: value' lines");
+    for (String key : values.keySet()) {
+      if (command.findOption("--" + key) == null) {
+        throw new ParameterException(
+            command.commandLine(),
+            path + ": '" + key + "' is not an option; a key is an option's name without the leading dashes");
+      }
     }
-    config.forEachEntry(
-        (key, value) -> {
-          if (value.isNull()) {
-            throw new ParameterException(
-                command.commandLine(), path + ": '" + key + "' has no value");
-          }
-          if (command.findOption("--" + key) == null || value.isObject()) {
-            throw new ParameterException(
-                command.commandLine(),
-                path
-                    + ": '"
-                    + key
-                    + "' is not an option with a plain value; a key is an option's name without the leading dashes");
-          }
-        });
-    return config;
+    return values;
   }
 }

@@ -80,7 +80,7 @@ public final class Wulan {
   }
 
   /** The message of these file system exceptions is only a path. */
-  private static String describeFailure(Exception exception) {
+  static String describeFailure(Exception exception) {
     String prefix =
         switch (exception) {
           case NoSuchFileException _ -> "no such file: ";
