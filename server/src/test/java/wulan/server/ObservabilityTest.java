@@ -102,7 +102,14 @@ class ObservabilityTest {
               "index=\"cars\"",
               "shards=3",
               "outcome=complete",
-              "search=" + TextNode.valueOf(Json.parseJson(query).toString()))
+              "search=" + TextNode.valueOf("{\"query\":{\"match\":{\"title\":\"?\"}}}"));
+      cluster.sendOk("POST", "/cars/_search?q=sedan", "{\"size\": 3, \"_source\": [\"title\"], \"post_filter\": {\"ids\": {\"values\": [\"sedan\", 1]}}}");
+      assertThat(events.getLast().getFormattedMessage()).contains("[\\\"title\\\"]", "2 values").doesNotContain("sedan");
+
+      cluster.sendOk("PUT", "/cars/_settings", "{\"search.slowlog.include_values\": true}");
+      cluster.sendOk("POST", "/cars/_search", query);
+      assertThat(events.getLast().getFormattedMessage())
+          .contains("search=" + TextNode.valueOf(Json.parseJson(query).toString()))
           .doesNotContain("\n");
     } finally {
       logger.detachAppender(appender);

@@ -111,6 +111,10 @@ public final class IndexSettings {
   public static final Setting<Long> SLOW_QUERY_TRACE =
       REGISTRY.registerSetting(ofNanos("index.search.slowlog.threshold.query.trace", "-1"));
 
+  /** Whether the slow-query log shows a search's values, which include what users have typed. */
+  public static final Setting<Boolean> SLOW_QUERY_INCLUDE_VALUES =
+      REGISTRY.registerSetting(ofBoolean("index.search.slowlog.include_values", false));
+
   static {
     for (IndexBlock block : IndexBlock.values()) {
       REGISTRY.registerSetting(block.defineSetting());

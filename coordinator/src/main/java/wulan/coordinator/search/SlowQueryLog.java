@@ -1,4 +1,8 @@
 package wulan.coordinator.search;
+import wulan.state.mapping.Mapping;
+import wulan.runtime.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.JsonNode;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
@@ -26,6 +30,8 @@ final class SlowQueryLog {
   private static final int MAX_LINES_PER_SECOND = 10;
 
   private static final int MAX_TEXT_LENGTH = 1_000;
+
+  private static final JsonNode MASK = TextNode.valueOf("?");
 
   private record Threshold(Level level, String key, long defaultNanos) {
     Threshold(Level level, Setting<Long> setting) {
@@ -86,8 +92,7 @@ final class SlowQueryLog {
                     targets.shards().size(),
                     outcome,
                     suppressedCount,
-                    quoteText(
-                        Objects.requireNonNullElse(request.source(), request.body()).toString()));
+quoteText(describeSearch(index.metadata(), request)));
             suppressedCount = 0;
           } else {
             suppressedCount++;
@@ -96,6 +101,37 @@ final class SlowQueryLog {
         }
       }
     }
+  }
+
+  private static String describeSearch(IndexMetadata index, SearchRequest request) {
+    JsonNode source = request.source();
+    if (IndexSettings.SLOW_QUERY_INCLUDE_VALUES.getValue(index.settings())) {
+      return Objects.requireNonNullElse(source, request.body()).toString();
+    } else if (source == null) {
+      return request.body().query().getClass().getSimpleName();
+    }
+    ObjectNode shape = (ObjectNode) maskValues(index.mapping(), source);
+    for (String key : List.of("from", "size")) {
+      if (source.path(key).isNumber()) {
+        shape.set(key, source.get(key));
+      }
+    }
+    return shape.toString();
+  }
+
+  /** Replaces each value but the names of fields by "?", and a list of such values by its size. */
+  private static JsonNode maskValues(Mapping mapping, JsonNode node) {
+    if (node.isObject()) {
+      ObjectNode masked = Json.createObject();
+      node.forEachEntry((key, value) -> masked.set(key, maskValues(mapping, value)));
+      return masked;
+    } else if (node.isArray()) {
+      List<JsonNode> elements = node.valueStream().map(element -> maskValues(mapping, element)).toList();
+      return elements.stream().allMatch(MASK::equals)
+          ? TextNode.valueOf(elements.size() + " values")
+          : Json.createObject().arrayNode().addAll(elements);
+    }
+    return mapping.getField(node.asText().replaceFirst("\\^[0-9.]+$", "")) != null ? node : MASK;
   }
 
   private boolean acquireLinePermit() {
