@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
@@ -53,7 +52,8 @@ final class ConfigFile {
 
   private static String readValue(String subject, Node node) throws IOException {
     List<String> elements = new ArrayList<>();
-    for (Node element : node instanceof SequenceNode sequence ? sequence.getValue() : List.of(node)) {
+    for (Node element :
+        node instanceof SequenceNode sequence ? sequence.getValue() : List.of(node)) {
       elements.add(readScalar(subject, element));
     }
     return String.join(",", elements);

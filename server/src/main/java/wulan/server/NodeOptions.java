@@ -48,7 +48,7 @@ public final class NodeOptions {
   @Option(
       names = "--roles",
       split = "\\s*,\\s*",
- splitSynopsisLabel = ",",
+      splitSynopsisLabel = ",",
       paramLabel = "ROLE",
       defaultValue = "master,data",
       description = "master, data or both.")
@@ -81,7 +81,7 @@ public final class NodeOptions {
   @Option(
       names = "--masters",
       split = "\\s*,\\s*",
- splitSynopsisLabel = ",",
+      splitSynopsisLabel = ",",
       paramLabel = "HOST:PORT",
       description =
           "The transport addresses of all masters. Without it, this node is the only master.")
@@ -146,7 +146,8 @@ public final class NodeOptions {
   void validateOptions() throws IOException {
     // An unset shell variable leaves an empty argument, which Java reads as the working directory.
     if (Stream.of(dataDirectory, securityDirectory, pidFile).anyMatch(Path.of("")::equals)) {
-      throw new IllegalArgumentException("--data-dir, --security-dir and --pid-file must not be empty");
+      throw new IllegalArgumentException(
+          "--data-dir, --security-dir and --pid-file must not be empty");
     }
     if (name.isBlank()) {
       throw new IllegalArgumentException("--name must not be blank");

@@ -20,7 +20,8 @@ import picocli.CommandLine.ParameterException;
  * WULAN_DATA_DIR}, or else from the key {@code data-dir} of the {@code --config} file. A value that
  * is empty or names an unset variable is an error, and never selects the option's default.
  */
-record OptionDefaults(Function<String, @Nullable String> environment) implements IDefaultValueProvider {
+record OptionDefaults(Function<String, @Nullable String> environment)
+    implements IDefaultValueProvider {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{([^}]*?)(?::-([^}]*))?}");
 
   OptionDefaults() {
@@ -75,7 +76,10 @@ record OptionDefaults(Function<String, @Nullable String> environment) implements
               if (value == null) {
                 throw new ParameterException(
                     command.commandLine(),
-                    source + " uses the environment variable " + reference.group(1) + ", which is unset or empty; set it, or give a default as ${NAME:-DEFAULT}");
+                    source
+                        + " uses the environment variable "
+                        + reference.group(1)
+                        + ", which is unset or empty; set it, or give a default as ${NAME:-DEFAULT}");
               }
               return Matcher.quoteReplacement(value);
             });
@@ -83,7 +87,9 @@ record OptionDefaults(Function<String, @Nullable String> environment) implements
 
   private @Nullable String findConfigPath(CommandSpec command) {
     List<String> givenPaths = command.findOption("--config").originalStringValues();
-    return givenPaths.isEmpty() ? environment.apply(getVariableName("config")) : givenPaths.getLast();
+    return givenPaths.isEmpty()
+        ? environment.apply(getVariableName("config"))
+        : givenPaths.getLast();
   }
 
   private static Map<String, String> readConfigFile(CommandSpec command, String path) {
@@ -91,13 +97,19 @@ record OptionDefaults(Function<String, @Nullable String> environment) implements
     try {
       values = ConfigFile.readValues(Path.of(path));
     } catch (IOException exception) {
-      throw new ParameterException(command.commandLine(), "cannot read " + path + ": " + Wulan.describeFailure(exception), exception);
+      throw new ParameterException(
+          command.commandLine(),
+          "cannot read " + path + ": " + Wulan.describeFailure(exception),
+          exception);
     }
     for (String key : values.keySet()) {
       if (command.findOption("--" + key) == null) {
         throw new ParameterException(
             command.commandLine(),
-            path + ": '" + key + "' is not an option; a key is an option's name without the leading dashes");
+            path
+                + ": '"
+                + key
+                + "' is not an option; a key is an option's name without the leading dashes");
       }
     }
     return values;

@@ -103,8 +103,13 @@ class ObservabilityTest {
               "shards=3",
               "outcome=complete",
               "search=" + TextNode.valueOf("{\"query\":{\"match\":{\"title\":\"?\"}}}"));
-      cluster.sendOk("POST", "/cars/_search?q=sedan", "{\"size\": 3, \"_source\": [\"title\"], \"post_filter\": {\"ids\": {\"values\": [\"sedan\", 1]}}}");
-      assertThat(events.getLast().getFormattedMessage()).contains("[\\\"title\\\"]", "2 values").doesNotContain("sedan");
+      cluster.sendOk(
+          "POST",
+          "/cars/_search?q=sedan",
+          "{\"size\": 3, \"_source\": [\"title\"], \"post_filter\": {\"ids\": {\"values\": [\"sedan\", 1]}}}");
+      assertThat(events.getLast().getFormattedMessage())
+          .contains("[\\\"title\\\"]", "2 values")
+          .doesNotContain("sedan");
 
       cluster.sendOk("PUT", "/cars/_settings", "{\"search.slowlog.include_values\": true}");
       cluster.sendOk("POST", "/cars/_search", query);

@@ -18,19 +18,23 @@ import wulan.runtime.NodeAddress;
 class OptionDefaultsTest {
   @TempDir Path directory;
 
-  private NodeOptions parseOptions(String config, Map<String, String> environment, String... arguments) throws IOException {
+  private NodeOptions parseOptions(
+      String config, Map<String, String> environment, String... arguments) throws IOException {
     Path file = Files.writeString(directory.resolve("wulan.yml"), config.replace("\\n", "\n"));
     NodeOptions options = new NodeOptions();
     new CommandLine(options)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(NodeAddress.class, NodeAddress::parseAddress)
-        .setDefaultValueProvider(new OptionDefaults(name -> name.equals("WULAN_CONFIG") ? file.toString() : environment.get(name)))
+        .setDefaultValueProvider(
+            new OptionDefaults(
+                name -> name.equals("WULAN_CONFIG") ? file.toString() : environment.get(name)))
         .parseArgs(arguments);
     return options;
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"no", "off", "010", "1.10", "1e3", "0x1F", "2026-03-01", "1_000", "12:30"})
+  @ValueSource(
+      strings = {"no", "off", "010", "1.10", "1e3", "0x1F", "2026-03-01", "1_000", "12:30"})
   void keepsValueAsTyped(String text) throws IOException {
     assertThat(parseOptions("zone: " + text, Map.of()).zone).isEqualTo(text);
   }
@@ -76,14 +80,19 @@ class OptionDefaultsTest {
           name: a\\nname: b             | Duplicate field 'name'
           """)
   void refusesValueThatWouldSelectADefault(String config, String expectedText) {
-    assertThatThrownBy(() -> parseOptions(config, Map.of("EMPTY", ""))).hasMessageContaining(expectedText);
+    assertThatThrownBy(() -> parseOptions(config, Map.of("EMPTY", "")))
+        .hasMessageContaining(expectedText);
   }
 
   @Test
   void refusesEmptyVariablesAndArguments() {
-    assertThatThrownBy(() -> parseOptions("name: a", Map.of("WULAN_MASTERS", ""))).hasMessageContaining("WULAN_MASTERS is empty");
-    assertThatThrownBy(() -> parseOptions("name: a", Map.of("WULAN_DATA_DIR", "${DATA}"))).hasMessageContaining("DATA, which is unset");
-    assertThatThrownBy(() -> parseOptions("name: a", Map.of(), "--masters", "")).hasMessageContaining("--masters");
-    assertThatThrownBy(() -> parseOptions("name: a", Map.of(), "--data-dir", "").validateOptions()).hasMessageContaining("must not be empty");
+    assertThatThrownBy(() -> parseOptions("name: a", Map.of("WULAN_MASTERS", "")))
+        .hasMessageContaining("WULAN_MASTERS is empty");
+    assertThatThrownBy(() -> parseOptions("name: a", Map.of("WULAN_DATA_DIR", "${DATA}")))
+        .hasMessageContaining("DATA, which is unset");
+    assertThatThrownBy(() -> parseOptions("name: a", Map.of(), "--masters", ""))
+        .hasMessageContaining("--masters");
+    assertThatThrownBy(() -> parseOptions("name: a", Map.of(), "--data-dir", "").validateOptions())
+        .hasMessageContaining("must not be empty");
   }
 }

@@ -94,22 +94,48 @@ class SecurityTest {
   @Test
   void limitsKeyOfFilteredAliasToItsDocuments() throws Exception {
     startCluster(1);
-    sendRequest(adminCredential, "PUT", "/listings", """
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
         {"mappings": {"properties": {"seller": {"type": "keyword"}}},
          "aliases": {"seller-1": {"filter": {"term": {"seller": "own"}}}, "seller-all": {}}}""");
     sendRequest(adminCredential, "PUT", "/listings/_doc/1", "{\"seller\":\"own\"}");
     sendRequest(adminCredential, "PUT", "/listings/_doc/2?refresh", "{\"seller\":\"secret\"}");
     String key =
-        "seller:" + sendRequest(adminCredential, "PUT", "/_security/credentials/seller", "{\"admin\":[\"seller-1*\"],\"write\":[\"drafts\"]}").body().path("secret").asText();
+        "seller:"
+            + sendRequest(
+                    adminCredential,
+                    "PUT",
+                    "/_security/credentials/seller",
+                    "{\"admin\":[\"seller-1*\"],\"write\":[\"drafts\"]}")
+                .body()
+                .path("secret")
+                .asText();
     String terms = "{\"terms\":{\"field\":\"seller\"}}";
-    for (String path : List.of("/seller-1/_search", "/seller-1*/_search", "/seller-1/_search?scroll=1m")) {
-      assertThat(sendRequest(key, "POST", path, "{\"aggs\":{\"all\":{\"global\":{},\"aggs\":{\"sellers\":" + terms + "}}}}").body().toString())
+    for (String path :
+        List.of("/seller-1/_search", "/seller-1*/_search", "/seller-1/_search?scroll=1m")) {
+      assertThat(
+              sendRequest(
+                      key,
+                      "POST",
+                      path,
+                      "{\"aggs\":{\"all\":{\"global\":{},\"aggs\":{\"sellers\":" + terms + "}}}}")
+                  .body()
+                  .toString())
           .contains("\"key\":\"own\"")
           .doesNotContain("secret");
     }
-    assertThat(sendRequest(key, "GET", "/seller-1/_count", null).body().path("count").asInt()).isEqualTo(1);
-    String pointInTime = sendRequest(key, "POST", "/seller-1/_search/point_in_time?keep_alive=1m", null).body().path("pit_id").asText();
-    String allTerms = "\"aggs\":{\"sellers\":" + terms.replace("}}", ",\"min_doc_count\":0}}") + "}";
+    assertThat(sendRequest(key, "GET", "/seller-1/_count", null).body().path("count").asInt())
+        .isEqualTo(1);
+    String pointInTime =
+        sendRequest(key, "POST", "/seller-1/_search/point_in_time?keep_alive=1m", null)
+            .body()
+            .path("pit_id")
+            .asText();
+    String allTerms =
+        "\"aggs\":{\"sellers\":" + terms.replace("}}", ",\"min_doc_count\":0}}") + "}";
     for (String refused :
         List.of(
             "GET /seller-1/_doc/2",
@@ -127,13 +153,22 @@ class SecurityTest {
             "POST /seller-1/_search {\"query\":{\"terms\":{\"seller\":{\"index\":\"seller-1\",\"id\":\"2\",\"path\":\"seller\"}}}}",
             "POST /_reindex {\"source\":{\"index\":\"drafts\"},\"dest\":{\"index\":\"seller-1\"}}")) {
       String[] words = refused.split(" ");
-      NodeClient.Response response = sendRequest(key, words[0], words[1], words.length > 2 ? words[2] : null);
+      NodeClient.Response response =
+          sendRequest(key, words[0], words[1], words.length > 2 ? words[2] : null);
       assertThat(response.status()).as(refused).isEqualTo(403);
       assertThat(response.body().toString()).as(refused).contains("filtered alias [seller-1]");
     }
 
     String owner =
-        "owner:" + sendRequest(adminCredential, "PUT", "/_security/credentials/owner", "{\"read\":[\"seller-*\",\"listings\"]}").body().path("secret").asText();
+        "owner:"
+            + sendRequest(
+                    adminCredential,
+                    "PUT",
+                    "/_security/credentials/owner",
+                    "{\"read\":[\"seller-*\",\"listings\"]}")
+                .body()
+                .path("secret")
+                .asText();
     assertThat(sendRequest(owner, "GET", "/seller-1/_doc/2", null).status()).isEqualTo(200);
   }
 

@@ -1,8 +1,8 @@
 package wulan.coordinator.search;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 
 import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import wulan.runtime.NodeId;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.RecordCodec;

@@ -16,11 +16,15 @@ public final class ContextMessages {
 
   /** Whether the page for a {@link ContinueScroll} has been passed to the client. */
   enum DeliveryStatus {
-    @TypeId(0) PENDING,
-    @TypeId(1) DELIVERED,
-    @TypeId(2) LOST,
+    @TypeId(0)
+    PENDING,
+    @TypeId(1)
+    DELIVERED,
+    @TypeId(2)
+    LOST,
     /** The forwarding node has restarted or forgotten the request. */
-    @TypeId(3) UNKNOWN
+    @TypeId(3)
+    UNKNOWN
   }
 
   /** From the node that forwarded a {@link ContinueScroll}, when it ends or on request. */

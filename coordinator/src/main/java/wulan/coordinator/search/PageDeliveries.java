@@ -29,7 +29,10 @@ final class PageDeliveries {
             CheckDelivery.class,
             (_, check, reply) ->
                 reply.onSuccess(
-                    new Delivery(check.id(), check.requestId(), statuses.getOrDefault(check.requestId(), DeliveryStatus.UNKNOWN))));
+                    new Delivery(
+                        check.id(),
+                        check.requestId(),
+                        statuses.getOrDefault(check.requestId(), DeliveryStatus.UNKNOWN))));
   }
 
   /**
@@ -37,14 +40,20 @@ final class PageDeliveries {
    * calls {@code callback}. A page for a client that has disconnected counts as lost.
    */
   Callback<SearchResponse> trackRequest(
-      NodeAddress homeNode, ContextMessages.ContinueScroll request, BooleanSupplier isCancelled, Callback<SearchResponse> callback) {
+      NodeAddress homeNode,
+      ContextMessages.ContinueScroll request,
+      BooleanSupplier isCancelled,
+      Callback<SearchResponse> callback) {
     statuses.put(request.requestId(), DeliveryStatus.PENDING);
     if (statuses.size() > MAX_RECORD_COUNT) {
       statuses.pollFirstEntry();
     }
     return Callback.createCallback(
         page -> {
-          reportStatus(homeNode, request, isCancelled.getAsBoolean() ? DeliveryStatus.LOST : DeliveryStatus.DELIVERED);
+          reportStatus(
+              homeNode,
+              request,
+              isCancelled.getAsBoolean() ? DeliveryStatus.LOST : DeliveryStatus.DELIVERED);
           callback.onSuccess(page);
         },
         failure -> {
@@ -53,7 +62,8 @@ final class PageDeliveries {
         });
   }
 
-  private void reportStatus(NodeAddress homeNode, ContextMessages.ContinueScroll request, DeliveryStatus status) {
+  private void reportStatus(
+      NodeAddress homeNode, ContextMessages.ContinueScroll request, DeliveryStatus status) {
     statuses.replace(request.requestId(), status);
     lane.network().sendMessage(homeNode, new Delivery(request.id(), request.requestId(), status));
   }

@@ -36,7 +36,9 @@ final class ScrollPosition {
   }
 
   void recordDelivery(Delivery delivery) {
-    if (recipient != null && recipient.requestId == delivery.requestId() && status == DeliveryStatus.PENDING) {
+    if (recipient != null
+        && recipient.requestId == delivery.requestId()
+        && status == DeliveryStatus.PENDING) {
       status = delivery.status();
     }
   }
@@ -54,21 +56,26 @@ final class ScrollPosition {
   }
 
   /** Records the result of {@link #getRequest}, and returns the page for the client. */
-  SearchResponse recordPage(ContextId id, boolean repeat, @Nullable Recipient newRecipient, SearchResponse response) {
+  SearchResponse recordPage(
+      ContextId id, boolean repeat, @Nullable Recipient newRecipient, SearchResponse response) {
     List<Hit> hits = response.hits().hits();
     if (!repeat) {
       lastPageNumber++;
       lastPageRequest = nextPageRequest;
       if (!hits.isEmpty()) {
-        nextPageRequest = lastPageRequest.withBody(lastPageRequest.body().toNextPage(SearchAfter.ofHit(hits.getLast())));
+        nextPageRequest =
+            lastPageRequest.withBody(
+                lastPageRequest.body().toNextPage(SearchAfter.ofHit(hits.getLast())));
       }
     }
     recipient = newRecipient;
     status = newRecipient == null ? DeliveryStatus.DELIVERED : DeliveryStatus.PENDING;
     if (firstPage == null) {
-      firstPage = response.withPage(response.body(), response.hits().withHits(List.of()), id.formatId());
+      firstPage =
+          response.withPage(response.body(), response.hits().withHits(List.of()), id.formatId());
     }
     // Later pages are not counted, and report the first page's total and maximum score.
-    return response.withPage(firstPage.body(), firstPage.hits().withHits(hits), id.formatScrollId(lastPageNumber));
+    return response.withPage(
+        firstPage.body(), firstPage.hits().withHits(hits), id.formatScrollId(lastPageNumber));
   }
 }

@@ -1,8 +1,4 @@
 package wulan.coordinator.search;
-import wulan.coordinator.search.ContextMessages.CheckDelivery;
-import wulan.coordinator.search.ContextMessages.DeliveryStatus;
-import wulan.coordinator.search.ContextMessages.Delivery;
-import wulan.runtime.NodeIdentity;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,13 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import wulan.api.search.Hit;
-import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
+import wulan.coordinator.search.ContextMessages.CheckDelivery;
 import wulan.coordinator.search.ContextMessages.ContextInfo;
 import wulan.coordinator.search.ContextMessages.ContextList;
 import wulan.coordinator.search.ContextMessages.ContinueScroll;
+import wulan.coordinator.search.ContextMessages.Delivery;
+import wulan.coordinator.search.ContextMessages.DeliveryStatus;
 import wulan.coordinator.search.ContextMessages.SearchPointInTime;
 import wulan.coordinator.search.ContextMessages.SelectContexts;
 import wulan.coordinator.search.SearchMessages.OpenContext;
@@ -29,6 +26,7 @@ import wulan.runtime.Lane;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
@@ -77,9 +75,7 @@ final class SearchContexts {
     this.localNodeId = localNodeId;
     this.lane = services.lane();
     this.services = services;
-    lane.rpc()
-        .registerHandler(
-            ContinueScroll.class, this::continueScroll);
+    lane.rpc().registerHandler(ContinueScroll.class, this::continueScroll);
     lane.network().registerHandler(Delivery.class, (_, delivery) -> recordDelivery(delivery));
     lane.rpc()
         .registerHandler(
@@ -132,7 +128,9 @@ final class SearchContexts {
             context -> {
               context.position = new ScrollPosition(request);
               searchPage(
-                  context, false, null,
+                  context,
+                  false,
+                  null,
                   Callback.createCallback(
                       callback::onSuccess,
                       failure -> {
@@ -191,10 +189,12 @@ final class SearchContexts {
         .startRound(targets.shards(), null);
   }
 
-  private void continueScroll(NodeIdentity sender, ContinueScroll request, Callback<SearchResponse> reply) {
+  private void continueScroll(
+      NodeIdentity sender, ContinueScroll request, Callback<SearchResponse> reply) {
     Context context = getContext(request.id(), true);
     ScrollPosition position = requireNonNull(context.position);
-    if (context.runningSearchCount > 0 || position.getStatus(request.pageNumber()) != DeliveryStatus.PENDING) {
+    if (context.runningSearchCount > 0
+        || position.getStatus(request.pageNumber()) != DeliveryStatus.PENDING) {
       servePage(sender, request, reply);
       return;
     }
@@ -222,11 +222,15 @@ final class SearchContexts {
     }
   }
 
-  private void servePage(NodeIdentity sender, ContinueScroll request, Callback<SearchResponse> reply) {
+  private void servePage(
+      NodeIdentity sender, ContinueScroll request, Callback<SearchResponse> reply) {
     Context context = getContext(request.id(), true);
     DeliveryStatus status = requireNonNull(context.position).getStatus(request.pageNumber());
     if (context.runningSearchCount > 0 || status == DeliveryStatus.PENDING) {
-      throw new WulanException(409, "illegal_state_exception", "the previous page of this scroll is still being searched");
+      throw new WulanException(
+          409,
+          "illegal_state_exception",
+          "the previous page of this scroll is still being searched");
     } else if (status == DeliveryStatus.UNKNOWN) {
       // Either page could be wrong.
       closeContext(context);
@@ -248,13 +252,18 @@ final class SearchContexts {
   }
 
   private void searchPage(
-      Context context, boolean repeat, ScrollPosition.@Nullable Recipient recipient, Callback<SearchResponse> callback) {
+      Context context,
+      boolean repeat,
+      ScrollPosition.@Nullable Recipient recipient,
+      Callback<SearchResponse> callback) {
     ScrollPosition position = requireNonNull(context.position);
     searchContext(
         context,
         position.getRequest(repeat),
         context.creationMillis,
-        callback.onResult(response -> callback.onSuccess(position.recordPage(context.id, repeat, recipient, response))));
+        callback.onResult(
+            response ->
+                callback.onSuccess(position.recordPage(context.id, repeat, recipient, response))));
   }
 
   private void searchPointInTime(SearchPointInTime request, Callback<SearchResponse> reply) {

@@ -1,13 +1,11 @@
 package wulan.coordinator.search;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.Ids;
-import java.util.function.BiFunction;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,11 +18,12 @@ import wulan.coordinator.search.ContextMessages.ContinueScroll;
 import wulan.coordinator.search.ContextMessages.SearchPointInTime;
 import wulan.coordinator.search.ContextMessages.SelectContexts;
 import wulan.runtime.Callback;
+import wulan.runtime.Ids;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
-import wulan.runtime.Rpc;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -126,9 +125,21 @@ public final class SearchCoordinator {
    * Returns the page after the last one that the client has received, so a failed call can be
    * repeated. {@code pageNumber} is that of the client's scroll ID.
    */
-  public void continueScroll(ContextId id, long pageNumber, long keepAliveNanos, BooleanSupplier isCancelled, Callback<SearchResponse> callback) {
-    ContinueScroll request = new ContinueScroll(id, pageNumber, Ids.generateId(lane.scheduler().getRandom()), keepAliveNanos);
-    callHomeNode(id, request, SearchRequest.DEFAULT_TIMEOUT_NANOS, (node, done) -> deliveries.trackRequest(node, request, isCancelled, done), callback);
+  public void continueScroll(
+      ContextId id,
+      long pageNumber,
+      long keepAliveNanos,
+      BooleanSupplier isCancelled,
+      Callback<SearchResponse> callback) {
+    ContinueScroll request =
+        new ContinueScroll(
+            id, pageNumber, Ids.generateId(lane.scheduler().getRandom()), keepAliveNanos);
+    callHomeNode(
+        id,
+        request,
+        SearchRequest.DEFAULT_TIMEOUT_NANOS,
+        (node, done) -> deliveries.trackRequest(node, request, isCancelled, done),
+        callback);
   }
 
   public void openPointInTime(
@@ -148,7 +159,11 @@ public final class SearchCoordinator {
   public void searchPointInTime(
       ContextId id, long keepAliveNanos, SearchRequest request, Callback<SearchResponse> callback) {
     callHomeNode(
-        id, new SearchPointInTime(id, keepAliveNanos, request), request.timeoutNanos(), (_, done) -> done, callback);
+        id,
+        new SearchPointInTime(id, keepAliveNanos, request),
+        request.timeoutNanos(),
+        (_, done) -> done,
+        callback);
   }
 
   /** Returns the selected contexts of all reachable nodes. The others' contexts expire. */
@@ -202,7 +217,7 @@ public final class SearchCoordinator {
       ContextId id,
       Request<SearchResponse> request,
       long timeoutNanos,
- BiFunction<NodeAddress, Callback<SearchResponse>, Callback<SearchResponse>> wrapCallback,
+      BiFunction<NodeAddress, Callback<SearchResponse>, Callback<SearchResponse>> wrapCallback,
       Callback<SearchResponse> callback) {
     admitSearch(
         timeoutNanos,
@@ -217,7 +232,7 @@ public final class SearchCoordinator {
                   node.getAddress(),
                   request,
                   timeoutNanos + SELECT_TIMEOUT_NANOS,
-wrapCallback.apply(node.getAddress(), done));
+                  wrapCallback.apply(node.getAddress(), done));
         });
   }
 

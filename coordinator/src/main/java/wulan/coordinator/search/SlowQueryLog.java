@@ -1,9 +1,7 @@
 package wulan.coordinator.search;
-import wulan.state.mapping.Mapping;
-import wulan.runtime.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.JsonNode;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import java.util.Objects;
@@ -12,12 +10,14 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import wulan.api.search.SearchResponse;
 import wulan.runtime.Callback;
+import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
 import wulan.state.Setting;
 import wulan.state.Settings;
+import wulan.state.mapping.Mapping;
 
 /**
  * Logs each search that takes longer than a threshold of one of its indices, on the coordinating
@@ -92,7 +92,7 @@ final class SlowQueryLog {
                     targets.shards().size(),
                     outcome,
                     suppressedCount,
-quoteText(describeSearch(index.metadata(), request)));
+                    quoteText(describeSearch(index.metadata(), request)));
             suppressedCount = 0;
           } else {
             suppressedCount++;
@@ -126,7 +126,8 @@ quoteText(describeSearch(index.metadata(), request)));
       node.forEachEntry((key, value) -> masked.set(key, maskValues(mapping, value)));
       return masked;
     } else if (node.isArray()) {
-      List<JsonNode> elements = node.valueStream().map(element -> maskValues(mapping, element)).toList();
+      List<JsonNode> elements =
+          node.valueStream().map(element -> maskValues(mapping, element)).toList();
       return elements.stream().allMatch(MASK::equals)
           ? TextNode.valueOf(elements.size() + " values")
           : Json.createObject().arrayNode().addAll(elements);

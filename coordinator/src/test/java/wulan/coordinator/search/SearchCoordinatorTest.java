@@ -1,6 +1,4 @@
 package wulan.coordinator.search;
-import wulan.runtime.Cancellable;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +30,7 @@ import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
@@ -432,23 +431,38 @@ class SearchCoordinatorTest {
   @ParameterizedTest(name = "delivery reports lost: {0}")
   @CsvSource({"false", "true"})
   void repeatsAScrollPageThatWasNotDelivered(boolean reportsLost) {
-    cluster.simulation.getNetwork().addFilter((_, _, message) -> !(reportsLost && message instanceof ContextMessages.Delivery));
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> !(reportsLost && message instanceof ContextMessages.Delivery));
     SearchResponse page = openScroll();
     ContextId id = ContextId.parseId(page.contextId());
-    List<Node> forwarders = cluster.nodes.stream().filter(node -> node != cluster.getClientNode()).toList();
+    List<Node> forwarders =
+        cluster.nodes.stream().filter(node -> node != cluster.getClientNode()).toList();
     List<String> ids = new ArrayList<>();
     for (int i = 0; !page.hits().hits().isEmpty(); i++) {
       ids.addAll(listIds(page));
       Node forwarder = forwarders.get(i % forwarders.size());
       if (i % 2 == 0) {
         Cancellable replyLoss =
-            cluster.simulation.getNetwork().addFilter((_, _, message) -> !(message instanceof Rpc.Reply reply && reply.result() instanceof SearchResponse));
+            cluster
+                .simulation
+                .getNetwork()
+                .addFilter(
+                    (_, _, message) ->
+                        !(message instanceof Rpc.Reply reply
+                            && reply.result() instanceof SearchResponse));
         assertThatThrownBy(() -> continueScroll(forwarder, id))
-            .isInstanceOfSatisfying(WulanException.class, failure -> assertThat(failure.getFailure().status()).isEqualTo(503));
+            .isInstanceOfSatisfying(
+                WulanException.class,
+                failure -> assertThat(failure.getFailure().status()).isEqualTo(503));
         replyLoss.cancelTask();
       } else {
         // The client disconnects before the response.
-        forwarder.<SearchResponse>callCoordinator((coordinator, callback) -> coordinator.continueScroll(id, 0, KEEP_ALIVE_NANOS, () -> true, callback));
+        forwarder.<SearchResponse>callCoordinator(
+            (coordinator, callback) ->
+                coordinator.continueScroll(id, 0, KEEP_ALIVE_NANOS, () -> true, callback));
       }
       page = continueScroll(forwarders.get((i + 1) % forwarders.size()), id);
     }
@@ -458,13 +472,24 @@ class SearchCoordinatorTest {
   @Test
   void repeatsAScrollPageForTheScrollIdBeforeIt() {
     ContextId id = ContextId.parseId(openScroll().contextId());
-    long pageNumber = ContextId.parsePageNumber(continueScroll(cluster.getClientNode(), id).contextId());
+    long pageNumber =
+        ContextId.parsePageNumber(continueScroll(cluster.getClientNode(), id).contextId());
     List<SearchResponse> pages = new ArrayList<>();
     for (long requestedNumber : List.of(pageNumber, pageNumber, pageNumber + 1)) {
-      pages.add(cluster.getClientNode().callCoordinator((coordinator, callback) -> coordinator.continueScroll(id, requestedNumber, KEEP_ALIVE_NANOS, () -> false, callback)));
+      pages.add(
+          cluster
+              .getClientNode()
+              .callCoordinator(
+                  (coordinator, callback) ->
+                      coordinator.continueScroll(
+                          id, requestedNumber, KEEP_ALIVE_NANOS, () -> false, callback)));
     }
-    assertThat(pages).map(SearchCoordinatorTest::listIds).containsExactly(
-        cluster.listExpectedIds(List.of(), 50, 25), cluster.listExpectedIds(List.of(), 50, 25), cluster.listExpectedIds(List.of(), 75, 25));
+    assertThat(pages)
+        .map(SearchCoordinatorTest::listIds)
+        .containsExactly(
+            cluster.listExpectedIds(List.of(), 50, 25),
+            cluster.listExpectedIds(List.of(), 50, 25),
+            cluster.listExpectedIds(List.of(), 75, 25));
   }
 
   @Test

@@ -68,6 +68,11 @@ final class CatHandler<R> implements RestHandler {
         : action;
   }
 
+  @Override
+  public boolean isTextByDefault() {
+    return true;
+  }
+
   private Function<List<R>, RestResponse> prepareRenderer(
       RestRequest request, List<SelectedColumn<R>> columns) {
     Map<Quantity.Kind, String> units = new EnumMap<>(Quantity.Kind.class);

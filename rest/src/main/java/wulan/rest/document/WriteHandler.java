@@ -1,7 +1,12 @@
 package wulan.rest.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
@@ -57,20 +62,38 @@ final class WriteHandler implements RestHandler {
             writes,
             options,
             callback.onResult(
-                outcomes -> callback.onSuccess(createResponse(outcomes.getFirst(), options))));
+                outcomes ->
+                    callback.onSuccess(createResponse(outcomes.getFirst(), options, spec))));
   }
 
-  private static RestResponse createResponse(WriteOutcome outcome, WriteOptions options) {
+  private static RestResponse createResponse(
+      WriteOutcome outcome, WriteOptions options, WriteSpec spec) {
     return switch (outcome.result()) {
       case WriteResult.Failed(Failure failure) -> RestResponse.ofFailure(failure);
       case WriteResult.Success success ->
-          RestResponse.ofJson(
+          new RestResponse.JsonBody(
               WriteResponses.getStatus(success),
               generator -> {
                 generator.writeStartObject();
                 WriteResponses.writeSuccess(generator, outcome, success, options.refresh());
                 generator.writeEndObject();
-              });
+              },
+              0,
+              WriteResponses.getStatus(success) == 201
+                  ? formatLocation(outcome, spec.routing)
+                  : null);
     };
+  }
+
+  private static String formatLocation(WriteOutcome outcome, @Nullable String routing) {
+    return "/"
+        + encodeComponent(outcome.index())
+        + "/_doc/"
+        + encodeComponent(requireNonNull(outcome.id()))
+        + (routing == null ? "" : "?routing=" + encodeComponent(routing));
+  }
+
+  private static String encodeComponent(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 }

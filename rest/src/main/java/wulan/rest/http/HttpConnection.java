@@ -60,7 +60,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       receivingExchange = new HttpExchange(server, budget, request);
       discardedBytes = 0;
       if (request.decoderResult().isFailure()) {
+        // The decoder drops all further input, so no last content follows.
         HttpUtil.setKeepAlive(request, false);
+        finishReceiving(context);
       } else if (HttpUtil.is100ContinueExpected(request)) {
         answerExpectation(context, receivingExchange);
       }

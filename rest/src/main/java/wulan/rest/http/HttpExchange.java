@@ -6,8 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,6 +42,8 @@ final class HttpExchange {
   /** A browser sends these types to another origin only after a preflight, which is refused. */
   private static final Pattern JSON_CONTENT_TYPE =
       Pattern.compile("(?i)application/(vnd\\.opensearch\\+)?(json|x-ndjson)\\s*(;.*)?");
+
+  private static final AsciiString OPAQUE_ID = AsciiString.cached("X-Opaque-Id");
 
   private final HttpServer server;
   private final RequestBody body;
@@ -143,9 +148,12 @@ final class HttpExchange {
   }
 
   private void admitRequest() {
-    if (request.decoderResult().isFailure()) {
-      throw WulanException.createIllegalArgument(
-          "malformed request: " + request.decoderResult().cause().getMessage());
+    Throwable cause = request.decoderResult().cause();
+    if (cause instanceof TooLongHttpHeaderException) {
+      throw new WulanException(
+          431, "too_long_http_header_exception", String.valueOf(cause.getMessage()));
+    } else if (cause != null) {
+      throw WulanException.createIllegalArgument("malformed request: " + cause.getMessage());
     }
     authorizer = server.guard().admitRequest(request);
     RequestTarget target = RequestTarget.parseTarget(request.uri());
@@ -155,6 +163,10 @@ final class HttpExchange {
     route = server.router().findRoute(request.method().name(), path, parameters);
     if (route.access() != null) {
       authorizer.authorizeRequest(route.access(), parameters.getOrDefault("index", "*"));
+    }
+    if (route.handler().isTextByDefault()
+        && JSON_CONTENT_TYPE.matcher(request.headers().get(HttpHeaderNames.ACCEPT, "")).matches()) {
+      parameters.putIfAbsent("format", "json");
     }
     if (queryIndex != null) {
       parameters.putIfAbsent("index", queryIndex);
@@ -206,6 +218,7 @@ final class HttpExchange {
       FullHttpResponse rendered =
           ResponseCompressor.compressIfAccepted(
               request, format.renderResponse(response, allocator));
+      addHeaders(response, rendered.headers());
       long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
       try {
         if (rejectable && addedBytes > MIN_REJECTED_RESPONSE_BYTES) {
@@ -230,6 +243,20 @@ final class HttpExchange {
       format = ResponseFormat.DEFAULT;
       return renderResponse(
           RestResponse.ofFailure(convertException(exception).getFailure()), allocator);
+    }
+  }
+
+  private void addHeaders(RestResponse response, HttpHeaders headers) {
+    String opaqueId = request.headers().get(OPAQUE_ID);
+    if (opaqueId != null) {
+      headers.set(OPAQUE_ID, opaqueId);
+    }
+    if (response.status() == 405
+        || (response.status() == 200 && request.method().equals(HttpMethod.OPTIONS))) {
+      headers.set(HttpHeaderNames.ALLOW, server.router().listAllowedMethods(path));
+    }
+    if (response instanceof RestResponse.JsonBody body && body.location() != null) {
+      headers.set(HttpHeaderNames.LOCATION, body.location());
     }
   }
 

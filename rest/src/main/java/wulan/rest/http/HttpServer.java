@@ -33,6 +33,15 @@ public record HttpServer(
 
   private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
 
+  /** A proxy that forwards cookies or tokens can exceed Netty's default of 8 KB. */
+  private static final int MAX_HEADER_BYTES = 32 * 1024;
+
+  /**
+   * A connection stops reading while a request waits, but Netty first decodes all that one read has
+   * returned: up to 64 KB of requests, which have at least 16 bytes each.
+   */
+  private static final int MAX_PIPELINED_REQUEST_COUNT = 8192;
+
   /** Starts to accept connections. The port closes with the loops of {@code bootstrap}. */
   public ChannelFuture bindAddress(NodeAddress address, ServerBootstrap bootstrap) {
     BodyBudget budget = new BodyBudget(maxBodyBytes);
@@ -56,7 +65,9 @@ public record HttpServer(
                         new HttpServerCodec(
                             new HttpDecoderConfig()
                                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                                .setMaxChunkSize(64 * 1024)),
+                                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                                .setMaxChunkSize(64 * 1024),
+                            MAX_PIPELINED_REQUEST_COUNT),
                         new HttpConnection(HttpServer.this, budget, new ConnectionTimer(channel)));
               }
             })

@@ -21,4 +21,9 @@ public interface RestHandler {
   default boolean parsesBodyByLine() {
     return false;
   }
+
+  /** Returns whether the response is text unless the request asks for JSON. */
+  default boolean isTextByDefault() {
+    return false;
+  }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.ResponseBudget;
 
@@ -26,18 +27,25 @@ public sealed interface RestResponse {
     void writeJson(JsonGenerator generator) throws IOException;
   }
 
-  /** A JSON body, to which the server applies {@code pretty} and {@code filter_path}. */
-  record JsonBody(int status, JsonWriter writer, long admittedBytes) implements RestResponse {}
+  /**
+   * A JSON body, to which the server applies {@code pretty} and {@code filter_path}.
+   *
+   * @param location the URL of a document that the request has created, or null
+   */
+  record JsonBody(int status, JsonWriter writer, long admittedBytes, @Nullable String location)
+      implements RestResponse {}
 
   /** A body that is sent as it is. */
   record RawBody(int status, String contentType, byte[] body) implements RestResponse {}
 
   static RestResponse ofJson(int status, JsonWriter writer) {
-    return new JsonBody(status, writer, 0);
+    return new JsonBody(status, writer, 0, null);
   }
 
   default RestResponse withAdmittedBytes(long byteCount) {
-    return this instanceof JsonBody body ? new JsonBody(status(), body.writer(), byteCount) : this;
+    return this instanceof JsonBody body
+        ? new JsonBody(status(), body.writer(), byteCount, body.location())
+        : this;
   }
 
   static RestResponse ofJson(int status, JsonNode body) {

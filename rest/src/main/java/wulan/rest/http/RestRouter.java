@@ -24,6 +24,10 @@ public final class RestRouter {
     @Nullable PathNode variableChild;
   }
 
+  private static final Route OPTIONS_ROUTE =
+      new Route(
+          _ -> callback -> callback.onSuccess(RestResponse.ofText(200, "")), null, "", List.of());
+
   private final PathNode root = new PathNode();
 
   /**
@@ -56,10 +60,13 @@ public final class RestRouter {
 
   /** Returns the route of a request and adds its path variables to {@code parameters}. */
   Route findRoute(String method, String rawPath, Map<String, String> parameters) {
+    checkNoEmptySegment(method, rawPath);
     List<String> segments = splitPath(rawPath);
     Set<String> allowedMethods = new TreeSet<>();
     Route route = searchRoute(root, method, segments, allowedMethods);
-    if (route == null) {
+    if (route == null && method.equals("OPTIONS") && !allowedMethods.isEmpty()) {
+      return OPTIONS_ROUTE;
+    } else if (route == null) {
       String target = "uri [" + rawPath + "] and method [" + method + "]";
       throw allowedMethods.isEmpty()
           ? WulanException.createIllegalArgument("no handler found for " + target)
@@ -68,11 +75,11 @@ public final class RestRouter {
               "method_not_allowed_exception",
               "Incorrect HTTP method for " + target + ", allowed: " + allowedMethods);
     }
-    for (int i = 0; i < segments.size(); i++) {
+    for (int i = 0; i < route.template().size(); i++) {
       String variable = route.template().get(i);
       if (variable.startsWith("{")) {
         if (variable.equals("{id}")) {
-          checkIdSegment(method, rawPath, segments.get(i));
+          checkIdSegment(method, rawPath);
         }
         parameters.put(
             variable.substring(1, variable.length() - 1),
@@ -82,14 +89,33 @@ public final class RestRouter {
     return route;
   }
 
-  /** Empty segments are ignored, so an ID that starts or ends with a slash would name another. */
-  private static void checkIdSegment(String method, String rawPath, String id) {
-    boolean read = method.equals("GET") || method.equals("HEAD");
-    if (!read && (rawPath.endsWith("/") || rawPath.endsWith("//" + id))) {
+  /** Returns the value of the {@code Allow} header for {@code rawPath}. */
+  String listAllowedMethods(String rawPath) {
+    Set<String> allowedMethods = new TreeSet<>();
+    searchRoute(root, "OPTIONS", splitPath(rawPath), allowedMethods);
+    return String.join(",", allowedMethods);
+  }
+
+  /**
+   * An empty segment is usually an unset variable, and skipping it would address another resource.
+   * Clients do send an empty list of indices before an endpoint, as in {@code GET //_search}.
+   */
+  private static void checkNoEmptySegment(String method, String rawPath) {
+    boolean hasEmptyIndexList =
+        rawPath.startsWith("//_") && !method.equals("DELETE") && !method.equals("PUT");
+    if (rawPath.indexOf("//", hasEmptyIndexList ? 1 : 0) >= 0) {
       throw WulanException.createIllegalArgument(
-          "the ID in uri ["
+          "uri ["
               + rawPath
-              + "] starts or ends with [/]; remove the slash, or encode it as [%2F]");
+              + "] has an empty segment; remove the extra [/], or encode it as [%2F]");
+    }
+  }
+
+  /** A final slash is ignored, so a write to an ID that ends with one would change another. */
+  private static void checkIdSegment(String method, String rawPath) {
+    if (!method.equals("GET") && !method.equals("HEAD") && rawPath.endsWith("/")) {
+      throw WulanException.createIllegalArgument(
+          "the ID in uri [" + rawPath + "] ends with [/]; remove the slash, or encode it as [%2F]");
     }
   }
 

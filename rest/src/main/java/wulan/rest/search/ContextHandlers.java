@@ -41,7 +41,12 @@ final class ContextHandlers {
     }
     ContextId id = parseAuthorizedId(request, idText);
     return callback ->
-        coordinator.continueScroll(id, ContextId.parsePageNumber(idText), keepAliveNanos, request::isCancelled, writer.toCallback(callback, "_scroll_id"));
+        coordinator.continueScroll(
+            id,
+            ContextId.parsePageNumber(idText),
+            keepAliveNanos,
+            request::isCancelled,
+            writer.toCallback(callback, "_scroll_id"));
   }
 
   Action prepareClearScroll(RestRequest request) {

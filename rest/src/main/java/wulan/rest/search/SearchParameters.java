@@ -1,14 +1,13 @@
 package wulan.rest.search;
-import wulan.rest.http.Authorizer;
-import wulan.api.aggregation.AggregationType;
-import wulan.api.aggregation.Aggregation;
-import wulan.api.search.SearchBody;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationType;
 import wulan.api.document.SourceFilter;
+import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
 import wulan.coordinator.search.ContextId;
 import wulan.coordinator.search.Preference;
@@ -16,6 +15,7 @@ import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
 import wulan.rest.document.SourceParameters;
 import wulan.rest.http.Access;
+import wulan.rest.http.Authorizer;
 import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
 import wulan.rest.query.JsonOptions;
@@ -104,7 +104,10 @@ public final class SearchParameters {
     request
         .getAuthorizer()
         .authorizeRequest(
-            request.getAuthorizer() != Authorizer.UNRESTRICTED && revealsUnmatchedDocuments(parsed.body(), json) ? Access.READ : Access.SEARCH,
+            request.getAuthorizer() != Authorizer.UNRESTRICTED
+                    && revealsUnmatchedDocuments(parsed.body(), json)
+                ? Access.READ
+                : Access.SEARCH,
             pointInTimeId != null ? pointInTimeId.indexExpression() : scope.toIndexExpression());
     if (pointInTimeId == null
         && parsed.body().hits().sort().stream().anyMatch(SortKey.ShardDoc.class::isInstance)) {
@@ -167,8 +170,10 @@ public final class SearchParameters {
 
   private static boolean listsAllTerms(List<Aggregation> aggregations) {
     return aggregations.stream()
-        .anyMatch(aggregation ->
-            (aggregation.type() instanceof AggregationType.Terms terms && terms.minDocCount() == 0)
-                || listsAllTerms(aggregation.children()));
+        .anyMatch(
+            aggregation ->
+                (aggregation.type() instanceof AggregationType.Terms terms
+                        && terms.minDocCount() == 0)
+                    || listsAllTerms(aggregation.children()));
   }
 }

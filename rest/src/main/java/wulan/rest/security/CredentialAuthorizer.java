@@ -18,7 +18,8 @@ import wulan.state.IndexState;
  * Checks requests against the grants of one credential. A grant on a filtered alias, without one on
  * its index, covers only searches, because no other request applies the filter.
  */
-record CredentialAuthorizer(String name, Credential credential, ClusterState state) implements Authorizer {
+record CredentialAuthorizer(String name, Credential credential, ClusterState state)
+    implements Authorizer {
   /**
    * A requested wildcard is covered when a grant matches its text, since the grant then matches
    * every name that it can expand to. An exclusion after the first part only narrows the request.
@@ -34,7 +35,12 @@ record CredentialAuthorizer(String name, Credential credential, ClusterState sta
         continue;
       }
       if (!Wildcards.matchesAny(patterns, isExclusion ? "*" : part)) {
-        throw createRefusal("has no [" + getRole(access).name().toLowerCase(Locale.ROOT) + "] role on [" + part + "]");
+        throw createRefusal(
+            "has no ["
+                + getRole(access).name().toLowerCase(Locale.ROOT)
+                + "] role on ["
+                + part
+                + "]");
       }
       String alias = access == Access.SEARCH ? null : findRestrictingAlias(patterns, part);
       if (alias != null) {
@@ -68,14 +74,18 @@ record CredentialAuthorizer(String name, Credential credential, ClusterState sta
     }
     Stream<String> aliases =
         part.contains("*")
-            ? state.aliasIndices().keySet().stream().filter(alias -> Wildcards.matchesAny(List.of(part), alias))
+            ? state.aliasIndices().keySet().stream()
+                .filter(alias -> Wildcards.matchesAny(List.of(part), alias))
             : Stream.of(part);
     return aliases
         .filter(
             alias ->
                 state.getAliasedIndices(alias).stream()
                     .map(IndexState::metadata)
-                    .anyMatch(index -> hasFilter(index, alias) && !Wildcards.matchesAny(patterns, index.name())))
+                    .anyMatch(
+                        index ->
+                            hasFilter(index, alias)
+                                && !Wildcards.matchesAny(patterns, index.name())))
         .findFirst()
         .orElse(null);
   }

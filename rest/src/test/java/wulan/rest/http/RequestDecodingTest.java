@@ -90,8 +90,8 @@ class RequestDecodingTest {
     "%ED%A0%80, UTF-8",
     "%C0%AF, UTF-8",
     "1?routing=caf%E9, UTF-8",
-    "/A, starts or ends with [/]",
-    "A/, starts or ends with [/]"
+    "/A, encode it as [%2F]",
+    "A/, encode it as [%2F]"
   })
   void refusesAValueThatWouldBeDecodedWithLoss(String suffix, String expectedMessage) {
     assertThatThrownBy(() -> decodeParameters("/a/_doc/" + suffix))
