@@ -70,6 +70,21 @@ class JoinRefusalTest {
   }
 
   @Test
+  void masterWhoseListLacksTheLeaderJoins() {
+    List<Node> followers = cluster.listFollowers();
+    Node restarted = followers.getFirst();
+    long term = cluster.getTerm();
+    restarted.listedMasters = followers.stream().map(Node::getAddress).toList();
+    restarted.machine.killProcess();
+    cluster.runSeconds(3);
+
+    restarted.startNode();
+
+    cluster.runUntil(() -> observer.seesOnline(restarted));
+    assertThat(cluster.getTerm()).isEqualTo(term);
+  }
+
+  @Test
   void currentDiskMovesToAnotherAddress() {
     target.machine.setPaused(true);
     Node moved = createClone();
