@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.format.FilterStatistics;
+import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.StoredIndex;
 import wulan.engine.store.segment.SegmentView;
+import wulan.replication.StoreRefusedException;
 
 /**
  * Chooses adjacent segments to merge, so that sizes fall geometrically from the oldest segment to
@@ -40,6 +42,9 @@ final class MergePlanner {
   /** Bounds the heap and the time of one merge. */
   static final Limit MERGE_LIMIT = new Limit(1 << 20, 5L << 30);
 
+  /** An automatic merge takes at most this part of the heap, because several can run at once. */
+  private static final int HEAP_DIVISOR = 16;
+
   /** Segments below this size count as this size, because each costs a search a fixed time. */
   private static final int MIN_DOC_COUNT = 128;
 
@@ -48,7 +53,7 @@ final class MergePlanner {
   private MergePlanner() {}
 
   /** Returns the first index of the suffix to write together with the tail, the last element. */
-  static int selectFlushStart(List<SegmentView> views, Goal goal) {
+  static int selectFlushStart(List<SegmentView> views, Goal goal) throws IOException {
     return selectStart(views, views.size(), goal, FLUSH_LIMIT);
   }
 
@@ -96,15 +101,20 @@ final class MergePlanner {
     return !view.isLayout2() && view.isMergeable();
   }
 
-  private static int selectStart(List<SegmentView> views, int to, Goal goal, Limit limit) {
+  private static int selectStart(List<SegmentView> views, int to, Goal goal, Limit limit)
+      throws IOException {
     int start = to - 1;
     long newerSize = getLiveSize(views.get(start));
     long totalBytes = estimateLiveBytes(views.get(start));
+    long heapBytes = estimateHeapBytes(views.get(start));
     for (int index = to - 2; index >= 0; index--) {
       SegmentView view = views.get(index);
       long size = getLiveSize(view);
       totalBytes += estimateLiveBytes(view);
-      if (newerSize + size > limit.docCount() || totalBytes > limit.sizeBytes()) {
+      heapBytes += estimateHeapBytes(view);
+      if (newerSize + size > limit.docCount()
+          || totalBytes > limit.sizeBytes()
+          || heapBytes > Runtime.getRuntime().maxMemory() / HEAP_DIVISOR) {
         break;
       }
       if (size <= goal.sizeRatio * newerSize
@@ -124,6 +134,25 @@ final class MergePlanner {
 
   private static long getLiveSize(SegmentView view) {
     return (long) view.getLiveDocCount() + view.content().tombstoneCount() / TOMBSTONES_PER_DOC;
+  }
+
+  /**
+   * Refuses a requested merge of several segments that could exhaust a heap of {@code maxBytes}.
+   */
+  static void checkHeap(List<SegmentView> inputs, long maxBytes) throws IOException {
+    long heapBytes = 0;
+    for (SegmentView input : inputs) {
+      heapBytes += estimateHeapBytes(input);
+    }
+    if (inputs.size() > 1 && heapBytes > maxBytes / 2) {
+      throw new StoreRefusedException(
+          "a merge of %d segments needs about %d bytes of heap, which is over half of %d; raise [max_num_segments]"
+              .formatted(inputs.size(), heapBytes, maxBytes));
+    }
+  }
+
+  private static long estimateHeapBytes(SegmentView view) throws IOException {
+    return view.getLiveDocCount() == 0 ? 0 : IndexMerger.estimateHeapBytes(view.getIndex());
   }
 
   static long estimateLiveBytes(SegmentView view) {

@@ -154,7 +154,9 @@ final class SegmentCompactor {
       }
       mergingSegments = checkpoint.segments().getSegments().subList(range.from(), range.to());
       flushLock.unlock();
-      checkFreeSpace(checkpoint.views().subList(range.from(), range.to()));
+      List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
+      checkFreeSpace(inputs);
+      MergePlanner.checkHeap(inputs, Runtime.getRuntime().maxMemory());
       mergeRange(checkpoint, range).close();
       return true;
     } finally {

@@ -1,7 +1,6 @@
 package wulan.engine.index.format;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntBinaryOperator;
 import java.util.function.LongUnaryOperator;
@@ -35,19 +34,38 @@ final class ColumnWriter {
 
   private final IndexOutput output;
   private final PostingBuffer buffer;
+  private final PostingBuffer.ValueReader reader;
   private final Usage usage;
+
+  /**
+   * The first value of each document, by its rank. Further values are read when they are needed.
+   */
+  private final long[] firstValues;
+
   private final int blockCount;
   private final long minValue;
   private final int exactWidth;
   private final boolean direct;
 
-  ColumnWriter(IndexOutput output, PostingBuffer buffer, int maxDoc, Usage usage) {
+  ColumnWriter(
+      IndexOutput output,
+      PostingBuffer buffer,
+      PostingBuffer.ValueReader reader,
+      int maxDoc,
+      Usage usage)
+      throws IOException {
+    this.reader = reader;
     this.output = output;
     this.buffer = buffer;
     this.usage = usage;
     blockCount = DocSet.countBlocks(maxDoc);
-    LongSummaryStatistics range =
-        Arrays.stream(buffer.values, 0, buffer.getValueCount()).summaryStatistics();
+    firstValues = new long[buffer.docCount];
+    LongSummaryStatistics range = new LongSummaryStatistics();
+    for (int rank = 0; rank < firstValues.length; rank++) {
+      firstValues[rank] = reader.readValue(buffer.addresses[rank], 0);
+      range.accept(firstValues[rank]);
+      range.accept(readValue(rank, countValues(rank) - 1));
+    }
     // A box's corners are not between the lowest and the highest point.
     minValue = usage == Usage.POINTS ? 0 : range.getMin();
     exactWidth =
@@ -56,6 +74,14 @@ final class ColumnWriter {
         buffer.getValueCount() == buffer.docCount
             && (long) (maxDoc - buffer.docCount) * getDirectWidth()
                 <= (long) buffer.docCount * MAX_UNUSED_BITS_PER_VALUE;
+  }
+
+  private int countValues(int rank) {
+    return buffer.starts[rank + 1] - buffer.starts[rank];
+  }
+
+  private long readValue(int rank, int offset) throws IOException {
+    return offset == 0 ? firstValues[rank] : reader.readValue(buffer.addresses[rank], offset);
   }
 
   /** Narrow values take whole bytes, so that a block of them can be read as a vector. */
@@ -81,7 +107,11 @@ final class ColumnWriter {
         direct
             ? writeByDoc(getDirectWidth(), value -> value - minValue)
             : PackedArray.writeArray(
-                output, exactWidth, valueCount, index -> buffer.values[index] - minValue);
+                output,
+                exactWidth,
+                valueCount,
+                buffer.concatenateValues(
+                    (address, offset) -> reader.readValue(address, offset) - minValue));
     return new ColumnParts(
         docs,
         direct,
@@ -98,7 +128,7 @@ final class ColumnWriter {
     if (exactWidth <= CodeScale.CODE_BITS) {
       return new RangeCodes(new CodeScale(minValue, 0, CodeScale.CODE_BITS), values);
     }
-    CodeScale scale = CodeScale.selectScale(buffer.values, buffer.docCount);
+    CodeScale scale = CodeScale.selectScale(firstValues);
     return new RangeCodes(scale, writeByDoc(Short.SIZE, scale::computeCode));
   }
 
@@ -112,7 +142,7 @@ final class ColumnWriter {
         blockCount * DocSet.BLOCK_SIZE,
         doc ->
             nextRank[0] < buffer.docCount && buffer.docs[nextRank[0]] == doc
-                ? encoder.applyAsLong(buffer.values[nextRank[0]++])
+                ? encoder.applyAsLong(firstValues[nextRank[0]++])
                 : 0);
   }
 
@@ -120,16 +150,14 @@ final class ColumnWriter {
     long[] bounds = new long[2 * blockCount];
     for (int rank = 0; rank < buffer.docCount; ) {
       int block = buffer.docs[rank] >> DocSet.BLOCK_SHIFT;
-      int start = buffer.starts[rank];
-      while (rank < buffer.docCount && buffer.docs[rank] >> DocSet.BLOCK_SHIFT == block) {
-        rank++;
-      }
-      long min = buffer.values[start];
+      long min = firstValues[rank];
       long max = min;
-      for (int index = start + 1; index < buffer.starts[rank]; index++) {
-        long value = buffer.values[index];
-        min = usage == Usage.POINTS ? combinePoints(min, value, Math::min) : Math.min(min, value);
-        max = usage == Usage.POINTS ? combinePoints(max, value, Math::max) : Math.max(max, value);
+      for (; rank < buffer.docCount && buffer.docs[rank] >> DocSet.BLOCK_SHIFT == block; rank++) {
+        for (int offset = 0; offset < countValues(rank); offset++) {
+          long value = readValue(rank, offset);
+          min = usage == Usage.POINTS ? combinePoints(min, value, Math::min) : Math.min(min, value);
+          max = usage == Usage.POINTS ? combinePoints(max, value, Math::max) : Math.max(max, value);
+        }
       }
       bounds[2 * block] = min - minValue;
       bounds[2 * block + 1] = max - minValue;

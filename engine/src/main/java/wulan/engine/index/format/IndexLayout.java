@@ -26,6 +26,12 @@ import wulan.runtime.codec.RecordCodec;
 record IndexLayout(
     int maxDoc, List<String> sortFields, Map<String, Float> filterShares, List<Field> fields) {
 
+  /**
+   * A field's positions, other postings and dictionary entries are written at the same time, the
+   * last two in chunks. A chunk is many of the file's verified blocks, so few of those mix them.
+   */
+  static final int MIN_CHUNK_BYTES = 1 << 20;
+
   private static final Codec<IndexLayout> CODEC = RecordCodec.getCodec(IndexLayout.class);
 
   /** By their stored codes. */

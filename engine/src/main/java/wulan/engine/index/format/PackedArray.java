@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
-import java.util.function.IntToLongFunction;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexOutput;
 import wulan.engine.store.file.Section;
@@ -14,6 +13,11 @@ import wulan.engine.store.file.Section;
  * {@code offset} on. A read takes 8 bytes, which the section's trailer keeps within its bounds.
  */
 record PackedArray(long offset, int width, int length) {
+  @FunctionalInterface
+  interface Elements {
+    long getElement(int index) throws IOException;
+  }
+
   static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -27,20 +31,20 @@ record PackedArray(long offset, int width, int length) {
   }
 
   /** Appends an array to the section. */
-  static PackedArray writeArray(
-      IndexOutput output, int width, int length, IntToLongFunction elements) throws IOException {
+  static PackedArray writeArray(IndexOutput output, int width, int length, Elements elements)
+      throws IOException {
     PackedArray array = new PackedArray(output.getFilePointer(), width, length);
     writeElements(output, width, length, elements);
     return array;
   }
 
   /** Calls {@code elements} once for each index, in order, unless {@code width} is 0. */
-  static void writeElements(DataOutput output, int width, int length, IntToLongFunction elements)
+  static void writeElements(DataOutput output, int width, int length, Elements elements)
       throws IOException {
     long word = 0;
     int bitCount = 0;
     for (int index = 0; index < length && width > 0; index++) {
-      long element = elements.applyAsLong(index);
+      long element = elements.getElement(index);
       word |= element << bitCount;
       bitCount += width;
       if (bitCount >= Long.SIZE) {

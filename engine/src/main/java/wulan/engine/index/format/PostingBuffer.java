@@ -1,35 +1,51 @@
 package wulan.engine.index.format;
 
+import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import wulan.engine.index.DocSet;
 
 /**
- * Collects the documents of one term or column with their positions or values, in any order of the
- * documents, and then sorts them. Reusable; used by one thread.
+ * Collects the documents of one term or column in any order, and then sorts them. It holds the
+ * number of each one's positions or values and an address of them, so its size depends only on the
+ * number of documents. Reusable; used by one thread.
  */
 final class PostingBuffer {
-  /** The documents. The arrays can be longer than their content. */
+  /** Returns the values of the buffer's documents. */
+  @FunctionalInterface
+  interface ValueReader {
+    /** Returns the value with the index {@code offset} among those at {@code address}. */
+    long readValue(long address, int offset) throws IOException;
+  }
+
+  /** The documents by their rank. The arrays can be longer than their content. */
   int[] docs = new int[16];
 
-  /**
-   * The values of {@code docs[i]} are {@code values[starts[i]]} to before {@code starts[i + 1]}.
-   */
+  /** At each rank, the number of values of the documents before it. */
   int[] starts = new int[16];
 
-  long[] values = new long[16];
+  long[] addresses = new long[16];
   int docCount;
 
   private final int[] indexByDoc;
   private final FixedBitSet docSet;
   private int[] spareStarts = {};
-  private long[] spareValues = {};
+  private long[] spareAddresses = {};
   private boolean sorted = true;
 
   PostingBuffer(int maxDoc) {
     indexByDoc = new int[maxDoc];
     docSet = new FixedBitSet(maxDoc);
+  }
+
+  /** Returns an address of the number {@code index} in the input with the index {@code input}. */
+  static long toAddress(int input, int index) {
+    return (long) input << Integer.SIZE | index;
+  }
+
+  static int getInput(long address) {
+    return (int) (address >>> Integer.SIZE);
   }
 
   void clearDocs() {
@@ -38,22 +54,34 @@ final class PostingBuffer {
   }
 
   /** Adds a document that is not in the buffer. */
-  void addDoc(int doc) {
+  void addDoc(int doc, int valueCount, long address) throws IOException {
+    if (valueCount > Integer.MAX_VALUE - getValueCount()) {
+      throw new IOException(
+          "a segment cannot hold over 2^31 occurrences of a term or values of a field");
+    }
     docs = ArrayUtil.grow(docs, docCount + 1);
     starts = ArrayUtil.grow(starts, docCount + 2);
+    addresses = ArrayUtil.grow(addresses, docCount + 1);
     sorted &= docCount == 0 || docs[docCount - 1] < doc;
-    docs[docCount++] = doc;
-    starts[docCount] = starts[docCount - 1];
-  }
-
-  /** Adds a value to the last document. */
-  void addValue(long value) {
-    values = ArrayUtil.grow(values, starts[docCount] + 1);
-    values[starts[docCount]++] = value;
+    docs[docCount] = doc;
+    addresses[docCount] = address;
+    starts[docCount + 1] = starts[docCount] + valueCount;
+    docCount++;
   }
 
   int getValueCount() {
     return starts[docCount];
+  }
+
+  /** Returns the values of all documents in order. Each index is to be read once, ascending. */
+  PackedArray.Elements concatenateValues(ValueReader reader) {
+    int[] rank = {0};
+    return index -> {
+      while (index >= starts[rank[0] + 1]) {
+        rank[0]++;
+      }
+      return reader.readValue(addresses[rank[0]], index - starts[rank[0]]);
+    };
   }
 
   void sortByDoc() {
@@ -65,19 +93,16 @@ final class PostingBuffer {
     }
     sortDocs();
     int[] sortedStarts = ArrayUtil.growNoCopy(spareStarts, docCount + 1);
-    long[] sortedValues = ArrayUtil.growNoCopy(spareValues, getValueCount());
-    int valueCount = 0;
-    for (int i = 0; i < docCount; i++) {
-      int index = indexByDoc[docs[i]];
-      for (int valueIndex = starts[index]; valueIndex < starts[index + 1]; valueIndex++) {
-        sortedValues[valueCount++] = values[valueIndex];
-      }
-      sortedStarts[i + 1] = valueCount;
+    long[] sortedAddresses = ArrayUtil.growNoCopy(spareAddresses, docCount);
+    for (int rank = 0; rank < docCount; rank++) {
+      int index = indexByDoc[docs[rank]];
+      sortedStarts[rank + 1] = sortedStarts[rank] + starts[index + 1] - starts[index];
+      sortedAddresses[rank] = addresses[index];
     }
     spareStarts = starts;
-    spareValues = values;
+    spareAddresses = addresses;
     starts = sortedStarts;
-    values = sortedValues;
+    addresses = sortedAddresses;
     sorted = true;
   }
 

@@ -20,13 +20,10 @@ final class PostingsWriter {
   /** Shorter data is in the term's entry, which saves its address and a cache miss. */
   private static final int MAX_INLINE_BYTES = 32;
 
-  /** Many of the file's verified blocks, so that few hold both positions and other data. */
-  private static final int MIN_CHUNK_BYTES = 1 << 20;
-
   private final IndexOutput output;
   private final FieldInfo info;
   private final byte[] normByDoc;
-  private final DictionaryWriter dictionary = new DictionaryWriter();
+  private final DictionaryWriter dictionary;
   private final Impacts impacts = new Impacts();
   private final FixedBitSet docsWithTerms;
   private final ByteBuffersDataOutput termData = ByteBuffersDataOutput.newResettableInstance();
@@ -38,20 +35,14 @@ final class PostingsWriter {
   /** {@code normByDoc} has the norm that each document of the segment is scored with. */
   PostingsWriter(IndexOutput output, FieldInfo info, byte[] normByDoc) {
     this.output = output;
+    dictionary = new DictionaryWriter(output);
     this.info = info;
     this.normByDoc = normByDoc;
     docsWithTerms = new FixedBitSet(normByDoc.length);
   }
 
-  DictionaryWriter getDictionary() {
-    return dictionary;
-  }
-
-  /**
-   * Adds the next higher term. {@code postings} is sorted and not empty, and has a value for each
-   * occurrence, which is its position if the field has positions.
-   */
-  void addTerm(BytesRef term, PostingBuffer postings) throws IOException {
+  /** Adds the next higher term, whose {@code postings} {@code source} has read. There is one. */
+  void addTerm(BytesRef term, PostingBuffer postings, PostingsMerger source) throws IOException {
     int docCount = postings.docCount;
     int[] starts = postings.starts;
     int maxFrequency = 1;
@@ -64,7 +55,12 @@ final class PostingsWriter {
     sumDocFreq += docCount;
     sumTotalTermFreq += postings.getValueCount();
     boolean hasPositions = TermEntry.hasPositions(info);
-    PackedArray positions = hasPositions ? writePositions(postings) : new PackedArray(0, 0, 0);
+    PackedArray positions =
+        PackedArray.writeArray(
+            output,
+            source.getPositionWidth(),
+            postings.getValueCount(),
+            postings.concatenateValues(source));
     termData.reset();
     TermEntry entry =
         new TermEntry(
@@ -101,21 +97,9 @@ final class PostingsWriter {
     if (termData.size() > 0) {
       termData.copyTo(inline ? entryOutput : chunk);
     }
-    if (chunk.size() >= MIN_CHUNK_BYTES) {
+    if (chunk.size() >= IndexLayout.MIN_CHUNK_BYTES) {
       writeChunk();
     }
-  }
-
-  private PackedArray writePositions(PostingBuffer postings) throws IOException {
-    long positionBits = 0;
-    for (int index = 0; index < postings.getValueCount(); index++) {
-      positionBits |= postings.values[index];
-    }
-    return PackedArray.writeArray(
-        output,
-        PackedArray.computeWidth(positionBits),
-        postings.getValueCount(),
-        index -> postings.values[index]);
   }
 
   private void writeChunk() throws IOException {
@@ -127,15 +111,11 @@ final class PostingsWriter {
 
   /** Writes the last chunk and the dictionary. Returns null if no term was added. */
   @Nullable PostingsParts finishField() throws IOException {
-    if (dictionary.getTermCount() == 0) {
-      return null;
-    }
     writeChunk();
-    return new PostingsParts(
-        dictionary.writeDictionary(output, true),
-        chunkOffsets,
-        docsWithTerms.cardinality(),
-        sumDocFreq,
-        sumTotalTermFreq);
+    IndexLayout.DictionaryParts terms = dictionary.finishDictionary(true);
+    return terms == null
+        ? null
+        : new PostingsParts(
+            terms, chunkOffsets, docsWithTerms.cardinality(), sumDocFreq, sumTotalTermFreq);
   }
 }

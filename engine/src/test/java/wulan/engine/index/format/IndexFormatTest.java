@@ -3,6 +3,7 @@ package wulan.engine.index.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import org.apache.lucene.document.Field;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.StringField;
+import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.CheckIndex;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.DocValues;
@@ -42,6 +44,7 @@ import wulan.engine.index.Postings;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.format.RandomSegments.Merged;
+import wulan.engine.store.file.Section;
 import wulan.engine.store.tail.TailIndex;
 
 /** A merged index holds exactly what the live documents of its inputs hold, in any order. */
@@ -87,12 +90,68 @@ class IndexFormatTest {
               for (int i = 0; i < 12; i++) {
                 document.add(new StringField("tags", i + "-" + doc % (500 + i), Field.Store.NO));
               }
+              document.add(
+                  new KeywordField(
+                      "address", "https://example.com/listings/" + doc, Field.Store.NO));
               return document;
             });
     Merged merged =
         mergeAndCompare(
             List.of(new IndexMerger.Input(tail, null, null)), Map.of(), new SplittableRandom(1));
-    assertThat(merged.byteCount()).as("more than one chunk").isGreaterThan(1_300_000);
+    assertThat(merged.byteCount())
+        .as("several chunks of postings and of entries")
+        .isGreaterThan(4_000_000);
+  }
+
+  @Test
+  void mergesATermWithTooManyPositionsToKeep() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    List<IndexMerger.Input> inputs = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      SegmentIndex tail =
+          RandomSegments.indexDocuments(
+              300,
+              doc -> {
+                Document document = new Document();
+                document.add(new KeywordField("category", "c" + doc % 3, Field.Store.NO));
+                document.add(
+                    new TextField(
+                        "text", "b ".repeat(doc % 7) + "a ".repeat(1_700 + doc), Field.Store.NO));
+                return document;
+              });
+      inputs.add(new IndexMerger.Input(tail, null, null));
+    }
+    Merged merged = RandomSegments.mergeSegments(inputs, RandomSegments.createGoal(SHARES));
+    assertThat(merged.index().getSortFields()).containsExactly("category");
+    TermsEnum terms = merged.index().findTerms("text").iterator();
+    assertThat(terms.seekExact(new BytesRef("a"))).isTrue();
+    assertThat(terms.totalTermFreq()).isGreaterThan(1 << 20);
+    for (int doc : random.ints(100, 0, 300).toArray()) {
+      PostingsEnum postings = terms.postings(null, PostingsEnum.POSITIONS);
+      postings.advance(merged.docMaps()[doc % 2][doc]);
+      int[] positions = new int[postings.freq()];
+      for (int i = 0; i < positions.length; i++) {
+        positions[i] = postings.nextPosition();
+      }
+      assertThat(positions).isEqualTo(IntStream.range(doc % 7, doc % 7 + 1_700 + doc).toArray());
+    }
+  }
+
+  /**
+   * The fixture is a section as this format's first release writes it, of the documents below. It
+   * fails if an encoding changes. A change of {@link RandomSegments} must keep these documents.
+   */
+  @Test
+  void readsTheCommittedSection() throws IOException {
+    RandomSegments segments = new RandomSegments(new SplittableRandom(2));
+    SegmentIndex tail = RandomSegments.indexDocuments(500, _ -> segments.generateDocument());
+    StoredIndex index;
+    try (InputStream fixture = IndexFormatTest.class.getResourceAsStream("section-version-2.bin")) {
+      index = new StoredIndex(Section.wrapBytes(fixture.readAllBytes()));
+    }
+    assertThat(describeDocuments(new SegmentReader(index, null, 500)))
+        .containsExactlyInAnyOrderElementsOf(describeDocuments(new SegmentReader(tail, null, 500)));
+    checkOperations(index, new SplittableRandom(1));
   }
 
   @Test
