@@ -3,6 +3,7 @@ package wulan.replication;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.source.ValueSelector;
 import wulan.state.IndexMetadata;
 
 /** Interprets document sources for the primary. CPU-bound and thread-safe. */
@@ -16,6 +17,18 @@ public interface DocumentProcessor {
    */
   @Nullable JsonNode validateDocument(
       IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource);
+
+  /** Selects the large values that validating a source needs. The others can be placeholders. */
+  default ValueSelector selectIndexedValues(IndexMetadata index) {
+    return ValueSelector.ALL;
+  }
+
+  /**
+   * Selects the large values that merging {@code partial} needs. Throws a 400 if it is malformed.
+   */
+  default ValueSelector selectUpdatedValues(byte[] partial) {
+    return ValueSelector.ALL;
+  }
 
   /**
    * Replaces the fields of {@code source} that {@code partial} has, in whichever notation. Returns

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.ShardFailures;
+import wulan.replication.source.ValueSelector;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
@@ -142,10 +143,16 @@ final class Primary {
     List<@Nullable StoredDocument> documents = new ArrayList<>(unapplied.size());
     for (int i = 0; i < unapplied.size(); i++) {
       Operation operation = unapplied.get(i);
-      StoredDocument document =
-          operation != null
-              ? StoredDocument.fromOperation(operation, true)
-              : store.getDocument(request.ids().get(i), request.includeSource());
+      String id = request.ids().get(i);
+      StoredDocument document;
+      if (operation == null) {
+        document = store.getDocument(id, request.includeSource());
+      } else {
+        ValueSelector selector = request.includeSource() ? ValueSelector.ALL : ValueSelector.NONE;
+        Operation latest = LatestVersions.readOperation(store, id, operation, selector);
+        document =
+            latest == null ? null : StoredDocument.fromOperation(latest, request.includeSource());
+      }
       budget.reserveBytes(StoredDocument.countSourceBytes(document));
       documents.add(document == null || document.deleted() ? null : document);
     }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.source.ValueSelector;
 import wulan.state.IndexMetadata;
 
 /**
@@ -82,6 +83,13 @@ public interface ShardStore extends Closeable {
 
   /** Returns the document or its tombstone as of all applied operations, refreshed or not. */
   @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException;
+
+  /**
+   * Like {@link #getDocument}, but returns the operation that wrote the document, with at least the
+   * large values that {@code selector} selects. The next operation of {@code id} can omit the
+   * values that this one omits.
+   */
+  @Nullable Operation readOperation(String id, ValueSelector selector) throws IOException;
 
   /**
    * Applies the next contiguous operations; several edits of one ID may be coalesced. The mapping

@@ -18,6 +18,8 @@ import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.api.write.WriteResult.Kind;
 import wulan.replication.log.LogEntry;
+import wulan.replication.source.PartialSource;
+import wulan.replication.source.ValueSelector;
 import wulan.runtime.Failure;
 import wulan.runtime.Limit;
 import wulan.runtime.MemoryPool;
@@ -184,8 +186,14 @@ final class WriteResolver {
 
     private @Nullable WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
       WriteFilter filter = write.request.filter();
+      Operation head =
+          item.action() instanceof WriteItem.Update
+              ? readLatest(item.id(), ValueSelector.NONE)
+              : null;
       StoredDocument latest =
-          findLatest(item.id(), filter != null || item.action() instanceof WriteItem.Update);
+          head != null && !head.isDelete() && filter == null
+              ? StoredDocument.fromOperation(head, false)
+              : findLatest(item.id(), filter != null);
       StoredDocument live = latest == null || latest.deleted() ? null : latest;
       if (filter != null && live == null) {
         return new WriteResult.Success(Kind.NOOP, 0, -1, 0, 0, 0, null);
@@ -194,19 +202,35 @@ final class WriteResolver {
       }
       return switch (item.action()) {
         case WriteItem.Index(byte[] source) ->
-            resolveWrite(item, itemIndex, latest, item.routing(), source);
+            resolveWrite(
+                item,
+                itemIndex,
+                latest,
+                item.routing(),
+                PartialSource.wrapWhole(source),
+                live != null && PartialSource.canHaveLargeValues(source)
+                    ? findReusableHead(item.id())
+                    : null);
         case WriteItem.Create(byte[] source) -> {
           if (live != null) {
             throw createConflict(
                 item, "document already exists (current version [" + live.version() + "])");
           }
-          yield resolveWrite(item, itemIndex, latest, item.routing(), source);
+          yield resolveWrite(
+              item, itemIndex, latest, item.routing(), PartialSource.wrapWhole(source), null);
         }
-        case WriteItem.Delete _ -> resolveWrite(item, itemIndex, latest, item.routing(), null);
+        case WriteItem.Delete _ ->
+            resolveWrite(item, itemIndex, latest, item.routing(), null, null);
         case WriteItem.Update update when live != null ->
-            resolveUpdate(item, itemIndex, update, live);
+            resolveUpdate(item, itemIndex, update, live, requireNonNull(head));
         case WriteItem.Update update when update.upsert() != null ->
-            resolveWrite(item, itemIndex, latest, item.routing(), update.upsert());
+            resolveWrite(
+                item,
+                itemIndex,
+                latest,
+                item.routing(),
+                PartialSource.wrapWhole(update.upsert()),
+                null);
         case WriteItem.Update _ -> {
           if (item.condition() instanceof WriteItem.ExternalVersion) {
             checkCondition(item, latest);
@@ -237,26 +261,41 @@ final class WriteResolver {
       return known;
     }
 
+    /** Reads only the large values that the update changes or returns, or that are indexed. */
     private @Nullable WriteResult resolveUpdate(
-        WriteItem item, int itemIndex, WriteItem.Update update, StoredDocument live) {
+        WriteItem item, int itemIndex, WriteItem.Update update, StoredDocument live, Operation head)
+        throws IOException {
       checkCondition(item, live);
-      byte[] source = requireNonNull(live.source());
+      Operation base =
+          head.isPatch()
+              ? restoreValues(
+                  head,
+                  documents
+                      .selectIndexedValues(patchedIndex)
+                      .addSelector(documents.selectUpdatedValues(update.partial()))
+                      .addSelector(update.returnedSource()::maySelectValue))
+              : head;
+      PartialSource source = base.getPartialSource();
       // Capped, so that every stored document can be updated by itself.
       if (!rewrittenBytes.tryReserveBytes(
-          Math.min(source.length, Limit.UPDATE_MEMORY.getValue()))) {
+          Math.min(source.json().length, Limit.UPDATE_MEMORY.getValue()))) {
         memoryExhausted = true;
         return null;
       }
 
-      byte[] merged = documents.mergeSource(patchedIndex, source, update.partial());
+      PartialSource merged =
+          source.editJson(
+              update.partial(),
+              json -> documents.mergeSource(patchedIndex, json, update.partial()));
       // An event that changes nothing still has to store its version, or an older one would win.
       if (merged == null
           && update.detectNoop()
           && !(item.condition() instanceof WriteItem.ExternalVersion)) {
-        return reserveResponse(createSuccess(item, Kind.NOOP, live));
+        return reserveResponse(
+            createSuccess(item, Kind.NOOP, StoredDocument.fromOperation(base, true)));
       }
       String routing = item.routing() != null ? item.routing() : live.routing();
-      return resolveWrite(item, itemIndex, live, routing, merged != null ? merged : source);
+      return resolveWrite(item, itemIndex, live, routing, merged != null ? merged : source, head);
     }
 
     /** Returns {@code result}, or throws a 429 if the response has no room for its source. */
@@ -274,17 +313,36 @@ final class WriteResolver {
       return result;
     }
 
+    /**
+     * Returns the live version without its large values, or null if a write must not keep those. A
+     * write of the whole document is the way to replace a corrupt value.
+     */
+    private @Nullable Operation findReusableHead(String id) throws IOException {
+      try {
+        Operation head = readLatest(id, ValueSelector.NONE);
+        if (head != null && head.isPatch()) {
+          // The store will read these values to index the write, when it can no longer refuse it.
+          restoreValues(head, documents.selectIndexedValues(patchedIndex));
+        }
+        return shard.store().findFault() == null ? head : null;
+      } catch (CorruptRecordException _) {
+        return null;
+      }
+    }
+
+    /** The logged operation omits the values of {@code source} that {@code previousHead} omits. */
     private WriteResult resolveWrite(
         WriteItem item,
         int itemIndex,
         @Nullable StoredDocument latest,
         @Nullable String routing,
-        byte @Nullable [] source) {
+        @Nullable PartialSource source,
+        @Nullable Operation previousHead) {
       JsonNode patch =
           source == null
               ? null
               : documents.validateDocument(
-                  patchedIndex, item.id(), source, () -> findLiveSource(item.id()));
+                  patchedIndex, item.id(), source.json(), () -> findLiveSource(item.id()));
       checkCondition(item, latest);
 
       Operation operation =
@@ -294,7 +352,7 @@ final class WriteResolver {
               item.id(),
               routing,
               DocumentVersions.computeVersion(item.condition(), latest),
-              source,
+              source == null ? null : source.json(),
               index.mapping().version(),
               DocumentVersions.computeExternalVersion(item.condition(), latest),
               shard.elapsedMillis());
@@ -308,6 +366,9 @@ final class WriteResolver {
       if (patch != null) {
         patchedIndex = patchedIndex.withMapping(patchedIndex.mapping().mergePatch(patch));
         patches.put(itemIndex, patch);
+      }
+      if (source != null && previousHead != null && previousHead.isPatch()) {
+        operation = operation.withSource(source.omitValuesOf(previousHead.getPartialSource()));
       }
       entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
       operations.put(item.id(), operation);
@@ -326,19 +387,38 @@ final class WriteResolver {
     /** Ignores an expired tombstone, so that the answer does not depend on when merges run. */
     private @Nullable StoredDocument findLatest(String id, boolean includeSource)
         throws IOException {
-      Operation operation = operations.get(id);
-      operation = operation != null ? operation : shard.unappliedOperations().get(id);
+      Operation operation = includeSource ? readLatest(id, ValueSelector.ALL) : findUnapplied(id);
       StoredDocument latest =
           operation != null
               ? StoredDocument.fromOperation(operation, includeSource)
-              : shard.store().getDocument(id, includeSource);
-      readBytes += StoredDocument.countSourceBytes(latest);
+              : includeSource ? null : shard.store().getDocument(id, false);
       boolean expired =
           latest != null
               && latest.deleted()
               && latest.elapsedMillis()
                   < ShardClock.computeExpiryMillis(index, shard.elapsedMillis());
       return expired ? null : latest;
+    }
+
+    private @Nullable Operation findUnapplied(String id) {
+      Operation operation = operations.get(id);
+      return operation != null ? operation : shard.unappliedOperations().get(id);
+    }
+
+    private @Nullable Operation readLatest(String id, ValueSelector selector) throws IOException {
+      return countReadBytes(
+          LatestVersions.readOperation(shard.store(), id, findUnapplied(id), selector));
+    }
+
+    private Operation restoreValues(Operation head, ValueSelector selector) throws IOException {
+      return requireNonNull(
+          countReadBytes(LatestVersions.readOperation(shard.store(), head.id(), head, selector)));
+    }
+
+    private @Nullable Operation countReadBytes(@Nullable Operation operation) {
+      byte[] source = operation == null ? null : operation.source();
+      readBytes += source == null ? 0 : source.length;
+      return operation;
     }
   }
 

@@ -132,9 +132,9 @@ class CorruptStoreTest {
   /** Writes more than each node's WAL retains, so that a new copy needs the primary's files. */
   private void rollOverWal() {
     cluster.sendOk("PUT", "/padding", "{\"mappings\": {\"dynamic\": false}}");
-    String source = "{\"text\": \"" + "x".repeat(4 << 20) + "\"}";
+    String text = "x".repeat(4 << 20);
     for (int i = 0; i < 72; i++) {
-      cluster.sendOk("PUT", "/padding/_doc/1", source);
+      cluster.sendOk("PUT", "/padding/_doc/1", "{\"text\": \"" + i + text + "\"}");
     }
     cluster.sendOk("DELETE", "/padding", null);
   }

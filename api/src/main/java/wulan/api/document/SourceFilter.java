@@ -48,6 +48,29 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     return output.toByteArray();
   }
 
+  /**
+   * Returns false if no part of a value can be in the result.
+   *
+   * @param keys the keys of the objects that lead to the value
+   * @param firstByte the value's first byte
+   */
+  public boolean maySelectValue(List<String> keys, byte firstByte) {
+    String path = "";
+    boolean included = includes.isEmpty();
+    for (String key : keys) {
+      path = joinPath(path, key);
+      included = included || selectsPath(includes, path);
+      if (selectsPath(excludes, path)) {
+        return false;
+      }
+    }
+    return enabled && (included || (firstByte != '"' && maySelectBelow(includes, path)));
+  }
+
+  private static String joinPath(String parentPath, String key) {
+    return parentPath.isEmpty() ? key : parentPath + "." + key;
+  }
+
   /** Copies the selected members of an object or array; returns whether there was any. */
   private boolean copyMembers(
       byte[] source,
@@ -59,10 +82,7 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     output.appendJson(object ? '{' : '[');
     int emptyLength = output.getLength();
     for (JsonCursor cursor = new JsonCursor(source, offset); cursor.advanceToken(); ) {
-      String path =
-          !object
-              ? parentPath
-              : parentPath.isEmpty() ? cursor.getKey() : parentPath + "." + cursor.getKey();
+      String path = object ? joinPath(parentPath, cursor.getKey()) : parentPath;
       boolean included = parentIncluded || selectsPath(includes, path);
       boolean container = cursor.isObjectValue() || cursor.isArrayValue();
       if (selectsPath(excludes, path)

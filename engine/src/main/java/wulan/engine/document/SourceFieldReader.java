@@ -38,6 +38,10 @@ public final class SourceFieldReader {
     this.dateFormat = format == null ? field.getDateFormat() : DateFormat.compilePattern(format);
   }
 
+  public List<String> getSourcePaths() {
+    return sourcePaths;
+  }
+
   /** Returns the values in source order, without those that the field did not index. */
   public ArrayNode readValues(JsonNode source) {
     ArrayNode values = Json.MAPPER.createArrayNode();

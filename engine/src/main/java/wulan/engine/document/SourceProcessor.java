@@ -1,9 +1,12 @@
 package wulan.engine.document;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.DocumentProcessor;
+import wulan.replication.source.ValueSelector;
+import wulan.runtime.Json;
 import wulan.state.IndexMetadata;
 
 /** Validates and merges sources for primaries. Thread-safe. */
@@ -18,6 +21,17 @@ public final class SourceProcessor implements DocumentProcessor {
   public @Nullable JsonNode validateDocument(
       IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource) {
     return new SourceValidator(schemas.getSchema(index), id, source, storedSource).validateSource();
+  }
+
+  @Override
+  public ValueSelector selectIndexedValues(IndexMetadata index) {
+    return schemas.getSchema(index).selectIndexedValues(index.mapping().version());
+  }
+
+  @Override
+  public ValueSelector selectUpdatedValues(byte[] partial) {
+    SourceJson.readSource(Json.MAPPER, partial, JsonParser::skipChildren);
+    return PathValues.selectUpdatedValues(partial);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package wulan.engine.highlight;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ public final class Highlighter {
 
   private final Map<String, Function<JsonNode, List<String>>> highlightersByField =
       new LinkedHashMap<>();
+
+  private final List<String> sourcePaths = new ArrayList<>();
 
   /** Throws a 400 if a query does not fit the mapping. */
   public Highlighter(
@@ -46,10 +49,16 @@ public final class Highlighter {
         } else if (field.getType().isString()) {
           String name =
               Wildcards.isPattern(options.pattern()) ? field.getPath() : options.pattern();
+          sourcePaths.addAll(schema.listSourcePaths(field));
           highlightersByField.put(name, createHighlighter(schema, field, options, fieldQuery));
         }
       }
     }
+  }
+
+  /** Returns the paths of a source that {@link #highlightFields} reads. */
+  public List<String> getSourcePaths() {
+    return sourcePaths;
   }
 
   /** Returns the fragments of each field that has any. */
@@ -67,7 +76,7 @@ public final class Highlighter {
 
   private static Function<JsonNode, List<String>> createHighlighter(
       IndexSchema schema, SchemaField field, Highlight.Field options, Query query) {
-    List<String> sourcePaths = schema.listSourcePaths(field);
+    List<String> fieldPaths = schema.listSourcePaths(field);
     UnaryOperator<List<String>> fragmentFinder =
         switch (options.type()) {
           case UNIFIED -> new FieldHighlighting(schema, field, options, query)::findFragments;
@@ -77,7 +86,7 @@ public final class Highlighter {
     int maxLength = IndexSettings.MAX_HIGHLIGHTED_LENGTH.getValue(schema.getSettings());
     int ignoreAbove = field.getMapping().getInt("ignore_above", Integer.MAX_VALUE);
     return source -> {
-      List<String> values = SourcePaths.findTexts(source, sourcePaths);
+      List<String> values = SourcePaths.findTexts(source, fieldPaths);
       values.removeIf(value -> value.length() > ignoreAbove);
       long length = values.stream().mapToLong(String::length).sum();
       if (options.maxAnalyzerOffset() == null && length > maxLength) {

@@ -19,16 +19,19 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
 import wulan.api.search.FetchOptions;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.document.PathValues;
 import wulan.engine.document.SchemaField;
 import wulan.engine.document.SourceFieldReader;
 import wulan.engine.highlight.Highlighter;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
+import wulan.replication.source.ValueSelector;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -55,6 +58,9 @@ public final class HitFetcher {
 
   /** The level of the hits; null for top-level documents. */
   private final @Nullable String nestedPath;
+
+  /** The large values that the hits return, highlight or extract. No other one is read. */
+  private final ValueSelector requiredValues;
 
   /** {@code query} is the one to highlight. An unusable field or format is a 400. */
   public HitFetcher(
@@ -95,6 +101,7 @@ public final class HitFetcher {
     if (!docValueReaders.isEmpty()) {
       SearchLimits.checkDocValueFieldCount(schema, docValueReaders.size());
     }
+    requiredValues = selectRequiredValues();
   }
 
   static LeafReaderContext findLeaf(ShardSnapshot snapshot, int doc) {
@@ -137,7 +144,7 @@ public final class HitFetcher {
     if (!options.storedFields().isEmpty() && nestedPath == null) {
       ObjectNode storedFields =
           StoredFields.extractFields(
-              mapping, options.storedFields(), snapshot.getSource(leaf, doc));
+              mapping, options.storedFields(), snapshot.getSource(leaf, doc, requiredValues));
       if (!storedFields.isEmpty()) {
         extras.set("fields", storedFields);
       }
@@ -159,7 +166,11 @@ public final class HitFetcher {
     if (nestedPath != null) {
       NestedObject object =
           NestedObject.findObject(
-              mapping, nestedPath, leaf, doc, Json.parseJson(snapshot.getSource(leaf, rootDoc)));
+              mapping,
+              nestedPath,
+              leaf,
+              doc,
+              Json.parseJson(snapshot.getSource(leaf, rootDoc, requiredValues)));
       extras.set("_nested", object.identity());
       addSourceExtras(object.source(), extras);
       if (options.source().enabled()) {
@@ -168,7 +179,7 @@ public final class HitFetcher {
         source = Json.toBytes(filtered.has(nestedPath) ? filtered.get(nestedPath) : filtered);
       }
     } else if (options.source().enabled() || parsesSource()) {
-      byte[] storedSource = snapshot.getSource(leaf, doc);
+      byte[] storedSource = snapshot.getSource(leaf, doc, requiredValues);
       source = options.source().enabled() ? options.source().filterSource(storedSource) : null;
       if (parsesSource()) {
         addSourceExtras(Json.parseJson(storedSource), extras);
@@ -194,6 +205,26 @@ public final class HitFetcher {
         extras.withArrayProperty(IndexSchema.IGNORED_FIELD).add(path.utf8ToString());
       }
     }
+  }
+
+  private ValueSelector selectRequiredValues() {
+    if (nestedPath != null) {
+      // The position of a nested hit is counted among the objects of its outermost ancestor.
+      return new PathValues(List.of(nestedPath.split("\\.", 2)[0]));
+    }
+    if (options.source().equals(SourceFilter.ALL)) {
+      return ValueSelector.ALL;
+    }
+    List<String> paths =
+        new ArrayList<>(highlighter == null ? List.of() : highlighter.getSourcePaths());
+    sourceFieldReaders.values().forEach(reader -> paths.addAll(reader.getSourcePaths()));
+    if (!options.storedFields().isEmpty()) {
+      mapping.fields().values().stream()
+          .filter(field -> field.getBoolean("store", false))
+          .forEach(field -> paths.add(field.path()));
+    }
+    ValueSelector returnedValues = options.source()::maySelectValue;
+    return paths.isEmpty() ? returnedValues : returnedValues.addSelector(new PathValues(paths));
   }
 
   private boolean parsesSource() {

@@ -145,6 +145,11 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
+  public @Nullable Operation readOperation(String id, ValueSelector selector) throws IOException {
+    return readLatest(id, selector);
+  }
+
+  @Override
   public void applyOperations(IndexMetadata index, List<Operation> operations) throws IOException {
     applyInChunks(index, operations, false);
   }

@@ -72,12 +72,20 @@ final class ListingHistory {
               .map(member -> "\"" + member.getKey() + "\" : " + member.getValue())
               .collect(Collectors.joining(",\n", " {", "} "));
     }
+    return addSource(id, source);
+  }
+
+  /** Appends a write of {@code source}, or a delete if that is null. */
+  synchronized Operation addSource(String id, String source) {
     Operation whole = TestIndices.createOperation(INDEX, wholeOperations.size(), id, source);
     Operation previous = latestById.put(id, whole);
     Operation logged =
         previous == null || previous.isDelete() || whole.isDelete()
             ? whole
-            : whole.withSource(whole.getPartialSource().omitValuesOf(previous.getPartialSource()));
+            : whole.withSource(
+                whole
+                    .getPartialSource()
+                    .omitValuesOf(previous.getPartialSource().omitLargeValues((_, _) -> true)));
     wholeOperations.add(whole);
     loggedOperations.add(logged);
     return logged;

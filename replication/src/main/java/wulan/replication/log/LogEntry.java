@@ -17,6 +17,7 @@ public record LogEntry(
     boolean existed,
     @Since(2) List<UnwrittenItem> unwrittenItems) {
   private static final int OVERHEAD_BYTES = 200;
+  private static final int OMITTED_VALUE_BYTES = 64;
   private static final int UNWRITTEN_ITEM_BYTES = 400;
 
   public LogEntry(Operation operation, long requestId, int itemIndex, boolean existed) {
@@ -28,6 +29,7 @@ public record LogEntry(
     byte[] source = operation.source();
     return OVERHEAD_BYTES
         + (source == null ? 0 : source.length)
+        + OMITTED_VALUE_BYTES * operation.omittedValues().size()
         + UNWRITTEN_ITEM_BYTES * unwrittenItems.size();
   }
 }

@@ -31,7 +31,7 @@ final class LargeValues {
    */
   static List<Range> findRanges(PartialSource source) {
     LargeValues values = new LargeValues(source);
-    if (source.json().length >= MIN_VALUE_BYTES) {
+    if (PartialSource.canHaveLargeValues(source.json())) {
       values.addMembers(0);
     }
     return values.ranges;

@@ -1,5 +1,6 @@
 package wulan.replication.source;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static wulan.replication.source.OmittedValue.PLACEHOLDER_LENGTH;
 
 import java.io.IOException;
@@ -28,6 +29,12 @@ public record PartialSource(byte[] json, List<OmittedValue> omittedValues) {
     byte @Nullable [] loadValue(int index) throws IOException;
   }
 
+  /** Changes a source. */
+  public interface JsonEditor {
+    /** Returns null to change nothing. */
+    byte @Nullable [] editJson(byte[] json);
+  }
+
   /** Decides about the large values of a source. */
   public interface ValueConsumer<E extends Exception> {
     /** Returns whether to omit the value that starts at {@code offset} of the source's JSON. */
@@ -40,6 +47,11 @@ public record PartialSource(byte[] json, List<OmittedValue> omittedValues) {
 
   public static PartialSource wrapWhole(byte[] source) {
     return new PartialSource(source, List.of());
+  }
+
+  /** Returns false if {@code source} is too short to have a large value. */
+  public static boolean canHaveLargeValues(byte[] source) {
+    return source.length >= LargeValues.MIN_VALUE_BYTES;
   }
 
   public boolean isWhole() {
@@ -62,13 +74,51 @@ public record PartialSource(byte[] json, List<OmittedValue> omittedValues) {
     return digests;
   }
 
-  /** Returns this source without the large values that {@code previous} has too. */
+  /** Returns this source without the large values that {@code previous} omits. */
   public PartialSource omitValuesOf(PartialSource previous) {
-    if (json.length < LargeValues.MIN_VALUE_BYTES) {
-      return this;
+    Set<ValueDigest> omitted = previous.collectDigests();
+    return omitted.isEmpty() ? this : omitLargeValues((digest, _) -> omitted.contains(digest));
+  }
+
+  /**
+   * Returns the source that {@code editor} makes of this one, or null if that returns null. The
+   * editor sees each omitted value as a string, which it can keep as an object's member or drop.
+   *
+   * @param editorInput whatever else the editor can put into its result
+   */
+  public @Nullable PartialSource editJson(byte[] editorInput, JsonEditor editor) {
+    if (isWhole()) {
+      byte[] edited = editor.editJson(json);
+      return edited == null ? null : wrapWhole(edited);
     }
-    Set<ValueDigest> known = previous.omitLargeValues((_, _) -> true).collectDigests();
-    return known.isEmpty() ? this : omitLargeValues((digest, _) -> known.contains(digest));
+    // No input can contain its own digest, so no input contains a marker.
+    String markerPrefix =
+        "\"%016x%016x:"
+            .formatted(
+                ValueDigest.computeDigest(json, 0, json.length).highBits(),
+                ValueDigest.computeDigest(editorInput, 0, editorInput.length).highBits());
+    List<Edit> edits = new ArrayList<>();
+    for (OmittedValue value : omittedValues) {
+      byte[] marker = (markerPrefix + edits.size() + "\"").getBytes(ISO_8859_1);
+      edits.add(new Edit(value.offset(), PLACEHOLDER_LENGTH, marker, null));
+    }
+    byte[] edited = editor.editJson(applyEdits(edits).json);
+    if (edited == null) {
+      return null;
+    }
+    edits.clear();
+    String text = new String(edited, ISO_8859_1);
+    for (int start = text.indexOf(markerPrefix);
+        start >= 0;
+        start = text.indexOf(markerPrefix, start + 1)) {
+      int indexStart = start + markerPrefix.length();
+      int indexEnd = text.indexOf('"', indexStart);
+      OmittedValue value = omittedValues.get(Integer.parseInt(text, indexStart, indexEnd, 10));
+      byte[] placeholder =
+          Arrays.copyOfRange(json, value.offset(), value.offset() + PLACEHOLDER_LENGTH);
+      edits.add(new Edit(start, indexEnd + 1 - start, placeholder, value.digest()));
+    }
+    return wrapWhole(edited).applyEdits(edits);
   }
 
   /** Returns this source without those of its large values that {@code consumer} accepts. */
@@ -169,10 +219,10 @@ public record PartialSource(byte[] json, List<OmittedValue> omittedValues) {
    *
    * @param digest null unless {@code replacement} is the placeholder of that value
    */
-  record Edit(int offset, int length, byte[] replacement, @Nullable ValueDigest digest) {}
+  private record Edit(int offset, int length, byte[] replacement, @Nullable ValueDigest digest) {}
 
   /** Applies {@code edits}, which ascend and do not overlap. */
-  PartialSource applyEdits(List<Edit> edits) {
+  private PartialSource applyEdits(List<Edit> edits) {
     if (edits.isEmpty()) {
       return this;
     }

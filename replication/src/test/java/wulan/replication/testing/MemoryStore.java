@@ -18,6 +18,8 @@ import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
+import wulan.replication.source.PartialSource;
+import wulan.replication.source.ValueSelector;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.RecordCodec;
@@ -124,6 +126,18 @@ public final class MemoryStore implements ShardStore {
     beginOperation();
     Operation operation = documents.get(id);
     return operation == null ? null : StoredDocument.fromOperation(operation, includeSource);
+  }
+
+  @Override
+  public @Nullable Operation readOperation(String id, ValueSelector selector) throws IOException {
+    beginOperation();
+    Operation operation = documents.get(id);
+    if (operation == null || operation.isDelete() || !provider.areValuesSeparated()) {
+      return operation;
+    }
+    PartialSource whole = operation.getPartialSource();
+    return operation.withSource(
+        whole.omitLargeValues((_, _) -> true).restoreValuesFrom(selector, whole));
   }
 
   @Override
@@ -360,7 +374,15 @@ public final class MemoryStore implements ShardStore {
     return OPERATION_HEADER_BYTES + (operation.isDelete() ? 0 : operation.source().length);
   }
 
-  private void putOperation(IndexMetadata newIndex, Operation operation) {
+  private void putOperation(IndexMetadata newIndex, Operation logged) throws IOException {
+    Operation operation = logged;
+    if (logged.isPatch()) {
+      PartialSource previous = documents.get(logged.id()).getPartialSource();
+      operation =
+          logged.withSource(
+              logged.getPartialSource().restoreValuesFrom(ValueSelector.ALL, previous));
+      Invariants.checkInvariant(!operation.isPatch(), "%s omits a value that is lost", logged);
+    }
     Invariants.checkInvariant(
         newIndex.mapping().version() >= operation.mappingVersion(),
         "%s is applied with mapping version %s",

@@ -38,6 +38,7 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   private final Disk incoming;
   private final Map<ShardId, MemoryStore> openStores = new TreeMap<>();
   private StoreModel model;
+  private boolean valuesSeparated;
   private int operationsUntilFailure = -1;
 
   public MemoryStoreProvider(SimulatedMachine machine, StoreModel model) throws IOException {
@@ -47,6 +48,15 @@ public class MemoryStoreProvider implements ShardStoreProvider {
     commits = root.openDirectory(DIRECTORY_NAME);
     padding = root.openDirectory("padding");
     incoming = root.openDirectory("incoming");
+  }
+
+  /** Makes the stores omit large values from what they read, so that their primary logs patches. */
+  public void separateValues() {
+    valuesSeparated = true;
+  }
+
+  boolean areValuesSeparated() {
+    return valuesSeparated;
   }
 
   public void setModel(StoreModel newModel) {

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.DocumentProcessor;
 import wulan.replication.Operation;
+import wulan.replication.source.ValueSelector;
 import wulan.runtime.Invariants;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
@@ -75,6 +76,18 @@ public final class FlatDocuments implements DocumentProcessor {
       }
     }
     return newFields.isEmpty() ? null : Json.createObject().set("properties", newFields);
+  }
+
+  /** A placeholder has the type of its value. */
+  @Override
+  public ValueSelector selectIndexedValues(IndexMetadata index) {
+    return ValueSelector.NONE;
+  }
+
+  @Override
+  public ValueSelector selectUpdatedValues(byte[] partial) {
+    JsonNode updates = Json.parseJson(partial);
+    return (keys, _) -> updates.has(keys.getFirst());
   }
 
   @Override

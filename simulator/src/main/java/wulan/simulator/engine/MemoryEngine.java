@@ -21,6 +21,7 @@ public final class MemoryEngine extends MemoryStoreProvider {
       SimulatedMachine machine, StoreModel model, BiConsumer<ShardId, Operation> applyListener)
       throws IOException {
     super(machine, model);
+    separateValues();
     this.applyListener = applyListener;
   }
 
