@@ -18,7 +18,10 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.shard.HandOverRequest;
 
-/** A copy's role as the primary of one term. Data loop only. */
+/**
+ * A copy's role as the primary of one term. It serves gets and refreshes, hands the role over to
+ * another copy, and owns the objects that execute writes and recoveries. Data loop only.
+ */
 final class Primary {
   private static final long HAND_OVER_TIMEOUT_NANOS = Nanos.ofSeconds(1);
   private static final long HAND_OVER_RETRY_NANOS = Nanos.ofSeconds(3);
@@ -71,8 +74,8 @@ final class Primary {
   }
 
   /**
-   * Reads the latest values. They are read after the request arrived, and returned once they are
-   * committed and the barrier shows that no later term had begun.
+   * Reads the latest value of each ID of {@code request}, committed or not. Calls back once those
+   * values are committed, and a read barrier has shown that no later term had begun.
    */
   void getDocuments(
       GetRequest.Shard request,
@@ -85,7 +88,7 @@ final class Primary {
         callback.onResult(_ -> readDocuments(request, budget, deadlineNanos, callback)));
   }
 
-  /** Refreshes every copy, and returns how many are in sync. */
+  /** Refreshes every required copy, and calls back with the number of in-sync copies. */
   void refreshCopies(long deadlineNanos, Callback<Integer> callback) {
     long barrier = group.startBarrier();
     group.awaitCondition(
@@ -179,8 +182,9 @@ final class Primary {
   }
 
   /**
-   * A promotion is safe at any time. Draining first only spares the writes in flight an unknown
-   * outcome, so writes resume if the hand-over does not complete quickly.
+   * Pauses writes, waits until the log is committed, and asks the master to promote the successor.
+   * A promotion is safe at any time; the pause only prevents unknown outcomes. So writes resume if
+   * a step takes longer than {@link #HAND_OVER_TIMEOUT_NANOS}.
    */
   private void handOverIfDue() {
     long nowNanos = context.scheduler.getNanos();

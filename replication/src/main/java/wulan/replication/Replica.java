@@ -8,7 +8,10 @@ import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
 import wulan.runtime.NodeAddress;
 
-/** A copy's side of the stream from the primary of one term. Data loop only. */
+/**
+ * A copy's side of the stream from the primary of one term. It appends the primary's operations in
+ * order, commits them up to the primary's commit limit, and reports its progress. Data loop only.
+ */
 final class Replica {
   final LogMatcher matcher;
 
@@ -23,15 +26,20 @@ final class Replica {
 
   private boolean closed;
   private long highestSendTime;
+
+  /** Whether the message with the highest send time started after the end of the log. */
   private boolean missing;
+
+  /** The highest {@link StreamMessage.Targets#commitLimit} received in this term. */
   private long commitLimit = -1;
+
   private long awaitedSeqNo = -1;
   private long reportedVisibleSeqNo = -1;
   private long reportedAppliedSeqNo = -1;
   private long reportedRefreshedSeqNo = -1;
   private boolean ackScheduled;
 
-  /** Asks the primary for a session; {@code header} has none yet. */
+  /** Asks the primary to start a session. The session of {@code header} is 0. */
   Replica(
       ReplicationContext context,
       ShardLog log,
@@ -57,6 +65,7 @@ final class Replica {
     closed = true;
   }
 
+  /** Starts the session of {@code probe}, and acknowledges it once any truncation is durable. */
   void handleProbe(StreamMessage.Probe probe) {
     if (isStaleSession(probe.header().session())) {
       return;
@@ -123,6 +132,7 @@ final class Replica {
     }
   }
 
+  /** Returns whether a message belongs to the matched session; asks for a probe if it is newer. */
   private boolean acceptSession(Header received) {
     if (received.session() > header.session()) {
       sendUnmatched(received, Reason.READY);

@@ -55,7 +55,8 @@ final class SearchGate {
 
   void awaitReadable(long deadlineNanos, Callback<Unit> callback) {
     // The primary removes a failed copy only while it knows of a request that the copy blocks.
-    if (waiters.isEmpty() && copy.isInSync() && !isReadable() && !isServing()) {
+    // Every such search is reported, because a report can be lost.
+    if (copy.isInSync() && !isReadable() && !isServing()) {
       copy.reportBlockedSearch();
     }
     awaitWhileInSync(

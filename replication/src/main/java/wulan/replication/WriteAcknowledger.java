@@ -44,9 +44,9 @@ final class WriteAcknowledger {
    */
   void acknowledgeWrite(PendingWrite write, boolean needsBarrier) {
     long seqNo = group.log.getLastSeqNo();
-    long stamp = needsBarrier ? group.startBarrier() : 0;
+    long barrier = needsBarrier ? group.startBarrier() : 0;
     group.awaitCondition(
-        () -> group.isAcknowledged(seqNo) && (stamp == 0 || group.isConfirmed(stamp)),
+        () -> group.isAcknowledged(seqNo) && (barrier == 0 || group.isConfirmed(barrier)),
         write.call.deadlineNanos,
         continueWith(write, () -> awaitRefresh(write, seqNo)));
   }

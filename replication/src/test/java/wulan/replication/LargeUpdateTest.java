@@ -72,7 +72,7 @@ final class LargeUpdateTest extends WriteTestBase {
     indexLargeDocuments();
     Reply<WriteResponse.Outcome> bulk = fixture.startWrite(primary, updates);
     fixture.waitUntil(() -> countOperations() > DOCUMENT_COUNT);
-    setSetting(IndexBlock.WRITE.getKey(), true);
+    fixture.putIndexSetting(IndexBlock.WRITE.getKey(), true);
 
     List<String> results = awaitResults(bulk);
 

@@ -25,7 +25,6 @@ import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
 import wulan.state.Settings;
 import wulan.state.StateChange;
 
@@ -94,19 +93,7 @@ final class RecoveryFixture {
   }
 
   void putIndexSetting(String key, String value) {
-    IndexMetadata index = fixture.master.getState().getIndex(SHARD.index()).metadata();
-    fixture.master.commitBatch(
-        builder ->
-            builder.applyChange(
-                new StateChange.PutIndex(
-                    new IndexMetadata(
-                        index.uuid(),
-                        index.name(),
-                        index.shardCount(),
-                        index.replicaCount(),
-                        createSettings(key, value),
-                        index.mapping(),
-                        index.aliases()))));
+    fixture.putIndexSetting(key, value);
     fixture.runForMillis(100);
   }
 

@@ -22,7 +22,7 @@ final class RequiredCopiesTest extends WriteTestBase {
 
   @BeforeEach
   void requireAllCopies() {
-    setSetting(IndexSettings.REQUIRED_COPY_COUNT.key(), "all");
+    fixture.putIndexSetting(IndexSettings.REQUIRED_COPY_COUNT.key(), "all");
     fixture.putDocument("a", "active");
     replica.machine.setPaused(true);
   }

@@ -20,9 +20,7 @@ import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.simulation.SimulatedNetwork;
-import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
-import wulan.state.StateChange;
 
 /** A search sees every acknowledged write, and no write that a failover discards. */
 final class SearchVisibilityTest {
@@ -172,7 +170,7 @@ final class SearchVisibilityTest {
   }
 
   @Test
-  void searchOfARestartedShardRemovesTheUnreachableCopy() {
+  void searchesOfARestartedShardRemoveTheUnreachableCopy() {
     startShard(3);
     fixture.putDocument("a", "1");
     fixture.partitionNodes(primary, third);
@@ -189,7 +187,13 @@ final class SearchVisibilityTest {
     assertThat(fixture.isActive(replica)).isTrue();
     assertThat(fixture.getCopy(third).isInSync()).as("an idle shard keeps its copies").isTrue();
 
+    Cancellable filter = addFilter((_, _, message) -> !(message instanceof StreamMessage.Ack));
+    Reply<String> unreportedSearch = startSearch(replica, "a");
+    fixture.runForMillis(10);
+    filter.cancelTask();
+
     assertThat(searchDocument(replica, "a")).isEqualTo("1");
+    assertThat(unreportedSearch.value).isEqualTo("1");
     assertThat(fixture.getCopy(third).isInSync()).isFalse();
   }
 
@@ -297,17 +301,7 @@ final class SearchVisibilityTest {
   }
 
   private void setRefreshInterval(String interval) {
-    IndexMetadata index = fixture.master.getState().getIndex(SHARD.index()).metadata();
-    IndexMetadata updated =
-        new IndexMetadata(
-            index.uuid(),
-            index.name(),
-            index.shardCount(),
-            index.replicaCount(),
-            index.settings().withSetting(IndexSettings.REFRESH_INTERVAL.key(), interval),
-            index.mapping(),
-            index.aliases());
-    fixture.master.commitBatch(builder -> builder.applyChange(new StateChange.PutIndex(updated)));
+    fixture.putIndexSetting(IndexSettings.REFRESH_INTERVAL.key(), interval);
     fixture.runForMillis(10);
   }
 

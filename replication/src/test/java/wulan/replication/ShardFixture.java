@@ -106,6 +106,22 @@ final class ShardFixture {
             builder.applyChange(new StateChange.PutShard(SHARD, getRouting().withCopies(copies))));
   }
 
+  void putIndexSetting(String key, Object value) {
+    IndexMetadata index = master.getState().getIndex(SHARD.index()).metadata();
+    master.commitBatch(
+        builder ->
+            builder.applyChange(
+                new StateChange.PutIndex(
+                    new IndexMetadata(
+                        index.uuid(),
+                        index.name(),
+                        index.shardCount(),
+                        index.replicaCount(),
+                        index.settings().withSetting(key, value),
+                        index.mapping(),
+                        index.aliases()))));
+  }
+
   ShardRouting getRouting() {
     return master.getState().getShard(SHARD);
   }

@@ -34,14 +34,14 @@ final class TombstoneExpiryTest extends WriteTestBase {
     fixture.runForMillis(5000);
     assertThat(sendLateEvent()).containsExactly("409");
 
-    setSetting(RETENTION, "1s");
+    fixture.putIndexSetting(RETENTION, "1s");
 
     assertThat(sendLateEvent()).containsExactly("CREATED 1");
   }
 
   @Test
   void fastClockKeepsTombstoneForWholeRetention() {
-    setSetting(RETENTION, "60s");
+    fixture.putIndexSetting(RETENTION, "60s");
     for (DataNode node : List.of(primary, replica)) {
       node.machine.setClockRate(1.09);
       node.crashNode();
@@ -64,7 +64,7 @@ final class TombstoneExpiryTest extends WriteTestBase {
   /** The replica has run for longer than the retention when the restarted primary deletes. */
   @Test
   void failoverDoesNotAdoptRunningClockOfReplica() {
-    setSetting(RETENTION, "60s");
+    fixture.putIndexSetting(RETENTION, "60s");
     fixture.putDocument("b", "1");
     fixture.runForMillis(100_000);
     primary.crashNode();
@@ -84,7 +84,7 @@ final class TombstoneExpiryTest extends WriteTestBase {
 
   @Test
   void ageAccumulatesOverFailoverAndRestart() {
-    setSetting(RETENTION, "60s");
+    fixture.putIndexSetting(RETENTION, "60s");
     deleteListing();
     fixture.runForMillis(40_000);
     writeAndMerge(primary, replica);

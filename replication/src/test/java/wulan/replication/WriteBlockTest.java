@@ -19,10 +19,10 @@ final class WriteBlockTest extends WriteTestBase {
   @ParameterizedTest
   @CsvSource({"WRITE,403", "READ_ONLY,403", "CLOSED,400"})
   void primaryRefusesWriteUntilBlockIsLifted(IndexBlock block, int expectedStatus) {
-    setSetting(block.getKey(), true);
+    fixture.putIndexSetting(block.getKey(), true);
     assertRefused(fixture.startWrite(primary, createIndexItem("a", "1")), expectedStatus);
 
-    setSetting(block.getKey(), false);
+    fixture.putIndexSetting(block.getKey(), false);
     assertThat(writeItems(createIndexItem("a", "1"))).containsExactly("CREATED 1");
   }
 
@@ -91,7 +91,7 @@ final class WriteBlockTest extends WriteTestBase {
   }
 
   private void blockWrites() {
-    setSetting(IndexBlock.WRITE.getKey(), true);
+    fixture.putIndexSetting(IndexBlock.WRITE.getKey(), true);
   }
 
   private Reply<MaintenanceResponse.Outcome> startDrain(DataNode node) {

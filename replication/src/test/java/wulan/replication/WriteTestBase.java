@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.getResults;
 import static wulan.replication.ShardFixture.toSource;
 
@@ -11,30 +10,12 @@ import wulan.api.write.WriteResult;
 import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Failure;
-import wulan.state.IndexMetadata;
-import wulan.state.StateChange;
 
 /** A shard with two copies, and the steps that the tests of the write path share. */
 abstract class WriteTestBase {
   final ShardFixture fixture = new ShardFixture(1, 2);
   final DataNode primary = fixture.nodes.get(0);
   final DataNode replica = fixture.nodes.get(1);
-
-  void setSetting(String key, Object value) {
-    IndexMetadata index = fixture.master.getState().getIndex(SHARD.index()).metadata();
-    fixture.master.commitBatch(
-        builder ->
-            builder.applyChange(
-                new StateChange.PutIndex(
-                    new IndexMetadata(
-                        index.uuid(),
-                        index.name(),
-                        index.shardCount(),
-                        index.replicaCount(),
-                        index.settings().withSetting(key, value),
-                        index.mapping(),
-                        index.aliases()))));
-  }
 
   /** Sends one request to the primary, and describes its results. */
   List<String> writeItems(WriteItem... items) {
