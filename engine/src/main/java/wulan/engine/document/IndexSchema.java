@@ -7,9 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.document.Document;
@@ -46,7 +44,7 @@ public final class IndexSchema {
   private final boolean ignoresMalformed;
   private final int maxNestedObjectCount;
   private final int maxFieldCount;
-  private final long maxBytesPerSourceByte;
+  private final SourceCostTable costTable;
   private final @Nullable Sort indexSort;
   private final Analyzer indexAnalyzer = new PerFieldAnalyzer(SchemaField::getIndexAnalyzer);
   private final Analyzer searchAnalyzer = new PerFieldAnalyzer(SchemaField::getSearchAnalyzer);
@@ -69,8 +67,7 @@ public final class IndexSchema {
     ignoresMalformed = fields.values().stream().anyMatch(field -> field.ignoresObjects);
     maxNestedObjectCount = IndexSettings.MAX_NESTED_OBJECT_COUNT.getValue(settings);
     maxFieldCount = Math.max(fields.size(), IndexSettings.MAX_FIELD_COUNT.getValue(settings));
-    maxBytesPerSourceByte =
-        fields.values().stream().mapToLong(this::estimateBytesPerSourceByte).max().orElse(1);
+    costTable = new SourceCostTable(root, fields);
     indexSort = IndexSorts.createSort(mapping, settings);
   }
 
@@ -170,6 +167,18 @@ public final class IndexSchema {
         SourceIndexer.getMaxDocumentBytes());
   }
 
+  /**
+   * Returns a generous estimate of the heap that indexing {@code operation} takes. It decodes no
+   * value, so it is often ten times too high.
+   */
+  public long estimateIndexingBytes(Operation operation) {
+    return operation.isDelete()
+        ? 0
+        : getSchemaAt(operation.mappingVersion())
+            .costTable
+            .estimateBytes(operation.getPartialSource());
+  }
+
   /** Selects the large values that {@link #parseDocument} needs at {@code mappingVersion}. */
   public ValueSelector selectIndexedValues(long mappingVersion) {
     return new IndexedValues(getSchemaAt(mappingVersion).root);
@@ -197,27 +206,8 @@ public final class IndexSchema {
     return maxFieldCount;
   }
 
-  /** Returns a coarse bound on the heap that indexing takes for each byte of a source. */
-  long getMaxBytesPerSourceByte() {
-    return maxBytesPerSourceByte;
-  }
-
-  /** A value or a nested object takes at least two bytes of the source. */
-  private long estimateBytesPerSourceByte(SchemaField field) {
-    if (field.getType().isContainer()) {
-      return field.getType() == FieldType.NESTED
-          ? (IndexingCost.VALUE_BYTES + (long) fields.size() * IndexingCost.CELL_BYTES) / 2
-          : 1;
-    }
-    return Stream.concat(
-            Stream.of(field), field.copyToPaths.stream().map(fields::get).filter(Objects::nonNull))
-        .mapToLong(IndexSchema::estimateLeafBytesPerSourceByte)
-        .sum();
-  }
-
-  private static long estimateLeafBytesPerSourceByte(SchemaField field) {
-    return Math.max(IndexingCost.VALUE_BYTES / 2, IndexingCost.estimateCharacterBytes(field))
-        + field.multiFields.stream().mapToLong(IndexSchema::estimateLeafBytesPerSourceByte).sum();
+  SourceCostTable getCostTable() {
+    return costTable;
   }
 
   private final class PerFieldAnalyzer extends DelegatingAnalyzerWrapper {

@@ -35,7 +35,19 @@ record IndexedValues(SchemaField root) implements ValueSelector {
               || field.ignoreAbove != Integer.MAX_VALUE
               || !field.multiFields.isEmpty()
               || !field.copyToPaths.isEmpty();
-      default -> true;
+      case LONG,
+          INTEGER,
+          SHORT,
+          BYTE,
+          DOUBLE,
+          FLOAT,
+          HALF_FLOAT,
+          BOOLEAN,
+          DATE,
+          IP,
+          GEO_POINT,
+          ALIAS ->
+          true;
     };
   }
 

@@ -58,7 +58,7 @@ final class SourceIndexer {
 
   /** Each test is more exact and more expensive than the previous one. */
   private static boolean fitsMemory(IndexSchema schema, byte[] source, long maxBytes) {
-    return source.length <= maxBytes / schema.getMaxBytesPerSourceByte()
+    return schema.getCostTable().estimateBytes(source.length) <= maxBytes
         || isWithinMaximum(
             schema,
             source,

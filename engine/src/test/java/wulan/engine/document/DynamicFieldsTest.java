@@ -42,6 +42,16 @@ class DynamicFieldsTest {
   }
 
   @Test
+  void countsTheFieldsOfEarlierDocumentsTowardsTheLimit() {
+    IndexMetadata index =
+        validateWrite(createIndex("{}", "{'mapping.total_fields.limit':'3'}"), null, "{'a':1}");
+
+    assertRefusal(
+        () -> validateWrite(index, null, "{'b':1,'c':1,'d':1}"), "Limit of total fields [3]");
+    assertThat(validateWrite(index, null, "{'e':1}").mapping().fields()).containsOnlyKeys("a", "e");
+  }
+
+  @Test
   void refusesAThousandsSeparatorInANewIntegerField() {
     assertRefusal(
         () -> validateWrite(createIndex("{}", "{}"), null, "{'v':[1,'15.000']}"), "is ambiguous");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.engine.document.TestSchemas.SCHEMAS;
 import static wulan.engine.document.TestSchemas.assertRefusal;
 import static wulan.engine.document.TestSchemas.createIndex;
+import static wulan.engine.document.TestSchemas.createWrite;
 import static wulan.engine.document.TestSchemas.toBytes;
 import static wulan.engine.document.TestSchemas.validateWrite;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import wulan.replication.Operation;
 import wulan.runtime.Limit;
 import wulan.state.IndexMetadata;
 
@@ -147,6 +149,27 @@ class IndexingCostTest {
   void acceptsLargeListings(String field, String members) {
     assertThat(validateWrite(INDEX, null, "{" + members + "}").mapping().fields())
         .containsKey(field);
+  }
+
+  @ParameterizedTest(name = "{0} {index}")
+  @MethodSource("listCostlyMembers")
+  void estimatesACostlyOperationAsCostlyFromLengthsAlone(String field, String members) {
+    IndexMetadata index = validateWrite(INDEX, null, "{" + createSparse(1, 900).get()[1] + "}");
+    Operation write = createWrite(toBytes("{" + members + "}"), index.mapping().version());
+    Operation patch = write.withSource(write.getPartialSource().omitLargeValues((_, _) -> true));
+    IndexSchema schema = SCHEMAS.getSchema(index);
+
+    assertThat(schema.estimateIndexingBytes(write)).isGreaterThan(4 << 20);
+    assertThat(patch.isPatch()).isTrue();
+    assertThat(schema.estimateIndexingBytes(patch)).isEqualTo(schema.estimateIndexingBytes(write));
+  }
+
+  @Test
+  void estimatesNothingForValuesThatAreNotIndexed() {
+    String text = createWords(150_000, 8);
+    byte[] source = toBytes("{'blob':'" + text + "','unmapped':'" + text + "','tags':'a'}");
+    assertThat(SCHEMAS.getSchema(INDEX).estimateIndexingBytes(createWrite(source, 1)))
+        .isBetween(1L, 1000L);
   }
 
   @Test

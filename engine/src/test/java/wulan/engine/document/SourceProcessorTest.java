@@ -3,6 +3,7 @@ package wulan.engine.document;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.engine.document.TestSchemas.SCHEMAS;
 import static wulan.engine.document.TestSchemas.createIndex;
+import static wulan.engine.document.TestSchemas.createWrite;
 import static wulan.engine.document.TestSchemas.toBytes;
 import static wulan.engine.document.TestSchemas.toJson;
 
@@ -22,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import wulan.api.document.SourceFilter;
-import wulan.replication.Operation;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
@@ -51,11 +51,6 @@ class SourceProcessorTest {
 
   private static JsonNode validateSource(IndexMetadata index, String source) {
     return PROCESSOR.validateDocument(index, "1", toBytes(source), () -> null);
-  }
-
-  private static Operation createWrite(byte[] source, long mappingVersion) {
-    return new Operation(
-        1, 0, "1", null, 1, source, mappingVersion, Operation.NO_EXTERNAL_VERSION, 0);
   }
 
   private static List<String> listFieldNames(Document document) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import wulan.replication.Operation;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
@@ -64,5 +65,10 @@ final class TestSchemas {
                 toBytes(source),
                 () -> storedSource == null ? null : toBytes(storedSource));
     return patch == null ? index : index.withMapping(index.mapping().mergePatch(patch));
+  }
+
+  static Operation createWrite(byte[] source, long mappingVersion) {
+    return new Operation(
+        1, 0, "1", null, 1, source, mappingVersion, Operation.NO_EXTERNAL_VERSION, 0);
   }
 }

@@ -60,8 +60,17 @@ public record PartialSource(byte[] json, List<OmittedValue> omittedValues) {
 
   /** Returns the length of the whole source. */
   public long computeWholeLength() {
-    long length = json.length;
-    for (OmittedValue value : omittedValues) {
+    return computeWholeLength(0, json.length);
+  }
+
+  /** Returns the length that the range {@code [start, end)} of the JSON has in the whole source. */
+  public long computeWholeLength(int start, int end) {
+    long length = (long) end - start;
+    if (isWhole()) {
+      return length;
+    }
+    for (OmittedValue value :
+        omittedValues.subList(countPlaceholdersBefore(start), countPlaceholdersBefore(end))) {
       length += value.digest().length() - PLACEHOLDER_LENGTH;
     }
     return length;
