@@ -101,13 +101,16 @@ final class LargeUpdateTest extends WriteTestBase {
   void shardsOfOneRequestDoNotRejectEachOther() {
     ShardId otherShard = new ShardId(new IndexUuid(8), 0);
     fixture.createIndex(otherShard, List.of(primary));
+    List<ShardId> shardIds = List.of(ShardFixture.SHARD, otherShard);
     fixture.waitUntil(() -> fixture.findPrimary(otherShard) != null);
+    // Afterwards both primaries are active, so they admit their items at the same time.
+    fixture.awaitReply(fixture.startWriteToShards(primary, shardIds, createIndexItem("a", "1")));
     WriteItem item =
         createIndexItem("a", "x".repeat((int) DataNode.OPTIONS.maxInFlightBytes() * 2 / 3));
 
     WriteResponse response =
         fixture.awaitReply(
-            fixture.startWriteToShards(primary, List.of(ShardFixture.SHARD, otherShard), item));
+            fixture.startWriteToShards(primary, shardIds, item));
 
     assertThat(response.shards()).hasSize(2).allMatch(WriteResponse.Completed.class::isInstance);
   }

@@ -92,7 +92,7 @@ class DataDirectoryFixtureTest {
                     200, "POST", "/listings/_update/" + id, "{'doc':{'price':1}}");
                 cluster.sendExpecting(409, "PUT", formatExternalPath(id, version), "{}");
                 cluster.sendExpecting(
-                    200, "PUT", formatExternalPath(id, version + 1), EXPECTED_SOURCES.get(id));
+                    200, "PUT", formatExternalPath(id, version + 1), "{}");
               });
 
       // The tombstones were written long ago by the wall clock, but start at age 0.
