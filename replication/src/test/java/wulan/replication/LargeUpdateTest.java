@@ -109,8 +109,7 @@ final class LargeUpdateTest extends WriteTestBase {
         createIndexItem("a", "x".repeat((int) DataNode.OPTIONS.maxInFlightBytes() * 2 / 3));
 
     WriteResponse response =
-        fixture.awaitReply(
-            fixture.startWriteToShards(primary, shardIds, item));
+        fixture.awaitReply(fixture.startWriteToShards(primary, shardIds, item));
 
     assertThat(response.shards()).hasSize(2).allMatch(WriteResponse.Completed.class::isInstance);
   }

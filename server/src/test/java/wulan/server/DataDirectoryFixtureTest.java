@@ -91,8 +91,7 @@ class DataDirectoryFixtureTest {
                 cluster.sendExpecting(
                     200, "POST", "/listings/_update/" + id, "{'doc':{'price':1}}");
                 cluster.sendExpecting(409, "PUT", formatExternalPath(id, version), "{}");
-                cluster.sendExpecting(
-                    200, "PUT", formatExternalPath(id, version + 1), "{}");
+                cluster.sendExpecting(200, "PUT", formatExternalPath(id, version + 1), "{}");
               });
 
       // The tombstones were written long ago by the wall clock, but start at age 0.

@@ -145,6 +145,33 @@ class WriteRulesApiTest {
   }
 
   @Test
+  void blockIsNotAcknowledgedUntilEveryShardHasDrained(@TempDir Path directory) throws IOException {
+    String exclusion = "{'transient':{'cluster.routing.allocation.exclude._name':%s}}";
+    String timeout = "?cluster_manager_timeout=1s";
+    try (TestCluster single = new TestCluster(directory, 1)) {
+      single.sendExpecting(200, "PUT", "/_cluster/settings", exclusion.formatted("'node-0'"));
+      single.sendExpecting(200, "PUT", "/red?wait_for_active_shards=0", null);
+
+      assertThat(
+              List.of(
+                  single.sendExpecting(200, "PUT", "/red/_block/write" + timeout, null),
+                  single.sendExpecting(
+                      200, "PUT", "/red/_settings" + timeout, "{'blocks.write':true}"),
+                  single.sendExpecting(200, "POST", "/red/_close" + timeout, null)))
+          .extracting(response -> response.path("acknowledged").asText())
+          .containsOnly("false");
+
+      single.sendExpecting(200, "PUT", "/_cluster/settings", exclusion.formatted("null"));
+      assertThat(
+              single
+                  .sendExpecting(200, "POST", "/red/_close", null)
+                  .path("acknowledged")
+                  .asBoolean())
+          .isTrue();
+    }
+  }
+
+  @Test
   void indexSettingRequiresCopiesUnlessTheRequestOverridesIt() {
     cluster.sendExpecting(
         400, "PUT", "/durable", "{'settings':{'write.wait_for_active_shards':3}}");
