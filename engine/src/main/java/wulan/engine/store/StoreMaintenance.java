@@ -1,4 +1,5 @@
 package wulan.engine.store;
+import java.util.function.BooleanSupplier;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -41,6 +42,9 @@ final class StoreMaintenance implements Closeable {
   private static final int MERGE_RETRY_TICK_COUNT = 120;
   private static final int FLUSH_RETRY_TICK_COUNT = 4;
   private static final int SEARCH_IDLE_TICK_COUNT = 20;
+
+  /** After this long without a write or a search, no client is likely to be paging. */
+  private static final int UNUSED_TICK_COUNT = 120;
 
   private final StoreLimits limits;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -88,8 +92,9 @@ final class StoreMaintenance implements Closeable {
       ValueCollector collector,
       TailUsage usage,
       FilterStatistics filterStatistics,
+      BooleanSupplier hasDeletedDocs,
       IORunnable mergeListener) {
-    Shard shard = new Shard(health, compactor, collector, usage, filterStatistics, mergeListener);
+    Shard shard = new Shard(health, compactor, collector, usage, filterStatistics, hasDeletedDocs, mergeListener);
     shards.add(shard);
     return shard;
   }
@@ -164,6 +169,7 @@ final class StoreMaintenance implements Closeable {
     private final ValueCollector collector;
     private final TailUsage usage;
     private final FilterStatistics filterStatistics;
+    private final BooleanSupplier hasDeletedDocs;
     private final IORunnable mergeListener;
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
@@ -174,13 +180,18 @@ final class StoreMaintenance implements Closeable {
     private volatile long lastWriteTick = tick;
     private volatile boolean idleCheckPending = true;
 
+    /** Whether a compaction waits for the next write; see {@link #scheduleCompaction}. */
+    private volatile boolean compactionDeferred;
+
     private Shard(
         StoreHealth health,
         SegmentCompactor compactor,
         ValueCollector collector,
         TailUsage usage,
         FilterStatistics filterStatistics,
+        BooleanSupplier hasDeletedDocs,
         IORunnable mergeListener) {
+      this.hasDeletedDocs = hasDeletedDocs;
       this.health = health;
       this.collector = collector;
       this.filterStatistics = filterStatistics;
@@ -228,6 +239,9 @@ final class StoreMaintenance implements Closeable {
         scheduleFlush();
       } else if (usedBytes.get() > limits.tailBudgetBytes()) {
         scheduleLargestFlush();
+      } else if (compactionDeferred) {
+        compactionDeferred = false;
+        scheduleMerge();
       }
     }
 
@@ -265,7 +279,7 @@ final class StoreMaintenance implements Closeable {
     }
 
     private void checkIdle() {
-      if (idleCheckPending && isIdle()) {
+      if ((idleCheckPending && isIdle()) || (compactionDeferred && isUnused())) {
         idleCheckPending = false;
         scheduleCompaction(limits.idleDocCount());
       } else if (mergeRequested || (!isIdle() && collector.isCollectionDue())) {
@@ -273,8 +287,21 @@ final class StoreMaintenance implements Closeable {
       }
     }
 
+    private boolean isUnused() {
+      return tick - Math.max(lastWriteTick, lastSearchTick) >= UNUSED_TICK_COUNT;
+    }
+
+    /**
+     * Starts the work that a search or the end of the writes has made due. Dropping deleted
+     * documents changes the term statistics and with them the order of hits, so that a client that
+     * pages by score would see hits twice. Such work therefore waits for a write, which changes the
+     * statistics anyway, or until the shard is unused.
+     */
     private void scheduleCompaction(int minTailDocCount) {
-      if (usage.getActiveDocCount() >= minTailDocCount) {
+      compactionDeferred = !isUnused() && hasDeletedDocs.getAsBoolean();
+      if (compactionDeferred) {
+        return;
+      } else if (usage.getActiveDocCount() >= minTailDocCount) {
         scheduleFlush();
       } else {
         scheduleMerge();

@@ -1,4 +1,5 @@
 package wulan.engine.store;
+import org.apache.lucene.index.Term;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,6 +52,39 @@ class LuceneStoreProviderTest {
   void closeProviders() throws IOException {
     provider.close();
     target.close();
+  }
+
+  @Test
+  void keepsTermStatisticsUntilTheNextWrite() throws Exception {
+    for (int round = 0; round < 3; round++) {
+      for (int number = 0; number < 300; number++) {
+        writeDocument("a" + number % (300 - 100 * round), "{\"title\":\"sepeda\"}");
+      }
+      if (round < 2) {
+        store.commitStore(new byte[0]);
+      }
+    }
+    store.refreshReader();
+    int frequency = readFrequency();
+    assertThat(frequency).isGreaterThan(300);
+    // Longer than the time after which a shard without deletions is compacted.
+    Thread.sleep(4_000);
+    store.refreshReader();
+    assertThat(readFrequency()).isEqualTo(frequency);
+
+    writeDocument("b", "{}");
+    store.commitStore(new byte[0]);
+    TestIndices.waitUntil(
+        () -> {
+          store.refreshReader();
+          return readFrequency() < frequency;
+        });
+  }
+
+  private int readFrequency() throws IOException {
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      return snapshot.getReader().docFreq(new Term("title", "sepeda"));
+    }
   }
 
   @Test
