@@ -106,7 +106,13 @@ final class LuceneShardStore implements ShardStore {
             this::recommitIdleStore);
     maintenance =
         nodeMaintenance.registerShard(
-            health, compactor, collector, usage, filterStatistics, state::hasDeletedDocs, this::recommitIdleStore);
+            health,
+            compactor,
+            collector,
+            usage,
+            filterStatistics,
+            state::hasDeletedDocs,
+            this::recommitIdleStore);
   }
 
   /** Returns null if the store is closed or has failed. */

@@ -1,5 +1,4 @@
 package wulan.engine.store;
-import java.util.function.BooleanSupplier;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +94,9 @@ final class StoreMaintenance implements Closeable {
       FilterStatistics filterStatistics,
       BooleanSupplier hasDeletedDocs,
       IORunnable mergeListener) {
-    Shard shard = new Shard(health, compactor, collector, usage, filterStatistics, hasDeletedDocs, mergeListener);
+    Shard shard =
+        new Shard(
+            health, compactor, collector, usage, filterStatistics, hasDeletedDocs, mergeListener);
     shards.add(shard);
     return shard;
   }
