@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.Declarations;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 
 /** Decodes the bytes that a released build has written for every stored type. */
@@ -33,7 +34,10 @@ class RecordSamplesTest {
                   value, component -> Declarations.getFirstVersion(component) <= version))
           .as(columns[0])
           .isEqualTo(columns[2]);
-      assertThat(codec.encodeValue(value, version)).as(columns[0]).isEqualTo(bytes);
+      if (version >= FormatVersions.BASE) {
+        // A cluster writes this version until its upgrade is finalized.
+        assertThat(codec.encodeValue(value, version)).as(columns[0]).isEqualTo(bytes);
+      }
     }
     assertThat(listNames(lines))
         .isEqualTo(listNames(Files.readAllLines(DIRECTORY.resolve("version-" + version + ".txt"))));
