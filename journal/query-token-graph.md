@@ -36,6 +36,10 @@ differ from OpenSearch's. Nesting the spans to the right makes each set of alter
 linear and the scores stay equal. Phrases with `slop` do use the combinations, as OpenSearch does, because spans
 cannot share one slop between nesting levels.
 
+Nesting alone was not enough. With `kipas, ruang di genggam`, the phrase `ruang kipas genggam` missed its own text: the
+longer alternative matches around the shorter one, and advances the next clause too far. Such phrases use the
+combinations too, as long as those fit the clause limit. So do phrases in which a whole alternative is a stop word.
+
 ## Result
 
 `DifferentialTest` now has a field for each type of analysis component. Its first runs, of about 30,000 searches,

@@ -1,5 +1,6 @@
 package wulan.engine.analysis;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ public final class TokenGraph {
 
   private final NavigableMap<Integer, List<Token>> tokensByPosition = new TreeMap<>();
   private final NavigableMap<Integer, List<BytesRef>> termsByPosition = new TreeMap<>();
-  private boolean hasLongerAlternatives;
+  private boolean hasUnequalAlternatives;
   private boolean endsWithToken;
 
   private TokenGraph() {}
@@ -81,9 +82,12 @@ public final class TokenGraph {
     return termsByPosition;
   }
 
-  /** Returns whether alternatives have several positions, so that {@link #listSections} applies. */
-  public boolean hasLongerAlternatives() {
-    return hasLongerAlternatives;
+  /**
+   * Returns whether some alternatives differ in their number of terms, so that a query needs {@link
+   * #listSections}.
+   */
+  public boolean hasUnequalAlternatives() {
+    return hasUnequalAlternatives;
   }
 
   /** Returns whether the last token ends the text; if not, the user has finished typing it. */
@@ -93,7 +97,7 @@ public final class TokenGraph {
 
   /**
    * Splits the graph at the positions that every path passes, and returns the paths of each
-   * section. A gap is a section with one path. The first and last sections are no gaps.
+   * section. A path is a gap if all its words were removed. The first and last sections have a term.
    */
   public List<List<Path>> listSections() {
     List<List<Path>> sections = new ArrayList<>();
@@ -106,9 +110,10 @@ public final class TokenGraph {
       }
       List<Path> paths = new ArrayList<>();
       collectPaths(start, end, new ArrayList<>(), paths);
+      Stream<Path> gaps = paths.stream().filter(Path::isGap).distinct();
       List<Path> termPaths = paths.stream().filter(path -> !path.isGap()).toList();
       if (!termPaths.isEmpty() || !sections.isEmpty()) {
-        sections.add(termPaths.isEmpty() ? paths.subList(0, 1) : termPaths);
+        sections.add(Stream.concat(termPaths.stream(), gaps).toList());
       }
       start = end;
     }
@@ -153,7 +158,7 @@ public final class TokenGraph {
       throw new UncheckedIOException(exception);
     }
     // A shingle spans the positions of its words, but it is no alternative to them.
-    graph.hasLongerAlternatives &= !hasShingles;
+    graph.hasUnequalAlternatives &= !hasShingles;
     return graph;
   }
 
@@ -169,18 +174,20 @@ public final class TokenGraph {
     for (int tokenCount = 0; stream.incrementToken(); tokenCount++) {
       checkClauseCount(tokenCount / MAX_TOKENS_PER_CLAUSE);
       position = Math.max(0, position + increment.getPositionIncrement());
-      hasLongerAlternatives |= length.getPositionLength() > 1;
+      hasUnequalAlternatives |= length.getPositionLength() > 1;
       BytesRef term = null;
       if (!type.type().equals(RemovedTokenMarker.TYPE)) {
         term = BytesRef.deepCopyOf(bytes.getBytesRef());
         termsByPosition.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(term);
         lastEndOffset = offset.endOffset();
       }
-      tokensByPosition
-          .computeIfAbsent(position, _ -> new ArrayList<>(1))
-          .add(new Token(term, position + length.getPositionLength()));
+      List<Token> tokens = tokensByPosition.computeIfAbsent(position, _ -> new ArrayList<>(1));
+      tokens.add(new Token(term, position + length.getPositionLength()));
+      hasUnequalAlternatives |= (term == null) != (tokens.getFirst().term() == null);
     }
     stream.end();
-    endsWithToken = lastEndOffset == offset.endOffset();
+    
+
+endsWithToken = lastEndOffset == offset.endOffset();
   }
 }

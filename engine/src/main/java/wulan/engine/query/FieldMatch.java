@@ -86,14 +86,14 @@ class FieldMatch {
             combineQueries(
                 terms.stream().map(term -> createPrefixQuery(term, rewrite)).toList(),
                 Occur.SHOULD);
-    if (graph.hasLongerAlternatives() && options.requiresAllTerms()) {
+    if (graph.hasUnequalAlternatives() && options.requiresAllTerms()) {
       return createGraphQuery(graph, false, createPrefixes);
     }
     List<Query> clauses = createPositionQueries(graph.getTermsByPosition(), createPrefixes);
-    if (graph.hasLongerAlternatives()) {
+    if (graph.hasUnequalAlternatives()) {
       // The shorter alternatives end before the last position. They add hits, but no score.
       List<BytesRef> lastTerms =
-          graph.listSections().getLast().stream()
+          graph.listSections().getLast().stream().filter(path -> !path.isGap())
               .map(path -> path.getTermsByPosition().lastEntry().getValue().getFirst())
               .toList();
       clauses.add(
@@ -153,7 +153,7 @@ class FieldMatch {
     }
     compilation.countLeaf();
     int expansionCount = endsWithPrefix ? options.maxExpansions() : 0;
-    return graph.hasLongerAlternatives()
+    return graph.hasUnequalAlternatives()
         ? Phrases.createGraphQuery(field, graph.listSections(), slop, expansionCount)
         : Phrases.createPhraseQuery(field, termsByPosition, slop, expansionCount);
   }
@@ -165,13 +165,13 @@ class FieldMatch {
       return null;
     }
     Function<List<BytesRef>, Query> createPrefix =
-        endsWithPrefix && (graph.hasLongerAlternatives() || graph.endsWithToken())
+        endsWithPrefix && (graph.hasUnequalAlternatives() || graph.endsWithToken())
             ? terms ->
                 terms.size() == 1
                     ? createPrefixQuery(terms.getFirst(), null)
                     : createPositionQuery(terms)
             : null;
-    if (graph.hasLongerAlternatives() && !isSingleClause(termsByPosition)) {
+    if (graph.hasUnequalAlternatives() && !isSingleClause(termsByPosition)) {
       return createGraphQuery(
           graph, options.synonymPhrases() && field.getMapping().hasPositions(), createPrefix);
     }
@@ -192,35 +192,37 @@ class FieldMatch {
       boolean usesPhrases,
       @Nullable Function<List<BytesRef>, Query> createPrefix) {
     List<List<TokenGraph.Path>> sections = graph.listSections();
-    List<Query> clauses = new ArrayList<>();
+    BooleanQuery.Builder builder = new BooleanQuery.Builder();
     for (int i = 0; i < sections.size(); i++) {
-      List<TokenGraph.Path> paths = sections.get(i);
-      var sectionPrefix = i == sections.size() - 1 ? createPrefix : null;
-      if (paths.getFirst().isGap()) {
-        continue;
-      } else if (paths.stream().allMatch(path -> path.terms().size() == 1)) {
-        List<BytesRef> terms =
-            paths.stream().map(path -> requireNonNull(path.terms().getFirst())).toList();
-        clauses.add(
-            sectionPrefix == null ? createPositionQuery(terms) : sectionPrefix.apply(terms));
-        continue;
+      List<TokenGraph.Path> paths = sections.get(i).stream().filter(path -> !path.isGap()).toList();
+      if (!paths.isEmpty()) {
+        // A document has no term for an alternative that consists of stop words.
+        builder.add(
+            createSectionQuery(paths, usesPhrases, i == sections.size() - 1 ? createPrefix : null),
+            paths.size() < sections.get(i).size() ? Occur.SHOULD : getOperator());
       }
-      List<Query> alternatives = new ArrayList<>();
-      for (TokenGraph.Path path : paths) {
-        NavigableMap<Integer, List<BytesRef>> termsByPosition = path.getTermsByPosition();
-        alternatives.add(
-            usesPhrases && (termsByPosition.size() > 1 || sectionPrefix != null)
-                ? createSynonymPhraseQuery(
-                    termsByPosition, sectionPrefix == null ? 0 : options.maxExpansions())
-                : combineQueries(
-                    createPositionQueries(termsByPosition, sectionPrefix), Occur.MUST));
-      }
-      clauses.add(combineQueries(alternatives, Occur.SHOULD));
     }
-    return createBooleanQuery(clauses, getOperator());
+    return builder.build();
   }
 
-  private List<Query> createPositionQueries(
+  private Query createSectionQuery(
+      List<TokenGraph.Path> paths, boolean usesPhrases, @Nullable Function<List<BytesRef>, Query> createPrefix) {
+    if (paths.stream().allMatch(path -> path.terms().size() == 1)) {
+      List<BytesRef> terms = paths.stream().map(path -> requireNonNull(path.terms().getFirst())).toList();
+      return createPrefix == null ? createPositionQuery(terms) : createPrefix.apply(terms);
+    }
+    List<Query> alternatives = new ArrayList<>();
+    for (TokenGraph.Path path : paths) {
+      NavigableMap<Integer, List<BytesRef>> termsByPosition = path.getTermsByPosition();
+      alternatives.add(
+          usesPhrases && (termsByPosition.size() > 1 || createPrefix != null)
+              ? createSynonymPhraseQuery(termsByPosition, createPrefix == null ? 0 : options.maxExpansions())
+              : combineQueries(createPositionQueries(termsByPosition, createPrefix), Occur.MUST));
+    }
+    return combineQueries(alternatives, Occur.SHOULD);
+  }
+
+private List<Query> createPositionQueries(
       NavigableMap<Integer, List<BytesRef>> termsByPosition,
       @Nullable Function<List<BytesRef>, Query> createPrefix) {
     List<Query> queries = new ArrayList<>();

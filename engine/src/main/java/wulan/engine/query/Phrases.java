@@ -66,34 +66,74 @@ final class Phrases {
   static Query createGraphQuery(
       SchemaField field, List<List<TokenGraph.Path>> sections, int slop, int expansionCount) {
     checkPositions(field);
-    if (slop == 0) {
-      return createSpanQuery(field, sections, expansionCount);
-    }
-    // The slop is shared by all sections and allows transpositions, which spans cannot express.
-    List<List<@Nullable BytesRef>> phrases = List.of(List.of());
-    for (List<TokenGraph.Path> paths : sections) {
-      TokenGraph.checkClauseCount((long) phrases.size() * paths.size());
-      List<List<@Nullable BytesRef>> longerPhrases = new ArrayList<>();
-      for (List<@Nullable BytesRef> phrase : phrases) {
-        for (TokenGraph.Path path : paths) {
-          longerPhrases.add(new ArrayList<>(phrase));
-          longerPhrases.getLast().addAll(path.terms());
-          TokenGraph.checkClauseCount(longerPhrases.getLast().size());
-        }
-      }
-      phrases = longerPhrases;
+    boolean hasGapAlternative =
+        sections.stream().anyMatch(paths -> paths.size() > 1 && paths.stream().anyMatch(TokenGraph.Path::isGap));
+    // Spans can express neither a slop that all sections share, nor an alternative without a term.
+    if (slop == 0 && !hasGapAlternative) {
+      boolean needsCombinations =
+          sections.subList(0, sections.size() - 1).stream().anyMatch(Phrases::hasEnclosingAlternative)
+ && countCombinedTerms(sections) <= IndexSearcher.getMaxClauseCount();
+      return createSpanQuery(field, needsCombinations ? List.of(combinePaths(sections)) : sections, expansionCount);
     }
     BooleanQuery.Builder anyPhrase = new BooleanQuery.Builder();
-    for (List<@Nullable BytesRef> phrase : phrases) {
-      anyPhrase.add(
-          createPhraseQuery(
-              field, new TokenGraph.Path(phrase).getTermsByPosition(), slop, expansionCount),
-          BooleanClause.Occur.SHOULD);
+    for (TokenGraph.Path path : combinePaths(sections)) {
+      if (!path.isGap()) {
+        anyPhrase.add(
+            createPhraseQuery(field, path.getTermsByPosition(), slop, expansionCount), BooleanClause.Occur.SHOULD);
+      }
     }
     return anyPhrase.build();
   }
 
-  private static SpanQuery createSpanQuery(
+  /**
+   * Returns whether one alternative can match strictly inside another. Lucene then advances the
+   * following clause past the end of the outer match, before it tries the inner one.
+   */
+  private static boolean hasEnclosingAlternative(List<TokenGraph.Path> paths) {
+    for (TokenGraph.Path outer : paths) {
+      for (TokenGraph.Path inner : paths) {
+        List<@Nullable BytesRef> innerTerms = inner.terms();
+        if (outer.terms().size() >= innerTerms.size() + 2
+            && outer.terms().subList(1, outer.terms().size() - 1).stream()
+                .anyMatch(term -> term == null || innerTerms.contains(term))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the total length of the paths of {@link #combinePaths}, without creating them. */
+  private static double countCombinedTerms(List<List<TokenGraph.Path>> sections) {
+    double combinationCount = 1;
+    double averageLength = 0;
+    for (List<TokenGraph.Path> paths : sections) {
+      combinationCount *= paths.size();
+      averageLength += paths.stream().mapToInt(path -> path.terms().size()).average().orElseThrow();
+    }
+    return combinationCount * averageLength;
+  }
+
+  /** Returns every path through all sections. */
+  private static List<TokenGraph.Path> combinePaths(List<List<TokenGraph.Path>> sections) {
+    List<TokenGraph.Path> combinations = List.of(new TokenGraph.Path(List.of()));
+    for (List<TokenGraph.Path> paths : sections) {
+      TokenGraph.checkClauseCount((long) combinations.size() * paths.size());
+      List<TokenGraph.Path> longerCombinations = new ArrayList<>();
+      for (TokenGraph.Path combination : combinations) {
+        for (TokenGraph.Path path : paths) {
+          List<@Nullable BytesRef> terms = new ArrayList<>(combination.terms());
+          terms.addAll(path.terms());
+          TokenGraph.checkClauseCount(terms.size());
+          longerCombinations.add(new TokenGraph.Path(terms));
+        }
+      }
+      combinations = longerCombinations;
+    }
+    return combinations;
+  }
+
+private static SpanQuery createSpanQuery(
       SchemaField field, List<List<TokenGraph.Path>> sections, int expansionCount) {
     TokenGraph.checkClauseCount(sections.stream().mapToLong(List::size).sum());
     // The clauses of the sections from the current one to the last; null is a gap.

@@ -26,12 +26,21 @@ class PhrasesTest {
            "long": {"type": "length", "min": 3},
            "parts": {"type": "word_delimiter_graph", "catenate_all": true},
            "synonyms": {"type": "synonym_graph", "lenient": true, "synonyms": [
-             "hpku, telepon genggam", "kipas, di ruang, ruang di, ruang di genggam", "tas, tas ruang", "murah, hemat"]}},
+             "hpku, telepon genggam", "kipas, di ruang, ruang di, ruang di genggam", "tas, tas ruang", "murah, hemat",
+             "dan, serta", "di, ada pada"]}},
          "analyzer": {"indexing": {"tokenizer": "whitespace", "filter": [%s]},
                       "searching": {"tokenizer": "whitespace", "filter": [%s]}}}},
        "mappings": {"properties": {"id": {"type": "keyword"},
          "title": {"type": "text", "analyzer": "indexing", "search_analyzer": "searching"}}}}
       """;
+  private static final List<String> TEMPLATES =
+      List.of(
+          "{'match_phrase': {'title': %s}}",
+          "{'match_phrase': {'title': {'query': %s, 'slop': 1}}}",
+          "{'match_phrase_prefix': {'title': %s}}",
+          "{'match_phrase_prefix': {'title': {'query': %s, 'slop': 1}}}",
+          "{'match': {'title': {'query': %s, 'operator': 'and'}}}",
+          "{'match_bool_prefix': {'title': {'query': %s, 'operator': 'and'}}}");
   private static final String[] WORDS = {
     "hpku", "telepon genggam", "kipas", "ruang", "genggam", "tas", "murah", "dan", "di", "abc-def"
   };
@@ -43,7 +52,7 @@ class PhrasesTest {
     "long, synonyms long lowercase",
     "word_delimiter_graph stops, parts stops"
   })
-  void aPhraseFindsTheDocumentThatHasItWordForWord(
+  void aTextFindsTheDocumentThatHasItWordForWord(
       String indexFilters, String searchFilters, @TempDir Path directory) throws IOException {
     Random random = new Random(1);
     List<ObjectNode> documents = new ArrayList<>();
@@ -53,7 +62,9 @@ class PhrasesTest {
               .ints(1 + random.nextInt(5), 0, WORDS.length)
               .mapToObj(index -> WORDS[index])
               .collect(Collectors.joining(" "));
-      documents.add(Json.createObject().put("id", "d" + i).put("title", title));
+      if (!title.matches("(dan|di| )+")) {
+        documents.add(Json.createObject().put("id", "d" + i).put("title", title));
+      }
     }
     ObjectNode definition =
         (ObjectNode)
@@ -64,11 +75,10 @@ class PhrasesTest {
         new LocalIndices(
             directory, List.of(new Scenario.Index("listings", definition, documents)))) {
       for (ObjectNode document : documents) {
-        for (String type : List.of("match_phrase", "match_phrase_prefix")) {
-          String query =
-              "{\"%s\": {\"title\": {\"query\": %s, \"slop\": %d, \"zero_terms_query\": \"all\"}}}"
-                  .formatted(type, document.get("title"), random.nextInt(4) / 3);
-          JsonNode response =
+        for (String template : TEMPLATES) {
+          String query = template.replace('\'', '"').formatted(document.get("title"));
+
+JsonNode response =
               indices.runSearch(Json.parseJson("{\"size\": 150, \"query\": " + query + "}"), false);
           if (!response.findValues("_id").contains(document.get("id"))) {
             misses.add(query);
