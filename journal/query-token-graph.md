@@ -51,3 +51,7 @@ query fail with a 500, and `minimum_should_match` counted the prefixes of one po
 The `plain` highlighter split fragments elsewhere than OpenSearch's, which looked like a difference between the
 Lucene versions. The cause was state: `SimpleSpanFragmenter` keeps the end of the last phrase from one value to the
 next, and the two products highlight hits in different orders. Each value now has its own fragmenter.
+
+The `unified` highlighter chose other fragments for some queries with regular expressions. The first guess was the
+hash order in which Lucene lists patterns. In 400 random searches, the 10 that differed all had one expression twice:
+the highlighter identifies a pattern by its text, and ours printed the identity of its automaton.

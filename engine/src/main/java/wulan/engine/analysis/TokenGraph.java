@@ -1,6 +1,5 @@
 package wulan.engine.analysis;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
@@ -97,7 +97,8 @@ public final class TokenGraph {
 
   /**
    * Splits the graph at the positions that every path passes, and returns the paths of each
-   * section. A path is a gap if all its words were removed. The first and last sections have a term.
+   * section. A path is a gap if all its words were removed. The first and last sections have a
+   * term.
    */
   public List<List<Path>> listSections() {
     List<List<Path>> sections = new ArrayList<>();
@@ -186,8 +187,7 @@ public final class TokenGraph {
       hasUnequalAlternatives |= (term == null) != (tokens.getFirst().term() == null);
     }
     stream.end();
-    
 
-endsWithToken = lastEndOffset == offset.endOffset();
+    endsWithToken = lastEndOffset == offset.endOffset();
   }
 }

@@ -93,7 +93,8 @@ class FieldMatch {
     if (graph.hasUnequalAlternatives()) {
       // The shorter alternatives end before the last position. They add hits, but no score.
       List<BytesRef> lastTerms =
-          graph.listSections().getLast().stream().filter(path -> !path.isGap())
+          graph.listSections().getLast().stream()
+              .filter(path -> !path.isGap())
               .map(path -> path.getTermsByPosition().lastEntry().getValue().getFirst())
               .toList();
       clauses.add(
@@ -206,9 +207,12 @@ class FieldMatch {
   }
 
   private Query createSectionQuery(
-      List<TokenGraph.Path> paths, boolean usesPhrases, @Nullable Function<List<BytesRef>, Query> createPrefix) {
+      List<TokenGraph.Path> paths,
+      boolean usesPhrases,
+      @Nullable Function<List<BytesRef>, Query> createPrefix) {
     if (paths.stream().allMatch(path -> path.terms().size() == 1)) {
-      List<BytesRef> terms = paths.stream().map(path -> requireNonNull(path.terms().getFirst())).toList();
+      List<BytesRef> terms =
+          paths.stream().map(path -> requireNonNull(path.terms().getFirst())).toList();
       return createPrefix == null ? createPositionQuery(terms) : createPrefix.apply(terms);
     }
     List<Query> alternatives = new ArrayList<>();
@@ -216,13 +220,14 @@ class FieldMatch {
       NavigableMap<Integer, List<BytesRef>> termsByPosition = path.getTermsByPosition();
       alternatives.add(
           usesPhrases && (termsByPosition.size() > 1 || createPrefix != null)
-              ? createSynonymPhraseQuery(termsByPosition, createPrefix == null ? 0 : options.maxExpansions())
+              ? createSynonymPhraseQuery(
+                  termsByPosition, createPrefix == null ? 0 : options.maxExpansions())
               : combineQueries(createPositionQueries(termsByPosition, createPrefix), Occur.MUST));
     }
     return combineQueries(alternatives, Occur.SHOULD);
   }
 
-private List<Query> createPositionQueries(
+  private List<Query> createPositionQueries(
       NavigableMap<Integer, List<BytesRef>> termsByPosition,
       @Nullable Function<List<BytesRef>, Query> createPrefix) {
     List<Query> queries = new ArrayList<>();

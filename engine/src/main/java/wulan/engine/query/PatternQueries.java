@@ -168,8 +168,8 @@ final class PatternQueries {
   private Query createAutomatonQuery(
       SchemaField field, String pattern, Automaton automaton, @Nullable String rewrite) {
     return countBytes(
-        new AutomatonQuery(
-            new Term(field.getPath(), pattern), automaton, false, parseRewrite(field, rewrite)));
+        new LabelledAutomatonQuery(
+            new Term(field.getPath(), pattern), automaton, parseRewrite(field, rewrite)));
   }
 
   private Query countBytes(AutomatonQuery query) {
@@ -224,5 +224,20 @@ final class PatternQueries {
         };
       }
     };
+  }
+
+  /**
+   * Prints its pattern instead of its automaton's identity. The unified highlighter scores patterns
+   * with equal texts as one term.
+   */
+  private static final class LabelledAutomatonQuery extends AutomatonQuery {
+    LabelledAutomatonQuery(Term pattern, Automaton automaton, RewriteMethod rewrite) {
+      super(pattern, automaton, false, rewrite);
+    }
+
+    @Override
+    public String toString(String defaultField) {
+      return term.field() + ":/" + term.text() + "/";
+    }
   }
 }

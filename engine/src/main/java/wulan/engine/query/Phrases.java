@@ -67,19 +67,23 @@ final class Phrases {
       SchemaField field, List<List<TokenGraph.Path>> sections, int slop, int expansionCount) {
     checkPositions(field);
     boolean hasGapAlternative =
-        sections.stream().anyMatch(paths -> paths.size() > 1 && paths.stream().anyMatch(TokenGraph.Path::isGap));
+        sections.stream()
+            .anyMatch(paths -> paths.size() > 1 && paths.stream().anyMatch(TokenGraph.Path::isGap));
     // Spans can express neither a slop that all sections share, nor an alternative without a term.
     if (slop == 0 && !hasGapAlternative) {
       boolean needsCombinations =
-          sections.subList(0, sections.size() - 1).stream().anyMatch(Phrases::hasEnclosingAlternative)
- && countCombinedTerms(sections) <= IndexSearcher.getMaxClauseCount();
-      return createSpanQuery(field, needsCombinations ? List.of(combinePaths(sections)) : sections, expansionCount);
+          sections.subList(0, sections.size() - 1).stream()
+                  .anyMatch(Phrases::hasEnclosingAlternative)
+              && countCombinedTerms(sections) <= IndexSearcher.getMaxClauseCount();
+      return createSpanQuery(
+          field, needsCombinations ? List.of(combinePaths(sections)) : sections, expansionCount);
     }
     BooleanQuery.Builder anyPhrase = new BooleanQuery.Builder();
     for (TokenGraph.Path path : combinePaths(sections)) {
       if (!path.isGap()) {
         anyPhrase.add(
-            createPhraseQuery(field, path.getTermsByPosition(), slop, expansionCount), BooleanClause.Occur.SHOULD);
+            createPhraseQuery(field, path.getTermsByPosition(), slop, expansionCount),
+            BooleanClause.Occur.SHOULD);
       }
     }
     return anyPhrase.build();
@@ -133,7 +137,7 @@ final class Phrases {
     return combinations;
   }
 
-private static SpanQuery createSpanQuery(
+  private static SpanQuery createSpanQuery(
       SchemaField field, List<List<TokenGraph.Path>> sections, int expansionCount) {
     TokenGraph.checkClauseCount(sections.stream().mapToLong(List::size).sum());
     // The clauses of the sections from the current one to the last; null is a gap.

@@ -78,7 +78,7 @@ class PhrasesTest {
         for (String template : TEMPLATES) {
           String query = template.replace('\'', '"').formatted(document.get("title"));
 
-JsonNode response =
+          JsonNode response =
               indices.runSearch(Json.parseJson("{\"size\": 150, \"query\": " + query + "}"), false);
           if (!response.findValues("_id").contains(document.get("id"))) {
             misses.add(query);
