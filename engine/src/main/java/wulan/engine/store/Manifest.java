@@ -17,8 +17,7 @@ import wulan.runtime.codec.Since;
  * @param wallMillis the wall time of the last operation in format 1, and 0 in later formats
  * @param metadata the bytes that replication commits
  * @param elapsedMillis the shard's time at the last operation, against which tombstones expire
- * @param droppedSeqNo no tombstone above this has been dropped. Format 1 did not record it, so
- *     there it is {@code seqNo}
+ * @param droppedSeqNo see {@link #computeDroppedSeqNo}; format 1 did not record it
  * @param nextOrigin the number of the next appended value file
  * @param garbageBytes an estimate of the bytes in {@code valueFiles} that no live record refers to
  */
@@ -61,10 +60,9 @@ record Manifest(
 
   private static final long FORMAT_1_DROPPED_SEQ_NO = -2;
 
-  Manifest {
-    if (droppedSeqNo == FORMAT_1_DROPPED_SEQ_NO) {
-      droppedSeqNo = seqNo;
-    }
+  /** Returns the sequence number above which no tombstone has been dropped. */
+  long computeDroppedSeqNo() {
+    return droppedSeqNo == FORMAT_1_DROPPED_SEQ_NO ? seqNo : droppedSeqNo;
   }
 
   List<String> listFileNames() {
@@ -83,7 +81,7 @@ record Manifest(
         metadata,
         newSegments,
         elapsedMillis,
-        droppedSeqNo,
+        computeDroppedSeqNo(),
         newValueFiles,
         newNextOrigin,
         garbageBytes);

@@ -51,7 +51,7 @@ final class StoreState {
       StoreLimits limits) {
     appliedSeqNo = manifest.seqNo();
     elapsedMillis = manifest.elapsedMillis();
-    droppedSeqNo = manifest.droppedSeqNo();
+    droppedSeqNo = manifest.computeDroppedSeqNo();
     nextOrigin = new AtomicInteger(manifest.nextOrigin());
     // What a crash has left after the committed prefix of a file is garbage too.
     garbageBytes =
