@@ -15,7 +15,7 @@ final class WorkloadOptions {
   @Option(
       names = "--profile",
       paramLabel = "NAME",
-      description = "market (default), unique, full-shards or wide.")
+      description = "market (default), unique, full-shards, wide or large.")
   String profileName = Profile.MARKET.toString();
 
   @Option(
@@ -35,6 +35,17 @@ final class WorkloadOptions {
       paramLabel = "N",
       description = "Default: from the profile.")
   @Nullable Integer listingsPerShard;
+
+  @Option(
+      names = "--listing-bytes",
+      paramLabel = "N",
+      description = "Enlarges listings to about N bytes. Default: 150000 for large, otherwise 0.")
+  @Nullable Integer listingBytes;
+
+  @Option(
+      names = "--whole-sources",
+      description = "Hits also return the details that enlarge a listing.")
+  boolean fetchesDetails;
 
   @Option(
       names = "--seed",
@@ -87,7 +98,8 @@ final class WorkloadOptions {
         Objects.requireNonNullElse(indexPrefix, "bench-" + profile + "-"),
         Objects.requireNonNullElse(indexCount, profile.getIndexCount(dataNodeCount, shards)),
         shards,
-        Objects.requireNonNullElse(listingsPerShard, profile.getListingsPerShard()));
+        Objects.requireNonNullElse(listingsPerShard, profile.getListingsPerShard()),
+ Objects.requireNonNullElse(listingBytes, profile.getListingBytes()), fetchesDetails);
   }
 
   Traffic createTraffic() {

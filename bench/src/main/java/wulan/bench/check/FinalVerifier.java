@@ -28,7 +28,7 @@ import wulan.bench.workload.Sort;
  * retried while the cluster recovers from a fault. Thread-safe.
  */
 public final class FinalVerifier {
-  private static final int MULTI_GET_SIZE = 1000;
+  private static final int MAX_MULTI_GET_SIZE = 1000;
   private static final int QUERIES_PER_KIND = 3;
 
   private final HttpClient client;
@@ -61,8 +61,9 @@ public final class FinalVerifier {
                         || indexModel.getIssuedRevision(slot) > 0)
             .toArray();
     List<int[]> batches = new ArrayList<>();
-    for (int start = 0; start < slots.length; start += MULTI_GET_SIZE) {
-      batches.add(Arrays.copyOfRange(slots, start, Math.min(slots.length, start + MULTI_GET_SIZE)));
+    int batchSize = dataset.computeBatchSize(MAX_MULTI_GET_SIZE);
+    for (int start = 0; start < slots.length; start += batchSize) {
+      batches.add(Arrays.copyOfRange(slots, start, Math.min(slots.length, start + batchSize)));
     }
     return batches;
   }

@@ -1,5 +1,6 @@
 package wulan.bench.check;
 
+import wulan.bench.workload.ListingDetails;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
@@ -237,6 +238,7 @@ public final class ResponseParser {
         case "status" -> status = parser.getText();
         case "price" -> price = parser.getLongValue();
         case "bumped_at" -> bumpedAtMillis = parser.getLongValue();
+        case ListingDetails.FIELD -> ListingDetails.verifyMember(parser, id);
         case "location" -> {
           for (String name; (name = advanceToValue(parser)) != null; ) {
             if (name.equals("lat")) {

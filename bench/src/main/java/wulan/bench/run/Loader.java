@@ -23,7 +23,7 @@ import wulan.bench.workload.Write;
 
 /** Creates the indices of a dataset and bulk loads one generator's listings. Blocking. */
 public final class Loader {
-  private static final int BULK_SIZE = 1000;
+  private static final int MAX_BULK_SIZE = 1000;
   private static final int INDEX_CONCURRENCY = 16;
 
   private final HttpClient client;
@@ -61,7 +61,7 @@ public final class Loader {
               .formatted(dataNodeCount, replicaCount));
     }
     String body =
-        "{\"settings\":{\"index\":" + settings + "},\"mappings\":" + Listing.MAPPINGS + "}";
+        "{\"settings\":{\"index\":" + settings + "},\"mappings\":" + dataset.getMappings() + "}";
     sendToEachIndex("PUT", "", body, "resource_already_exists_exception");
     waitUntilGreen();
   }
@@ -83,13 +83,14 @@ public final class Loader {
   public long loadListings(int concurrency, DoubleConsumer progress) {
     int loadedCount = model.getPartition().getLoadedCount();
     long totalCount = (long) loadedCount * dataset.indexCount();
+    int bulkSize = dataset.computeBatchSize(MAX_BULK_SIZE);
     AtomicLong completedCount = new AtomicLong();
     ParallelTasks.runAll(
-        Math.ceilDiv(loadedCount, BULK_SIZE) * dataset.indexCount(),
+        Math.ceilDiv(loadedCount, bulkSize) * dataset.indexCount(),
         concurrency,
         task -> {
-          int firstSlot = task / dataset.indexCount() * BULK_SIZE;
-          int endSlot = Math.min(loadedCount, firstSlot + BULK_SIZE);
+          int firstSlot = task / dataset.indexCount() * bulkSize;
+          int endSlot = Math.min(loadedCount, firstSlot + bulkSize);
           loadBatch(task % dataset.indexCount(), firstSlot, endSlot);
           progress.accept(
               (double) completedCount.addAndGet(endSlot - firstSlot) / (double) totalCount);

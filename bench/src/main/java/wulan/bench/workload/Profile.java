@@ -8,7 +8,8 @@ public enum Profile {
   MARKET(20_000, 1, false),
   UNIQUE(20_000, 20, true),
   FULL_SHARDS(170_000, 1, false),
-  WIDE(850, 1, false);
+  WIDE(850, 1, false),
+  LARGE(17_000, 1, false);
 
   private final int listingsPerShard;
   private final int bulkSize;
@@ -38,7 +39,7 @@ public enum Profile {
   public int getIndexCount(int dataNodeCount, int shardCount) {
     int primariesPerNode =
         switch (this) {
-          case MARKET, UNIQUE -> 4;
+          case MARKET, UNIQUE, LARGE -> 4;
           case FULL_SHARDS -> 1;
           case WIDE -> 30;
         };
@@ -47,6 +48,11 @@ public enum Profile {
 
   public int getListingsPerShard() {
     return listingsPerShard;
+  }
+
+  /** Returns the size of a listing with details, or 0 if the listings have none. */
+  public int getListingBytes() {
+    return this == LARGE ? 150_000 : 0;
   }
 
   public int getBulkSize() {

@@ -1,5 +1,6 @@
 package wulan.bench.workload;
 
+import java.util.SplittableRandom;
 import java.util.List;
 import wulan.bench.http.HttpCall;
 
@@ -12,7 +13,7 @@ public record Write(int index, OperationKind kind, Listing listing) {
       return HttpCall.createCall("DELETE", path);
     }
     return HttpCall.createCall(
-        isPartialUpdate() ? "POST" : "PUT", path, appendBody(new StringBuilder(640)));
+        isPartialUpdate() ? "POST" : "PUT", path, appendBody(dataset, new StringBuilder(640)));
   }
 
   public static HttpCall createBulkCall(Dataset dataset, List<Write> writes) {
@@ -24,7 +25,7 @@ public record Write(int index, OperationKind kind, Listing listing) {
       body.append(dataset.getIndexName(write.index));
       body.append("\",\"_id\":\"").append(write.listing.id()).append("\"}}\n");
       if (!isDelete) {
-        write.appendBody(body).append('\n');
+        write.appendBody(dataset, body).append('\n');
       }
     }
     return HttpCall.createCall("POST", "/_bulk", body);
@@ -34,9 +35,17 @@ public record Write(int index, OperationKind kind, Listing listing) {
     return kind != OperationKind.CREATE && kind != OperationKind.DELETE;
   }
 
-  private StringBuilder appendBody(StringBuilder json) {
+  private StringBuilder appendBody(Dataset dataset, StringBuilder json) {
     if (kind == OperationKind.CREATE) {
-      return listing.appendJson(json);
+      listing.appendJson(json);
+      if (dataset.listingBytes() > 0) {
+        json.setCharAt(json.length() - 1, ',');
+        long seed = ListingGenerator.mixHash(dataset.seed(), ((long) index << 32) + listing.id());
+        ListingDetails.appendMember(
+            json, listing.id(), dataset.listingBytes(), new SplittableRandom(ListingGenerator.mixHash(seed, listing.revision())));
+        json.append('}');
+      }
+      return json;
     }
     json.append("{\"doc\":{\"revision\":").append(listing.revision());
     switch (kind) {
