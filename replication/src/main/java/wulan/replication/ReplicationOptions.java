@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.runtime.NodeMemory;
 import wulan.wal.WriteAheadLog;
 
 /**
@@ -20,13 +21,13 @@ public record ReplicationOptions(
       new ReplicationOptions(
           WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20, 128 << 20);
 
-  /** Returns the defaults with the memory limits scaled to a heap of {@code heapBytes}. */
-  public static ReplicationOptions createForHeap(long heapBytes) {
+  /** Returns the defaults with the limits of {@code memory}. */
+  public static ReplicationOptions createForMemory(NodeMemory memory) {
     return new ReplicationOptions(
         DEFAULT.segmentBytes,
         DEFAULT.retainedSegmentCount,
-        heapBytes / 5,
-        Math.min(DEFAULT.maxBacklogBytes, heapBytes / 12),
+        memory.getInFlightWriteBytes(),
+        memory.getBacklogBytes(),
         DEFAULT.maxUncommittedBytes);
   }
 }

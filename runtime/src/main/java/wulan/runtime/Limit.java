@@ -19,6 +19,7 @@ public final class Limit {
   private static final List<Limit> LIMITS = new ArrayList<>();
 
   // Each minimum leaves room for the request that restores the default.
+  public static final Limit RESERVED_MEMORY = defineMemory("node.max_reserved_memory", "70%");
   public static final Limit REQUEST_MEMORY = defineMemory("http.max_request_memory", "50%");
   public static final Limit RESPONSE_MEMORY = defineMemory("http.max_response_memory", "25%");
   public static final Limit RESPONSE_SIZE = defineMemory("http.max_response_size", "12.5%");

@@ -2,19 +2,26 @@ package wulan.runtime;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the memory that all requests of this process hold for one purpose. Thread-safe. */
+/**
+ * Bounds the memory that all requests of this process hold for one purpose, within the shared part
+ * of the heap of {@link NodeMemory}. Thread-safe.
+ */
 public final class MemoryPool {
-  public static final MemoryPool RESPONSES = new MemoryPool(Limit.RESPONSE_MEMORY);
-  public static final MemoryPool AGGREGATIONS = new MemoryPool(Limit.AGGREGATION_MEMORY);
-  public static final MemoryPool UPDATES = new MemoryPool(Limit.UPDATE_MEMORY);
+  public static final MemoryPool RESPONSES = new MemoryPool(Limit.RESPONSE_MEMORY, true);
+  public static final MemoryPool AGGREGATIONS = new MemoryPool(Limit.AGGREGATION_MEMORY, true);
+
+  /** An update waits for memory while its request holds some, so it must not wait for that. */
+  public static final MemoryPool UPDATES = new MemoryPool(Limit.UPDATE_MEMORY, false);
 
   /** A reservation holds this much outside the pool, so a small request is never rejected. */
-  private static final long UNPOOLED_BYTES = 32 * 1024;
+  public static final long UNPOOLED_BYTES = 32 * 1024;
 
   private final Limit limit;
+  private final boolean obeysSharedLimit;
   private final AtomicLong pooledBytes = new AtomicLong();
 
-  private MemoryPool(Limit limit) {
+  private MemoryPool(Limit limit, boolean obeysSharedLimit) {
+    this.obeysSharedLimit = obeysSharedLimit;
     this.limit = limit;
   }
 
@@ -50,6 +57,9 @@ public final class MemoryPool {
     /** Adds {@code byteCount}, or throws a 429 if the pool has no room. */
     public synchronized void reserveBytes(long byteCount) {
       if (!tryReserveBytes(byteCount)) {
+        if (pooledBytes.get() + byteCount <= limit.getValue()) {
+          throw NodeMemory.createRejection(heldBytes + byteCount);
+        }
         throw new WulanException(
             429,
             "circuit_breaking_exception",
@@ -77,7 +87,12 @@ public final class MemoryPool {
       long change =
           Math.max(UNPOOLED_BYTES, heldBytes + byteCount) - Math.max(UNPOOLED_BYTES, heldBytes);
       heldBytes += byteCount;
-      return change == 0 || pooledBytes.addAndGet(change) <= limit.getValue() || change < 0;
+      if (change == 0) {
+        return true;
+      }
+      boolean fitsPool = pooledBytes.addAndGet(change) <= limit.getValue();
+      boolean fitsHeap = NodeMemory.addReservedBytes(change) || !obeysSharedLimit;
+      return change < 0 || (fitsPool && fitsHeap);
     }
   }
 }

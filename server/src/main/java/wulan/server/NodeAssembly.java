@@ -1,5 +1,6 @@
 package wulan.server;
 
+import wulan.runtime.NodeMemory;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -60,12 +61,12 @@ final class NodeAssembly implements Closeable {
             options.isDataNode(),
             true,
             false);
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    NodeMemory memory = options.createNodeMemory();
     stores =
         options.isDataNode()
             ? new LuceneStoreProvider(
                 FileDisk.createDisk(runtime.getDisk().directory().resolve("shards")).directory(),
-                schemas)
+                schemas, memory)
             : null;
     NodeServices.Storage storage =
         stores == null
@@ -75,7 +76,7 @@ final class NodeAssembly implements Closeable {
                 new SourceProcessor(schemas),
                 new SourceMatcher(schemas),
                 createSearcher(stores, schemas),
-                ReplicationOptions.createForHeap(heapBytes));
+                ReplicationOptions.createForMemory(memory));
     services =
         new NodeServices(
             runtime,
@@ -86,7 +87,7 @@ final class NodeAssembly implements Closeable {
                 MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                 new SchemaValidator(schemas),
                 QueryParser::parseQuery,
-                heapBytes / 8,
+                memory.getCoordinatedWriteBytes(),
                 storage));
     clusterService = services.getClusterService();
     clusterService
@@ -115,6 +116,7 @@ final class NodeAssembly implements Closeable {
     if (replication != null) {
       metrics.addDataMetrics(
           replication::getStats, requireNonNull(services.getShardSearchService()));
+      metrics.addBlockCacheMetrics(requireNonNull(stores).getBlockCache());
     }
   }
 

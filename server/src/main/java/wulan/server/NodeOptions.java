@@ -1,5 +1,6 @@
 package wulan.server;
 
+import wulan.runtime.NodeMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -116,6 +117,21 @@ public final class NodeOptions {
       description = "The largest request body, after decompression.")
   String maxContentLength = "100mb";
 
+  @Option(
+      names = "--block-cache-size",
+      paramLabel = "SIZE",
+      description =
+          "The memory outside the heap for verified index blocks. Default: 60%% of what the heap"
+              + " leaves of the machine's or container's memory.")
+  @Nullable String blockCacheSize;
+
+  NodeMemory createNodeMemory() {
+    NodeMemory measured = NodeMemory.measureProcess();
+    return blockCacheSize == null
+        ? measured
+        : new NodeMemory(measured.heapBytes(), Units.parseBytes("--block-cache-size", blockCacheSize));
+  }
+
   NodeAddress getHttpBindAddress() {
     return Objects.requireNonNullElse(httpBindAddress, httpAddress);
   }
@@ -157,6 +173,9 @@ public final class NodeOptions {
           "--cluster-name must not be empty, or start or end with a space, but was ["
               + clusterName
               + "]");
+    }
+    if (createNodeMemory().blockCacheBytes() < NodeMemory.MIN_BLOCK_CACHE_BYTES) {
+      throw new IllegalArgumentException("--block-cache-size must be at least 32mb, but was " + blockCacheSize);
     }
     if (getMaxBodyBytes() < 1) {
       throw new IllegalArgumentException(

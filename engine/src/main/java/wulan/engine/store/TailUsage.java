@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.runtime.NodeMemory;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -32,7 +33,7 @@ final class TailUsage {
   }
 
   void updateTail(long bytes, int docCount) {
-    nodeBytes.addAndGet(bytes - activeBytes);
+    addNodeBytes(bytes - activeBytes);
     activeBytes = bytes;
     activeDocCount = docCount;
   }
@@ -51,6 +52,12 @@ final class TailUsage {
   }
 
   void releaseSealed() {
-    nodeBytes.addAndGet(-sealedBytes.getAndSet(0));
+    addNodeBytes(-sealedBytes.getAndSet(0));
+  }
+
+  /** A committed operation cannot be refused, so tails leave less to requests instead. */
+  private void addNodeBytes(long byteCount) {
+    nodeBytes.addAndGet(byteCount);
+    NodeMemory.addReservedBytes(byteCount);
   }
 }

@@ -1,5 +1,7 @@
 package wulan.rest.http;
 
+import wulan.runtime.NodeMemory;
+import wulan.runtime.MemoryPool;
 import java.util.concurrent.atomic.AtomicLong;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
@@ -91,6 +93,7 @@ final class BodyBudget {
               + Limit.REQUEST_MEMORY
               + "; send smaller requests");
     }
+    boolean fitsHeap = NodeMemory.addReservedBytes(heapBytes);
     if (reservedHeapBytes.addAndGet(heapBytes) > maxHeapBytes) {
       releaseBytes(heapBytes);
       throw WulanException.createRejection(
@@ -99,9 +102,14 @@ final class BodyBudget {
               + " bytes of "
               + Limit.REQUEST_MEMORY);
     }
+    if (!fitsHeap && heldBytes + heapBytes > MemoryPool.UNPOOLED_BYTES) {
+      releaseBytes(heapBytes);
+      throw NodeMemory.createRejection(heldBytes + heapBytes);
+    }
   }
 
   void releaseBytes(long heapBytes) {
+    NodeMemory.addReservedBytes(-heapBytes);
     reservedHeapBytes.addAndGet(-heapBytes);
   }
 

@@ -1,5 +1,6 @@
 package wulan.server.metrics;
 
+import wulan.engine.store.file.BlockCache;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -150,6 +151,12 @@ public final class NodeMetrics implements RequestObserver {
         "master_snapshot_bytes",
         "Full-state bytes sent",
         () -> (double) stats.get().snapshotBytes());
+  }
+
+  public void addBlockCacheMetrics(BlockCache cache) {
+    addGauge("block_cache_bytes", "Verified index blocks in memory", () -> (double) cache.getHeldBytes());
+    addGauge("block_cache_capacity_bytes", "The limit of the block cache", () -> (double) cache.getCapacityBytes());
+    addCounter("block_cache_loaded_bytes", "Index blocks read from the disk and verified", () -> (double) cache.getLoadedBytes());
   }
 
   public void addDataMetrics(Supplier<ReplicationStats> stats, ShardSearchService search) {
