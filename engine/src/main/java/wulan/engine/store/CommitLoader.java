@@ -48,24 +48,24 @@ final class CommitLoader implements AutoCloseable {
   /**
    * Returns the state at the last commit.
    *
-   * @param verifiesBlocks whether to read every section now, because one is known to be corrupt
+   * @param followsCorruption whether corruption has failed the previous store of these files, which only a shard's last copy opens again. Every block is then verified now, and a document is indexed without a value that is lost
    */
-  StoreState loadState(boolean verifiesBlocks) throws IOException {
+  StoreState loadState(boolean followsCorruption) throws IOException {
     Manifest manifest = commits.recoverManifest();
     files.deleteUnreferencedFiles();
     for (ValueFileEntry entry : manifest.valueFiles()) {
       valueFiles.add(new ValueFile(files, entry));
     }
     for (SegmentEntry entry : manifest.segments()) {
-      segments.add(new DiskSegment(files, entry.name(), verifiesBlocks));
+      segments.add(new DiskSegment(files, entry.name(), followsCorruption));
       entry.applyDeletions(segments.getLast());
     }
     if (segments.stream().anyMatch(DiskSegment::needsReindexing)) {
-      manifest = reindexSegments(manifest);
+      manifest = reindexSegments(manifest, followsCorruption);
       commits.writeCommit(manifest);
     }
     try (ValueFileSet values = new ValueFileSet(valueFiles)) {
-      return new StoreState(files, manifest, segments, values, limits);
+      return new StoreState(files, manifest, segments, values, limits, followsCorruption);
     }
   }
 
@@ -75,12 +75,12 @@ final class CommitLoader implements AutoCloseable {
     valueFiles.forEach(ValueFile::releaseReference);
   }
 
-  private Manifest reindexSegments(Manifest manifest) throws IOException {
+  private Manifest reindexSegments(Manifest manifest, boolean followsCorruption) throws IOException {
     AtomicInteger nextOrigin = new AtomicInteger(manifest.nextOrigin());
     try (ValueAppender appender =
         ValueAppender.createCollecting(
             files, nextOrigin, limits.getMaxValueFileBytes(), valueFiles)) {
-      SegmentReindexer reindexer = new SegmentReindexer(files, schema, order, valueFiles, appender);
+      SegmentReindexer reindexer = new SegmentReindexer(files, schema, order, valueFiles, appender, followsCorruption);
       for (DiskSegment segment : List.copyOf(segments)) {
         if (segment.needsReindexing()) {
           LOGGER.warn(

@@ -67,14 +67,14 @@ final class LuceneShardStore implements ShardStore {
   /**
    * Takes ownership of {@code files}, also if it throws.
    *
-   * @param verifiesBlocks whether to read every section now, because one is known to be corrupt
+   * @param followsCorruption see {@link CommitLoader#loadState}
    */
   LuceneShardStore(
       StoreFiles files,
       IndexMetadata index,
       IndexSchemas schemas,
       StoreMaintenance nodeMaintenance,
-      boolean verifiesBlocks,
+      boolean followsCorruption,
       Consumer<LuceneShardStore> closeListener)
       throws IOException {
     this.files = files;
@@ -85,7 +85,7 @@ final class LuceneShardStore implements ShardStore {
     commits = new CommitFiles(files);
     try (CommitLoader loader =
         new CommitLoader(files, commits, schemas.getSchema(index), createOrderGoal(), limits)) {
-      state = loader.loadState(verifiesBlocks);
+      state = loader.loadState(followsCorruption);
     } catch (IOException | RuntimeException exception) {
       files.close();
       throw exception;

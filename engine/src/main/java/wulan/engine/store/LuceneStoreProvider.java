@@ -211,6 +211,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
 
   @Override
   public FileReceiver openFileReceiver(ShardId shardId) throws IOException {
+    corruptShards.remove(shardId);
     return new CommitReceiver(resolveClosedShard(shardId), CopyIo.DEFAULT);
   }
 

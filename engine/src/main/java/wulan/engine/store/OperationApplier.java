@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engine.store.segment.IndexedSourceReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ import wulan.runtime.CorruptDataException;
  *
  * @param segments the store's current list, which changes when {@code appender} starts a file
  */
-record OperationApplier(Supplier<SegmentList> segments, ValueAppender appender) {
+record OperationApplier(Supplier<SegmentList> segments, ValueAppender appender, boolean skipsCorruptValues) {
   /** Returns {@code operations} without those that the next one of their ID does not depend on. */
   static List<Operation> coalesceOperations(List<Operation> operations) {
     Map<String, Operation> successors = HashMap.newHashMap(operations.size());
@@ -58,7 +59,7 @@ record OperationApplier(Supplier<SegmentList> segments, ValueAppender appender) 
     } else {
       PartialSource source = resolvePatch(operation, previous, previousValues);
       record = StoredRecord.storeSource(operation, source, previousValues, appender);
-      tail.addWrite(record, segments.get().getValues(), schema);
+      tail.addWrite(record, new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));
     }
     if (previous != null) {
       previous.segment().deleteRecord(previous.record());

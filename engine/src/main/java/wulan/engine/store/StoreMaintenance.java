@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import org.apache.lucene.util.IOBooleanSupplier;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -177,6 +178,7 @@ final class StoreMaintenance implements Closeable {
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
     private volatile boolean mergeRequested;
     private volatile long mergeRetryTick;
+    private volatile long collectionRetryTick;
     private volatile long flushRetryTick;
     private volatile long lastSearchTick;
     private volatile long lastWriteTick = tick;
@@ -253,7 +255,7 @@ final class StoreMaintenance implements Closeable {
 
     void scheduleMerge() {
       mergeRequested = true;
-      if (tick >= mergeRetryTick && mergeScheduled.compareAndSet(false, true)) {
+      if ((tick >= mergeRetryTick || isCollectionDue()) && mergeScheduled.compareAndSet(false, true)) {
         mergePool.execute(this::runMerge);
       }
     }
@@ -284,7 +286,7 @@ final class StoreMaintenance implements Closeable {
       if ((idleCheckPending && isIdle()) || (compactionDeferred && isUnused())) {
         idleCheckPending = false;
         scheduleCompaction(limits.idleDocCount());
-      } else if (mergeRequested || (!isIdle() && collector.isCollectionDue())) {
+      } else if (mergeRequested || tick == collectionRetryTick || (!isIdle() && isCollectionDue())) {
         scheduleMerge();
       }
     }
@@ -330,32 +332,66 @@ final class StoreMaintenance implements Closeable {
       }
     }
 
-    /** Never waits for another thread's merge, which could occupy every thread of the pool. */
+    private boolean isCollectionDue() {
+      return tick >= collectionRetryTick && collector.isCollectionDue();
+    }
+
+    /**
+     * Runs one garbage collection and one merge. Each has its own retry time, so that one that
+     * keeps failing does not stop the other. Never waits for another thread's merge, which could
+     * occupy every thread of the pool.
+     */
     private void runMerge() {
       boolean replacedFiles = false;
       try {
-        if (!compactor.isMerging()) {
-          mergeRequested = false;
+        if (isCollectionDue()) {
           replacedFiles =
-              (collector.isCollectionDue() && collector.collectGarbage())
-                  || compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()))
-                  || compactor.mergeSegments(
-                      views -> MergePlanner.selectReordering(views, filterStatistics));
+              tryRewrite(collector::collectGarbage, () -> collectionRetryTick = computeRetryTick());
         }
-        if (replacedFiles) {
-          mergeListener.run();
-        }
-      } catch (IOException | RuntimeException exception) {
-        mergeRetryTick = tick + MERGE_RETRY_TICK_COUNT;
-        mergeRequested = true;
-        if (health.isOpen()) {
-          LOGGER.warn("a merge has failed and will be retried: {}", exception.toString());
+        if (isMergePossible()) {
+          mergeRequested = false;
+          replacedFiles |= tryRewrite(this::mergeSegments, this::postponeMerge);
         }
       } finally {
         mergeScheduled.set(false);
       }
-      if (replacedFiles || (mergeRequested && !compactor.isMerging())) {
+      if (replacedFiles || (mergeRequested && isMergePossible())) {
         scheduleMerge();
+      }
+    }
+
+    private boolean isMergePossible() {
+      return tick >= mergeRetryTick && !compactor.isMerging();
+    }
+
+    private boolean mergeSegments() throws IOException {
+      return compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()))
+          || compactor.mergeSegments(views -> MergePlanner.selectReordering(views, filterStatistics));
+    }
+
+    private void postponeMerge() {
+      mergeRetryTick = computeRetryTick();
+      mergeRequested = true;
+    }
+
+    private long computeRetryTick() {
+      return tick + MERGE_RETRY_TICK_COUNT;
+    }
+
+    /** Returns whether {@code rewrite} has replaced files. */
+    private boolean tryRewrite(IOBooleanSupplier rewrite, Runnable failureListener) {
+      try {
+        if (!rewrite.get()) {
+          return false;
+        }
+        mergeListener.run();
+        return true;
+      } catch (IOException | RuntimeException exception) {
+        failureListener.run();
+        if (health.isOpen()) {
+          LOGGER.warn("a rewrite of files has failed and will be retried: {}", exception.toString());
+        }
+        return false;
       }
     }
   }

@@ -48,7 +48,8 @@ final class StoreState {
       Manifest manifest,
       List<DiskSegment> committed,
       ValueFileSet values,
-      StoreLimits limits) {
+      StoreLimits limits,
+ boolean skipsCorruptValues) {
     appliedSeqNo = manifest.seqNo();
     elapsedMillis = manifest.elapsedMillis();
     droppedSeqNo = manifest.computeDroppedSeqNo();
@@ -69,7 +70,7 @@ final class StoreState {
             nextOrigin,
             () -> limits.computeValueFileBytes(segments.getValues().computeSizeBytes()),
             file -> replaceFiles(segments.getSegments(), List.of(), List.of(file)));
-    applier = new OperationApplier(() -> segments, appender);
+    applier = new OperationApplier(() -> segments, appender, skipsCorruptValues);
     files.setFailureListener(health::failStore);
   }
 

@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
@@ -34,6 +35,7 @@ class LargeValueTest {
   private final ListingHistory history = new ListingHistory(1, ID_COUNT);
   private LuceneStoreProvider provider;
   private FaultyDirectory directory;
+  private BiPredicate<String, Long> isUnreadable = (_, _) -> false;
   private ShardStore store;
 
   @BeforeEach
@@ -43,6 +45,7 @@ class LargeValueTest {
             root,
             path -> {
               directory = new FaultyDirectory(path);
+ directory.isUnreadable = isUnreadable;
               return directory;
             });
     store = provider.openStore(SHARD_ID, INDEX);
@@ -192,6 +195,20 @@ class LargeValueTest {
       history.verifyDocuments(target.openStore(SHARD_ID, INDEX), history.getLastSeqNo());
     }
     assertThat(store.findFault()).isNull();
+  }
+
+  @Test
+  void aStoreThatIsReopenedAfterCorruptionReplaysAPatchWithoutTheLostValue() throws IOException {
+    List<Operation> patches = List.of(history.addOperation("id1", "price"));
+    isUnreadable = (name, _) -> name.startsWith(VALUES);
+    reopenStore();
+    assertThatThrownBy(() -> store.applyOperations(INDEX, patches)).isInstanceOf(CorruptDataException.class);
+
+    reopenStore();
+    store.applyOperations(INDEX, patches);
+
+    assertThat(store.getDocument("id1", false).seqNo()).isEqualTo(ID_COUNT);
+    assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
   }
 
   private boolean isCorrupt(String id) {

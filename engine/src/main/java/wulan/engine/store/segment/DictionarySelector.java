@@ -26,7 +26,8 @@ final class DictionarySelector {
   /** Returns null if the heads of {@code inputs} are to stay uncompressed. */
   static @Nullable Selection selectDictionary(
       List<SegmentView> olderSegments, List<SegmentView> inputs) throws IOException {
-    if (inputs.stream().mapToLong(view -> view.estimateLiveBytes(view.content().headBytes())).sum()
+    long writeCount = inputs.stream().mapToLong(SegmentView::getLiveWriteCount).sum();
+    if (writeCount == 0 || inputs.stream().mapToLong(view -> view.estimateLiveBytes(view.content().headBytes())).sum()
         < MIN_HEAD_BYTES) {
       return null;
     }
@@ -34,7 +35,6 @@ final class DictionarySelector {
     if (older != null) {
       return older;
     }
-    long writeCount = inputs.stream().mapToLong(SegmentView::getLiveWriteCount).sum();
     Selection own = findOldestDictionary(inputs);
     if (own != null && writeCount < (long) RETRAINING_FACTOR * own.sampleCount()) {
       return own;

@@ -22,7 +22,8 @@ public record SegmentReindexer(
     IndexSchema schema,
     OrderGoal order,
     List<ValueFile> valueFiles,
-    ValueAppender appender) {
+    ValueAppender appender,
+    boolean skipsCorruptValues) {
   private static final long MAX_TAIL_BYTES = 8 << 20;
 
   /**
@@ -59,7 +60,7 @@ public record SegmentReindexer(
     StoredRecord split =
         StoredRecord.storeSource(header, record.decodeHead(), record.getValues(), appender);
     try (ValueFileSet values = new ValueFileSet(valueFiles)) {
-      tail.addWrite(split, values, schema);
+      tail.addWrite(split, new IndexedSourceReader(schema, values, skipsCorruptValues));
     }
   }
 

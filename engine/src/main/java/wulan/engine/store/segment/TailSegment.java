@@ -18,9 +18,7 @@ import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.tail.TailIndex;
-import wulan.engine.store.value.ValueFileSet;
 import wulan.replication.Operation;
-import wulan.replication.source.ValueSelector;
 
 /** The segment on the heap that receives a store's operations. The store guards its writes. */
 public final class TailSegment extends Segment {
@@ -63,21 +61,23 @@ public final class TailSegment extends Segment {
    * cannot be indexed is kept without indexed fields, because the write is committed, and every
    * copy would otherwise fail on it after each restart.
    *
-   * @param values has the large values of every live record; only the indexed ones are read
+   * @param reader can read every live record
    */
-  public void addWrite(StoredRecord record, ValueFileSet values, IndexSchema schema)
+  public void addWrite(StoredRecord record, IndexedSourceReader reader)
       throws IOException {
     Operation header = record.getHeader();
+    IndexSchema schema = reader.schema();
+    Operation write = reader.readWrite(record);
     boolean indexModified = false;
     try {
-      List<Document> block = parseRecord(record, values, schema);
+      List<Document> block = schema.parseDocument(write);
       indexModified = true;
       addBlock(header, recordCount, block, schema);
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error(
           "document [{}] is stored, but its fields cannot be indexed", header.id(), failure);
       if (indexModified) {
-        rebuildIndex(values, schema);
+        rebuildIndex(reader);
       }
       unindexedRecords.set(recordCount);
       addBlock(header, recordCount, createEmptyBlock(1), schema);
@@ -88,15 +88,9 @@ public final class TailSegment extends Segment {
     addRecord(record, index.getDocCount() - 1);
   }
 
-  private static List<Document> parseRecord(
-      StoredRecord record, ValueFileSet values, IndexSchema schema) throws IOException {
-    Operation header = record.getHeader();
-    ValueSelector indexedValues = schema.selectIndexedValues(header.mappingVersion());
-    return schema.parseDocument(header.withSource(record.readSource(values, indexedValues)));
-  }
-
   /** Replaces the index, which is unusable after an exception, with one of the same doc IDs. */
-  private void rebuildIndex(ValueFileSet values, IndexSchema schema) throws IOException {
+  private void rebuildIndex(IndexedSourceReader reader) throws IOException {
+    IndexSchema schema = reader.schema();
     index = new TailIndex();
     for (int record = 0; record < recordCount; record++) {
       int rootDoc = docsByRecord[record];
@@ -105,7 +99,7 @@ public final class TailSegment extends Segment {
         List<Document> block =
             isDeleted(rootDoc) || unindexedRecords.get(record)
                 ? createEmptyBlock(rootDoc + 1 - index.getDocCount())
-                : parseRecord(records[record], values, schema);
+                : schema.parseDocument(reader.readWrite(records[record]));
         addBlock(records[record].getHeader(), record, block, schema);
       }
     }
