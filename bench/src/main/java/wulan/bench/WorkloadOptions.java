@@ -99,7 +99,8 @@ final class WorkloadOptions {
         Objects.requireNonNullElse(indexCount, profile.getIndexCount(dataNodeCount, shards)),
         shards,
         Objects.requireNonNullElse(listingsPerShard, profile.getListingsPerShard()),
- Objects.requireNonNullElse(listingBytes, profile.getListingBytes()), fetchesDetails);
+        Objects.requireNonNullElse(listingBytes, profile.getListingBytes()),
+        fetchesDetails);
   }
 
   Traffic createTraffic() {

@@ -24,7 +24,9 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
   /** Static, as the heap belongs to the process. */
   private static final AtomicLong RESERVED_BYTES = new AtomicLong();
 
-  /** Returns the budgets of this process. In a container, the JVM reports its limit as the total. */
+  /**
+   * Returns the budgets of this process. In a container, the JVM reports its limit as the total.
+   */
   public static NodeMemory measureProcess() {
     return divideMemory(
         Runtime.getRuntime().maxMemory(),
@@ -37,7 +39,8 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
    */
   public static NodeMemory divideMemory(long heapBytes, long totalBytes) {
     return new NodeMemory(
-        heapBytes, Math.max(MIN_BLOCK_CACHE_BYTES, (totalBytes - heapBytes - RUNTIME_BYTES) / 5 * 3));
+        heapBytes,
+        Math.max(MIN_BLOCK_CACHE_BYTES, (totalBytes - heapBytes - RUNTIME_BYTES) / 5 * 3));
   }
 
   /**
@@ -58,7 +61,11 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
         429,
         "circuit_breaking_exception",
         "the request needs at least [%d] bytes, but this node has reserved [%d] of the [%d] of %s"
-            .formatted(byteCount, getReservedBytes(), Limit.RESERVED_MEMORY.getValue(), Limit.RESERVED_MEMORY));
+            .formatted(
+                byteCount,
+                getReservedBytes(),
+                Limit.RESERVED_MEMORY.getValue(),
+                Limit.RESERVED_MEMORY));
   }
 
   /** Returns the heap above which tail segments are flushed. Writers wait at twice as much. */

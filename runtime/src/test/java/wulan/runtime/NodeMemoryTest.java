@@ -13,7 +13,10 @@ class NodeMemoryTest {
     long heapBytes = Runtime.getRuntime().maxMemory();
     NodeMemory memory = NodeMemory.divideMemory(heapBytes, heapBytes + 2 * GIBIBYTE);
 
-    assertThat(Limit.RESERVED_MEMORY.getValue() + memory.getInFlightWriteBytes() + memory.getBacklogBytes())
+    assertThat(
+            Limit.RESERVED_MEMORY.getValue()
+                + memory.getInFlightWriteBytes()
+                + memory.getBacklogBytes())
         .isLessThan(heapBytes);
     assertThat(memory.blockCacheBytes()).isBetween(GIBIBYTE, GIBIBYTE / 4 * 5);
     assertThat(NodeMemory.divideMemory(heapBytes, heapBytes).blockCacheBytes())

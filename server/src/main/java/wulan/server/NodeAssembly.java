@@ -1,6 +1,5 @@
 package wulan.server;
 
-import wulan.runtime.NodeMemory;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -32,6 +31,7 @@ import wulan.rest.security.CredentialRoutes;
 import wulan.rest.ui.StatusPageRoutes;
 import wulan.runtime.Lane;
 import wulan.runtime.Limit;
+import wulan.runtime.NodeMemory;
 import wulan.server.metrics.NodeMetrics;
 import wulan.server.runtime.FileDisk;
 import wulan.server.runtime.ProcessRuntime;
@@ -66,7 +66,8 @@ final class NodeAssembly implements Closeable {
         options.isDataNode()
             ? new LuceneStoreProvider(
                 FileDisk.createDisk(runtime.getDisk().directory().resolve("shards")).directory(),
-                schemas, memory)
+                schemas,
+                memory)
             : null;
     NodeServices.Storage storage =
         stores == null

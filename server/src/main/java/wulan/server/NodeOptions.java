@@ -1,6 +1,5 @@
 package wulan.server;
 
-import wulan.runtime.NodeMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeMemory;
 import wulan.runtime.Units;
 import wulan.server.security.SecurityDirectory;
 import wulan.state.ClusterState;
@@ -129,7 +129,8 @@ public final class NodeOptions {
     NodeMemory measured = NodeMemory.measureProcess();
     return blockCacheSize == null
         ? measured
-        : new NodeMemory(measured.heapBytes(), Units.parseBytes("--block-cache-size", blockCacheSize));
+        : new NodeMemory(
+            measured.heapBytes(), Units.parseBytes("--block-cache-size", blockCacheSize));
   }
 
   NodeAddress getHttpBindAddress() {
@@ -175,7 +176,8 @@ public final class NodeOptions {
               + "]");
     }
     if (createNodeMemory().blockCacheBytes() < NodeMemory.MIN_BLOCK_CACHE_BYTES) {
-      throw new IllegalArgumentException("--block-cache-size must be at least 32mb, but was " + blockCacheSize);
+      throw new IllegalArgumentException(
+          "--block-cache-size must be at least 32mb, but was " + blockCacheSize);
     }
     if (getMaxBodyBytes() < 1) {
       throw new IllegalArgumentException(

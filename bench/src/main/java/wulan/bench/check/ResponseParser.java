@@ -1,6 +1,5 @@
 package wulan.bench.check;
 
-import wulan.bench.workload.ListingDetails;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.bench.workload.Listing;
+import wulan.bench.workload.ListingDetails;
 
 /** Streaming parsers for the responses that the generator checks. Field order does not matter. */
 public final class ResponseParser {

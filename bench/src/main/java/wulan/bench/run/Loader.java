@@ -16,7 +16,6 @@ import wulan.bench.http.HttpCall;
 import wulan.bench.http.HttpClient;
 import wulan.bench.http.HttpResult;
 import wulan.bench.workload.Dataset;
-import wulan.bench.workload.Listing;
 import wulan.bench.workload.OperationKind;
 import wulan.bench.workload.Partition;
 import wulan.bench.workload.Write;

@@ -10,7 +10,13 @@ import java.util.stream.IntStream;
  * @param fetchesDetails whether hits include those details
  */
 public record Dataset(
-    long seed, String indexPrefix, int indexCount, int shardCount, int listingsPerShard, int listingBytes, boolean fetchesDetails) {
+    long seed,
+    String indexPrefix,
+    int indexCount,
+    int shardCount,
+    int listingsPerShard,
+    int listingBytes,
+    boolean fetchesDetails) {
   private static final int MAX_LISTINGS_PER_INDEX = 100_000_000;
 
   private static final int MAX_BATCH_BYTES = 4 << 20;
@@ -18,7 +24,8 @@ public record Dataset(
   public Dataset {
     if (listingBytes != 0 && listingBytes < ListingDetails.MIN_LISTING_BYTES) {
       throw new IllegalArgumentException(
-          "listingBytes must be 0 or at least %d, but was %d".formatted(ListingDetails.MIN_LISTING_BYTES, listingBytes));
+          "listingBytes must be 0 or at least %d, but was %d"
+              .formatted(ListingDetails.MIN_LISTING_BYTES, listingBytes));
     }
     if (!indexPrefix.matches("[a-z][a-z0-9_-]*")) {
       throw new IllegalArgumentException(
@@ -37,7 +44,8 @@ public record Dataset(
   }
 
   /** Creates a dataset of listings without details. */
-  public Dataset(long seed, String indexPrefix, int indexCount, int shardCount, int listingsPerShard) {
+  public Dataset(
+      long seed, String indexPrefix, int indexCount, int shardCount, int listingsPerShard) {
     this(seed, indexPrefix, indexCount, shardCount, listingsPerShard, 0, false);
   }
 

@@ -39,14 +39,18 @@ public final class ListingDetails {
   static void appendMember(StringBuilder json, int id, int listingBytes, SplittableRandom random) {
     ListingDetails details = new ListingDetails(json, id);
     int unindexedBytes = listingBytes - FIXED_BYTES;
-    details.appendString("\"details\":{\"text\":", Vocabulary.generateText(INDEXED_WORD_COUNT, random));
     details.appendString(
-        ",\"inspection\":", Vocabulary.generateText((int) (0.45 * unindexedBytes / BYTES_PER_WORD), random));
+        "\"details\":{\"text\":", Vocabulary.generateText(INDEXED_WORD_COUNT, random));
+    details.appendString(
+        ",\"inspection\":",
+        Vocabulary.generateText((int) (0.45 * unindexedBytes / BYTES_PER_WORD), random));
     String separator = ",\"photos\":[";
     for (int count = unindexedBytes / 5 / BYTES_PER_PHOTO; count > 0; count--) {
       details.appendString(
-          separator + "{\"url\":", "https://images.example.com/listings/" + Long.toHexString(random.nextLong()) + ".jpg");
-      details.appendString(",\"size\":", random.nextInt(640, 4000) + "x" + random.nextInt(480, 3000));
+          separator + "{\"url\":",
+          "https://images.example.com/listings/" + Long.toHexString(random.nextLong()) + ".jpg");
+      details.appendString(
+          ",\"size\":", random.nextInt(640, 4000) + "x" + random.nextInt(480, 3000));
       details.appendString(",\"caption\":", Vocabulary.generateText(6, random));
       separator = "},";
     }
@@ -56,10 +60,15 @@ public final class ListingDetails {
     json.append(",\"checksum\":").append(details.checksum).append('}');
   }
 
-  /** Reads the object at the current token, and throws unless it is intact and of listing {@code id}. */
+  /**
+   * Reads the object at the current token, and throws unless it is intact and of listing {@code
+   * id}.
+   */
   public static void verifyMember(JsonParser parser, int id) throws IOException {
     long checksum = id;
-    for (JsonToken token = parser.nextToken(); token != JsonToken.VALUE_NUMBER_INT; token = parser.nextToken()) {
+    for (JsonToken token = parser.nextToken();
+        token != JsonToken.VALUE_NUMBER_INT;
+        token = parser.nextToken()) {
       if (token == null) {
         throw new JsonParseException(parser, "the details of listing " + id + " have no checksum");
       } else if (token == JsonToken.VALUE_STRING) {

@@ -34,9 +34,13 @@ public record Query(OperationKind kind, int index, List<Filter> filters, Sort so
 
   public HttpCall createCall(Dataset dataset, boolean hasExactTotal) {
     String parameters =
-        dataset.listingBytes() == 0 || dataset.fetchesDetails() ? "" : "?_source_excludes=" + ListingDetails.FIELD;
+        dataset.listingBytes() == 0 || dataset.fetchesDetails()
+            ? ""
+            : "?_source_excludes=" + ListingDetails.FIELD;
     return HttpCall.createCall(
-        "POST", "/" + dataset.getIndexName(index) + "/_search" + parameters, formatJson(hasExactTotal));
+        "POST",
+        "/" + dataset.getIndexName(index) + "/_search" + parameters,
+        formatJson(hasExactTotal));
   }
 
   public String formatJson(boolean hasExactTotal) {

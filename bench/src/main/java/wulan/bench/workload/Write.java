@@ -1,7 +1,7 @@
 package wulan.bench.workload;
 
-import java.util.SplittableRandom;
 import java.util.List;
+import java.util.SplittableRandom;
 import wulan.bench.http.HttpCall;
 
 /** The write that turns the previous revision of a listing into {@code listing}. */
@@ -42,7 +42,10 @@ public record Write(int index, OperationKind kind, Listing listing) {
         json.setCharAt(json.length() - 1, ',');
         long seed = ListingGenerator.mixHash(dataset.seed(), ((long) index << 32) + listing.id());
         ListingDetails.appendMember(
-            json, listing.id(), dataset.listingBytes(), new SplittableRandom(ListingGenerator.mixHash(seed, listing.revision())));
+            json,
+            listing.id(),
+            dataset.listingBytes(),
+            new SplittableRandom(ListingGenerator.mixHash(seed, listing.revision())));
         json.append('}');
       }
       return json;

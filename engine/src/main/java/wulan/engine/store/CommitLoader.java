@@ -48,7 +48,9 @@ final class CommitLoader implements AutoCloseable {
   /**
    * Returns the state at the last commit.
    *
-   * @param followsCorruption whether corruption has failed the previous store of these files, which only a shard's last copy opens again. Every block is then verified now, and a document is indexed without a value that is lost
+   * @param followsCorruption whether corruption has failed the previous store of these files, which
+   *     only a shard's last copy opens again. Every block is then verified now, and a document is
+   *     indexed without a value that is lost
    */
   StoreState loadState(boolean followsCorruption) throws IOException {
     Manifest manifest = commits.recoverManifest();
@@ -75,12 +77,14 @@ final class CommitLoader implements AutoCloseable {
     valueFiles.forEach(ValueFile::releaseReference);
   }
 
-  private Manifest reindexSegments(Manifest manifest, boolean followsCorruption) throws IOException {
+  private Manifest reindexSegments(Manifest manifest, boolean followsCorruption)
+      throws IOException {
     AtomicInteger nextOrigin = new AtomicInteger(manifest.nextOrigin());
     try (ValueAppender appender =
         ValueAppender.createCollecting(
             files, nextOrigin, limits.getMaxValueFileBytes(), valueFiles)) {
-      SegmentReindexer reindexer = new SegmentReindexer(files, schema, order, valueFiles, appender, followsCorruption);
+      SegmentReindexer reindexer =
+          new SegmentReindexer(files, schema, order, valueFiles, appender, followsCorruption);
       for (DiskSegment segment : List.copyOf(segments)) {
         if (segment.needsReindexing()) {
           LOGGER.warn(

@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.segment.IndexedSourceReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.store.segment.IndexedSourceReader;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.StoredRecord;
 import wulan.engine.store.segment.StoredValue;
@@ -29,7 +29,8 @@ import wulan.runtime.CorruptDataException;
  *
  * @param segments the store's current list, which changes when {@code appender} starts a file
  */
-record OperationApplier(Supplier<SegmentList> segments, ValueAppender appender, boolean skipsCorruptValues) {
+record OperationApplier(
+    Supplier<SegmentList> segments, ValueAppender appender, boolean skipsCorruptValues) {
   /** Returns {@code operations} without those that the next one of their ID does not depend on. */
   static List<Operation> coalesceOperations(List<Operation> operations) {
     Map<String, Operation> successors = HashMap.newHashMap(operations.size());
@@ -59,7 +60,8 @@ record OperationApplier(Supplier<SegmentList> segments, ValueAppender appender, 
     } else {
       PartialSource source = resolvePatch(operation, previous, previousValues);
       record = StoredRecord.storeSource(operation, source, previousValues, appender);
-      tail.addWrite(record, new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));
+      tail.addWrite(
+          record, new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));
     }
     if (previous != null) {
       previous.segment().deleteRecord(previous.record());

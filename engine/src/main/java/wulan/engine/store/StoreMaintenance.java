@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import org.apache.lucene.util.IOBooleanSupplier;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.apache.lucene.util.IOBooleanSupplier;
 import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -255,7 +255,8 @@ final class StoreMaintenance implements Closeable {
 
     void scheduleMerge() {
       mergeRequested = true;
-      if ((tick >= mergeRetryTick || isCollectionDue()) && mergeScheduled.compareAndSet(false, true)) {
+      if ((tick >= mergeRetryTick || isCollectionDue())
+          && mergeScheduled.compareAndSet(false, true)) {
         mergePool.execute(this::runMerge);
       }
     }
@@ -286,7 +287,9 @@ final class StoreMaintenance implements Closeable {
       if ((idleCheckPending && isIdle()) || (compactionDeferred && isUnused())) {
         idleCheckPending = false;
         scheduleCompaction(limits.idleDocCount());
-      } else if (mergeRequested || tick == collectionRetryTick || (!isIdle() && isCollectionDue())) {
+      } else if (mergeRequested
+          || tick == collectionRetryTick
+          || (!isIdle() && isCollectionDue())) {
         scheduleMerge();
       }
     }
@@ -366,7 +369,8 @@ final class StoreMaintenance implements Closeable {
 
     private boolean mergeSegments() throws IOException {
       return compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()))
-          || compactor.mergeSegments(views -> MergePlanner.selectReordering(views, filterStatistics));
+          || compactor.mergeSegments(
+              views -> MergePlanner.selectReordering(views, filterStatistics));
     }
 
     private void postponeMerge() {
@@ -389,7 +393,8 @@ final class StoreMaintenance implements Closeable {
       } catch (IOException | RuntimeException exception) {
         failureListener.run();
         if (health.isOpen()) {
-          LOGGER.warn("a rewrite of files has failed and will be retried: {}", exception.toString());
+          LOGGER.warn(
+              "a rewrite of files has failed and will be retried: {}", exception.toString());
         }
         return false;
       }

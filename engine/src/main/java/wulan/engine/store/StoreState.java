@@ -49,7 +49,7 @@ final class StoreState {
       List<DiskSegment> committed,
       ValueFileSet values,
       StoreLimits limits,
- boolean skipsCorruptValues) {
+      boolean skipsCorruptValues) {
     appliedSeqNo = manifest.seqNo();
     elapsedMillis = manifest.elapsedMillis();
     droppedSeqNo = manifest.computeDroppedSeqNo();

@@ -1,7 +1,7 @@
 package wulan.engine.store;
 
-import wulan.runtime.NodeMemory;
 import java.util.concurrent.atomic.AtomicLong;
+import wulan.runtime.NodeMemory;
 
 /**
  * The heap that one store's tail segments use, as a part of the node's total. Updates come from one

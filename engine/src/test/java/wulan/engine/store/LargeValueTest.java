@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.junit.jupiter.api.AfterEach;
@@ -45,7 +45,7 @@ class LargeValueTest {
             root,
             path -> {
               directory = new FaultyDirectory(path);
- directory.isUnreadable = isUnreadable;
+              directory.isUnreadable = isUnreadable;
               return directory;
             });
     store = provider.openStore(SHARD_ID, INDEX);
@@ -202,7 +202,8 @@ class LargeValueTest {
     List<Operation> patches = List.of(history.addOperation("id1", "price"));
     isUnreadable = (name, _) -> name.startsWith(VALUES);
     reopenStore();
-    assertThatThrownBy(() -> store.applyOperations(INDEX, patches)).isInstanceOf(CorruptDataException.class);
+    assertThatThrownBy(() -> store.applyOperations(INDEX, patches))
+        .isInstanceOf(CorruptDataException.class);
 
     reopenStore();
     store.applyOperations(INDEX, patches);

@@ -59,18 +59,28 @@ class StoredSourceTest {
 
   /** The first source fails while it is parsed, and the second while it is analyzed. */
   @ParameterizedTest
-  @ValueSource(strings = {"{\"title\":\"motor\",\"price\":\"cheap\"}", "{\"title\":\"motor\",\"tags\":\"good bad\"}"})
-  void keepsACommittedSourceThatCannotBeIndexedAndIndexesTheOthers(String source) throws IOException {
+  @ValueSource(
+      strings = {
+        "{\"title\":\"motor\",\"price\":\"cheap\"}",
+        "{\"title\":\"motor\",\"tags\":\"good bad\"}"
+      })
+  void keepsACommittedSourceThatCannotBeIndexedAndIndexesTheOthers(String source)
+      throws IOException {
     openStore(
         """
         {"title": {"type": "text"}, "price": {"type": "long"},
          "tags": {"type": "text", "analyzer": "failing"},
          "offers": {"type": "nested", "properties": {"amount": {"type": "long"}}}}""",
-        "index.analysis.analyzer.failing.tokenizer", "standard",
-        "index.analysis.analyzer.failing.filter", "missing_group",
-        "index.analysis.filter.missing_group.type", "pattern_replace",
-        "index.analysis.filter.missing_group.pattern", "bad",
-        "index.analysis.filter.missing_group.replacement", "$9");
+        "index.analysis.analyzer.failing.tokenizer",
+        "standard",
+        "index.analysis.analyzer.failing.filter",
+        "missing_group",
+        "index.analysis.filter.missing_group.type",
+        "pattern_replace",
+        "index.analysis.filter.missing_group.pattern",
+        "bad",
+        "index.analysis.filter.missing_group.replacement",
+        "$9");
     for (int round = 0; round < 2; round++) {
       writeSource("{\"title\":\"motor\",\"offers\":[{\"amount\":1},{\"amount\":2}]}");
       writeSource(source);
@@ -126,7 +136,9 @@ class StoredSourceTest {
 
   private void assertSourcesStored() throws IOException {
     for (Operation write : operations) {
-      assertThat(store.getDocument(write.id(), true).source()).asString(UTF_8).isEqualTo(new String(write.source(), UTF_8));
+      assertThat(store.getDocument(write.id(), true).source())
+          .asString(UTF_8)
+          .isEqualTo(new String(write.source(), UTF_8));
     }
   }
 }

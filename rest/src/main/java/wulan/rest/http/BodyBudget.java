@@ -1,9 +1,9 @@
 package wulan.rest.http;
 
-import wulan.runtime.NodeMemory;
-import wulan.runtime.MemoryPool;
 import java.util.concurrent.atomic.AtomicLong;
 import wulan.runtime.Limit;
+import wulan.runtime.MemoryPool;
+import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
 
 /**

@@ -1,6 +1,5 @@
 package wulan.server.metrics;
 
-import wulan.engine.store.file.BlockCache;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -18,6 +17,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import wulan.coordinator.cluster.ClusterStats;
 import wulan.coordinator.search.ShardSearchService;
+import wulan.engine.store.file.BlockCache;
 import wulan.master.service.MasterStats;
 import wulan.replication.ReplicationStats;
 import wulan.rest.http.Access;
@@ -154,9 +154,18 @@ public final class NodeMetrics implements RequestObserver {
   }
 
   public void addBlockCacheMetrics(BlockCache cache) {
-    addGauge("block_cache_bytes", "Verified index blocks in memory", () -> (double) cache.getHeldBytes());
-    addGauge("block_cache_capacity_bytes", "The limit of the block cache", () -> (double) cache.getCapacityBytes());
-    addCounter("block_cache_loaded_bytes", "Index blocks read from the disk and verified", () -> (double) cache.getLoadedBytes());
+    addGauge(
+        "block_cache_bytes",
+        "Verified index blocks in memory",
+        () -> (double) cache.getHeldBytes());
+    addGauge(
+        "block_cache_capacity_bytes",
+        "The limit of the block cache",
+        () -> (double) cache.getCapacityBytes());
+    addCounter(
+        "block_cache_loaded_bytes",
+        "Index blocks read from the disk and verified",
+        () -> (double) cache.getLoadedBytes());
   }
 
   public void addDataMetrics(Supplier<ReplicationStats> stats, ShardSearchService search) {

@@ -27,8 +27,11 @@ final class DictionarySelector {
   static @Nullable Selection selectDictionary(
       List<SegmentView> olderSegments, List<SegmentView> inputs) throws IOException {
     long writeCount = inputs.stream().mapToLong(SegmentView::getLiveWriteCount).sum();
-    if (writeCount == 0 || inputs.stream().mapToLong(view -> view.estimateLiveBytes(view.content().headBytes())).sum()
-        < MIN_HEAD_BYTES) {
+    if (writeCount == 0
+        || inputs.stream()
+                .mapToLong(view -> view.estimateLiveBytes(view.content().headBytes()))
+                .sum()
+            < MIN_HEAD_BYTES) {
       return null;
     }
     Selection older = findOldestDictionary(olderSegments);

@@ -14,13 +14,19 @@ import wulan.replication.source.ValueSelector;
  * @param skipsCorruptValues whether a corrupt value stays omitted instead of causing an exception.
  *     A shard's last copy needs that to replay its log; any other copy is rebuilt instead
  */
-public record IndexedSourceReader(IndexSchema schema, ValueFileSet values, boolean skipsCorruptValues) {
-  /** Returns the record's write, with those of its large values that its mapping version indexes. */
+public record IndexedSourceReader(
+    IndexSchema schema, ValueFileSet values, boolean skipsCorruptValues) {
+  /**
+   * Returns the record's write, with those of its large values that its mapping version indexes.
+   */
   Operation readWrite(StoredRecord record) throws IOException {
     Operation header = record.getHeader();
     ValueSelector selector =
-        record.getValues().isEmpty() ? ValueSelector.NONE : schema.selectIndexedValues(header.mappingVersion());
-    return header.withSource(record.decodeHead().restoreValues(selector, index -> readValue(record, index)));
+        record.getValues().isEmpty()
+            ? ValueSelector.NONE
+            : schema.selectIndexedValues(header.mappingVersion());
+    return header.withSource(
+        record.decodeHead().restoreValues(selector, index -> readValue(record, index)));
   }
 
   private byte @Nullable [] readValue(StoredRecord record, int index) throws IOException {

@@ -63,8 +63,7 @@ public final class TailSegment extends Segment {
    *
    * @param reader can read every live record
    */
-  public void addWrite(StoredRecord record, IndexedSourceReader reader)
-      throws IOException {
+  public void addWrite(StoredRecord record, IndexedSourceReader reader) throws IOException {
     Operation header = record.getHeader();
     IndexSchema schema = reader.schema();
     Operation write = reader.readWrite(record);
