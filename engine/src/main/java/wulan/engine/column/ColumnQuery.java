@@ -32,6 +32,12 @@ public final class ColumnQuery extends Query {
    */
   public record Box(double top, double left, double bottom, double right) implements Condition {}
 
+  /** A searcher that evaluates these queries on columns inside a clause that Lucene runs. */
+  public interface Evaluator {
+    /** Returns a weight with the matches of {@code luceneWeight}, which score {@code boost}. */
+    Weight wrapWeight(ColumnQuery query, Weight luceneWeight, ScoreMode scoreMode, float boost);
+  }
+
   private final String field;
   private final Condition condition;
   private final Supplier<Query> luceneQueryFactory;
@@ -54,7 +60,11 @@ public final class ColumnQuery extends Query {
   @Override
   public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
       throws IOException {
-    return searcher.rewrite(luceneQueryFactory.get()).createWeight(searcher, scoreMode, boost);
+    Weight weight =
+        searcher.rewrite(luceneQueryFactory.get()).createWeight(searcher, scoreMode, boost);
+    return searcher instanceof Evaluator evaluator
+        ? evaluator.wrapWeight(this, weight, scoreMode, boost)
+        : weight;
   }
 
   @Override

@@ -63,13 +63,7 @@ final class MatcherFactory {
       case BoostQuery boosted -> createFilter(boosted.getQuery());
       case CombinedScoreQuery combined when combined.keepsAllMatches() ->
           createFilter(combined.getQuery());
-      case ColumnQuery column ->
-          switch (column.getCondition()) {
-            case ColumnQuery.Range range -> new RangeFilter(column.getField(), range);
-            case ColumnQuery.ValueSet set -> new ValueSetFilter(column.getField(), set);
-            case ColumnQuery.Box box -> new BoxFilter(column.getField(), box);
-            case ColumnQuery.Circle circle -> new DistanceFilter(column.getField(), circle);
-          };
+      case ColumnQuery column -> createColumnFilter(column);
       case BooleanQuery bool -> createBooleanFilter(bool);
       case DisjunctionMaxQuery disjunction ->
           BooleanFilter.matchAny(createFilters(disjunction.getDisjuncts()));
@@ -83,6 +77,15 @@ final class MatcherFactory {
           createFilter(either.getIndexQuery());
       case TermInSetQuery termSet when isSmallTermSet(termSet) -> createTermSetFilter(termSet);
       default -> new LuceneMatcher(query, false, 1);
+    };
+  }
+
+  static ColumnFilter createColumnFilter(ColumnQuery column) {
+    return switch (column.getCondition()) {
+      case ColumnQuery.Range range -> new RangeFilter(column.getField(), range);
+      case ColumnQuery.ValueSet set -> new ValueSetFilter(column.getField(), set);
+      case ColumnQuery.Box box -> new BoxFilter(column.getField(), box);
+      case ColumnQuery.Circle circle -> new DistanceFilter(column.getField(), circle);
     };
   }
 

@@ -3,6 +3,9 @@ package wulan.engine.query;
 import java.util.function.Function;
 import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.geo.Polygon;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Query;
 import wulan.api.query.Query.GeoBoundingBox;
 import wulan.api.query.Query.GeoDistance;
@@ -20,10 +23,26 @@ record GeoQueries(Compilation compilation) {
         new Polygon(
             request.vertices().stream().mapToDouble(SortKey.Point::latitude).toArray(),
             request.vertices().stream().mapToDouble(SortKey.Point::longitude).toArray());
-    return compileGeo(
-        request.field(),
-        request.ignoreUnmapped(),
-        name -> LatLonDocValuesField.newSlowPolygonQuery(name, polygon));
+    Query query =
+        compileGeo(
+            request.field(),
+            request.ignoreUnmapped(),
+            name -> LatLonDocValuesField.newSlowPolygonQuery(name, polygon));
+    // The box skips whole blocks, so that few points are tested against the polygon.
+    Query box =
+        compileBox(
+            new GeoBoundingBox(
+                request.field(),
+                polygon.maxLat,
+                polygon.minLon,
+                polygon.minLat,
+                polygon.maxLon,
+                request.ignoreUnmapped()));
+    return new ConstantScoreQuery(
+        new BooleanQuery.Builder()
+            .add(box, BooleanClause.Occur.FILTER)
+            .add(query, BooleanClause.Occur.FILTER)
+            .build());
   }
 
   Query compileDistance(GeoDistance geo) {

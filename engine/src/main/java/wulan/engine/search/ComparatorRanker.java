@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import wulan.engine.index.DocSet;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
 
-/** Ranks by any sort keys: Lucene's comparators see every match, shard by shard. */
+/** Ranks by any sort keys: Lucene's comparators see the matches, shard by shard. */
 final class ComparatorRanker implements MatchRanker {
   private static final class CurrentScore extends Scorable {
     float value;
@@ -53,7 +54,7 @@ final class ComparatorRanker implements MatchRanker {
     if (shardCollector == null || shardOrdinal != currentOrdinal) {
       finishShard();
       currentOrdinal = shardOrdinal;
-      shardCollector = new ShardHitsCollector(ranker, snapshot, shardOrdinal, limit, after);
+      shardCollector = new ShardHitsCollector(ranker, snapshot, shardOrdinal, limit, after, false);
     }
     leaf = segment.getLeaf();
   }
@@ -62,12 +63,18 @@ final class ComparatorRanker implements MatchRanker {
   public void rankMatches(QueryPlan plan, DocSet docs, int count) throws IOException {
     LeafCollector collector = requireNonNull(shardCollector).getLeafCollector(requireNonNull(leaf));
     collector.setScorer(score);
+    DocIdSetIterator competitive = collector.competitiveIterator();
     plan.scoreInOrder(
         docs,
         (batch, scores, batchSize) -> {
           for (int i = 0; i < batchSize; i++) {
-            score.value = scores[i];
-            collector.collect(batch[i]);
+            int doc = batch[i];
+            if (competitive == null
+                || (competitive.docID() < doc ? competitive.advance(doc) : competitive.docID())
+                    == doc) {
+              score.value = scores[i];
+              collector.collect(doc);
+            }
           }
         });
     collector.finish();

@@ -48,6 +48,6 @@ public final class HitRanker {
 
   /** Returns a collector of all matches of one shard, for {@code top_hits}. */
   public ShardHitsCollector createCollector(ShardSnapshot snapshot, int shardOrdinal) {
-    return new ShardHitsCollector(this, snapshot, shardOrdinal, request.getLimit(), null);
+    return new ShardHitsCollector(this, snapshot, shardOrdinal, request.getLimit(), null, true);
   }
 }

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
 import wulan.engine.index.Column;
-import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.plan.QueryPlan;
 
@@ -61,7 +60,7 @@ final class MatchLimits {
     // The heap keeps its highest elements, so it is given the complements.
     LongHeap lowestSeqNos = new LongHeap(maxHitCount + 1);
     DocSet docs = new DocSet();
-    DocCursor cursor = new DocCursor();
+
     long lastSeqNo = UNLIMITED;
     for (int index = 0; index < shard.getSegments().length; index++) {
       SearchSegment segment = shard.getSegments()[index];
@@ -71,10 +70,12 @@ final class MatchLimits {
         postFilter.retainMatches(index, docs);
       }
       Column seqNos = segment.getSeqNos();
-      cursor.resetCursor(docs);
-      for (int count = cursor.readValues(seqNos); count > 0; count = cursor.readValues(seqNos)) {
-        for (int i = 0; i < count; i++) {
-          lowestSeqNos.insertWithOverflow(~cursor.values[i]);
+      for (int block = docs.getStart(); block < docs.getEnd(); block++) {
+        if (lowestSeqNos.size() <= maxHitCount || seqNos.getBlockMin(block) < ~lowestSeqNos.top()) {
+          for (long word = docs.getWords()[block]; word != 0; word &= word - 1) {
+            int doc = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(word);
+            lowestSeqNos.insertWithOverflow(~seqNos.readValue(doc));
+          }
         }
       }
       lastSeqNo = lowestSeqNos.size() > maxHitCount ? ~lowestSeqNos.top() - 1 : UNLIMITED;

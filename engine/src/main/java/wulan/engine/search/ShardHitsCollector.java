@@ -47,25 +47,34 @@ public final class ShardHitsCollector implements Collector {
   /** The index of a sort field that was inserted among the request's keys, or -1. */
   private int constantKeyIndex = -1;
 
+  /**
+   * Unless {@code countsAll}, the count is wrong and documents that cannot compete may be skipped.
+   */
   ShardHitsCollector(
       HitRanker ranker,
       ShardSnapshot snapshot,
       int shardOrdinal,
       int limit,
-      @Nullable SearchAfter after) {
+      @Nullable SearchAfter after,
+      boolean countsAll) {
     this.ranker = ranker;
     this.snapshot = snapshot;
     this.shardOrdinal = shardOrdinal;
     HitsRequest request = ranker.getRequest();
     this.tracksMaxScore = limit > 0 && request.trackScores() && !request.isRankedByScore();
     int hitCount = Math.min(limit, Math.max(1, snapshot.getReader().maxDoc()));
-    delegate = limit == 0 ? new TotalHitCountCollector() : createSortingCollector(hitCount, after);
+    delegate =
+        limit == 0
+            ? new TotalHitCountCollector()
+            : createSortingCollector(
+                hitCount, after, countsAll || tracksMaxScore ? Integer.MAX_VALUE : 0);
   }
 
   /**
    * Sorts by the request's keys, then by sequence number, then by a score that is only reported.
    */
-  private Collector createSortingCollector(int hitCount, @Nullable SearchAfter requestedPosition) {
+  private Collector createSortingCollector(
+      int hitCount, @Nullable SearchAfter requestedPosition, int countLimit) {
     SearchAfter after = ranker.resolvePosition(requestedPosition);
     List<SortField> sortFields = new ArrayList<>();
     List<@Nullable Object> afterValues = new ArrayList<>();
@@ -93,7 +102,7 @@ public final class ShardHitsCollector implements Collector {
     FieldDoc afterDoc =
         after == null ? null : new FieldDoc(Integer.MAX_VALUE, Float.NaN, afterValues.toArray());
     return new TopFieldCollectorManager(
-            new Sort(sortFields.toArray(SortField[]::new)), hitCount, afterDoc, Integer.MAX_VALUE)
+            new Sort(sortFields.toArray(SortField[]::new)), hitCount, afterDoc, countLimit)
         .newCollector();
   }
 

@@ -14,15 +14,18 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ScoreStatistics;
 import wulan.coordinator.search.ScoreStatistics.FieldCounts;
 import wulan.coordinator.search.ScoreStatistics.FieldTerm;
 import wulan.coordinator.search.ScoreStatistics.TermCounts;
+import wulan.engine.column.ColumnQuery;
+import wulan.engine.plan.ColumnWeight;
 
 /** The searcher of one shard. It scores with given statistics, or records the shard's own. */
-final class StatisticsSearcher extends IndexSearcher {
+final class StatisticsSearcher extends IndexSearcher implements ColumnQuery.Evaluator {
   private final @Nullable ScoreStatistics globalStatistics;
   private @Nullable ScoreStatistics recordedStatistics;
 
@@ -53,6 +56,12 @@ final class StatisticsSearcher extends IndexSearcher {
       }
     }
     return statistics;
+  }
+
+  @Override
+  public Weight wrapWeight(
+      ColumnQuery query, Weight luceneWeight, ScoreMode scoreMode, float boost) {
+    return new ColumnWeight(query, luceneWeight, scoreMode, boost);
   }
 
   @Override

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.LeafCollector;
@@ -14,6 +16,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.util.Bits;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
@@ -47,12 +50,11 @@ final class LuceneExecutor implements SearchExecutor {
       long endSeqNo = findEndSeqNo(snapshot);
       ShardHitsCollector collector =
           new ShardHitsCollector(
-              search.ranker(), snapshot, shard.ordinal(), limit, body.searchAfter());
+              search.ranker(), snapshot, shard.ordinal(), limit, body.searchAfter(), true);
       for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
         if (aggregator != null) {
           aggregator.beginSegment(
-              new Segment(
-                  shard.ordinal(), snapshot, () -> search.createSearcher(snapshot), leaf, null));
+              new Segment(shard.ordinal(), snapshot, () -> createSearcher(snapshot), leaf, null));
           for (Match match : listMatches(snapshot, leaf, query, endSeqNo)) {
             aggregator.collectScores(new int[] {match.doc()}, new float[] {match.score()}, 1);
           }
@@ -85,6 +87,26 @@ final class LuceneExecutor implements SearchExecutor {
     return end.orElse(Long.MAX_VALUE);
   }
 
+  /** Returns a searcher with the search's statistics that leaves every clause to Lucene. */
+  private IndexSearcher createSearcher(ShardSnapshot snapshot) {
+    IndexSearcher statistics = search.createSearcher(snapshot);
+    IndexSearcher searcher =
+        new IndexSearcher(snapshot.getReader()) {
+          @Override
+          public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq)
+              throws IOException {
+            return statistics.termStatistics(term, docFreq, totalTermFreq);
+          }
+
+          @Override
+          public CollectionStatistics collectionStatistics(String field) throws IOException {
+            return statistics.collectionStatistics(field);
+          }
+        };
+    searcher.setQueryCache(null);
+    return searcher;
+  }
+
   private Query addPostFilter(Query query) {
     return search.postFilter() == null
         ? query
@@ -97,7 +119,7 @@ final class LuceneExecutor implements SearchExecutor {
   private List<Match> listMatches(
       ShardSnapshot snapshot, LeafReaderContext leaf, Query query, long endSeqNo)
       throws IOException {
-    IndexSearcher searcher = search.createSearcher(snapshot);
+    IndexSearcher searcher = createSearcher(snapshot);
     Scorer scorer =
         searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE, 1).scorer(leaf);
     DocIdSetIterator docs = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();

@@ -162,6 +162,8 @@ final class RandomSearches {
               "{\"exists\":{\"field\":\"stock\"}}",
               "{\"prefix\":{\"seller\":\"k1\"}}",
               "{\"term\":{\"stock\":1}}",
+              "{\"boosting\":{\"positive\":{\"range\":{\"price\":{\"gt\":9,\"boost\":2}}},\"negative\":{\"terms\":{\"sizes\":[2,5]}},\"negative_boost\":0.5}}",
+              "{\"geo_polygon\":{\"place\":{\"points\":[\"-6.1,106.7\",\"-6.3,106.7\",\"-6.2,106.9\"]}}}",
               "{\"terms\":{\"sizes\":[7,1,3]}}",
               "{\"distance_feature\":{\"field\":\"place\",\"origin\":\"-6.2,106.8\",\"pivot\":\"9km\"}}",
               "{\"range\":{\"time\":{\"gte\":300000}}}",

@@ -112,6 +112,7 @@ final class ColumnWriter {
                 valueCount,
                 buffer.concatenateValues(
                     (address, offset) -> reader.readValue(address, offset) - minValue));
+    boolean hasCodes = direct && usage == Usage.NUMBERS && exactWidth > Byte.SIZE;
     return new ColumnParts(
         docs,
         direct,
@@ -120,8 +121,20 @@ final class ColumnWriter {
         values,
         bounds,
         usage == Usage.POINTS,
-        direct && usage == Usage.NUMBERS && exactWidth > Byte.SIZE ? writeCodes(values) : null,
+        hasCodes ? writeCodes(values) : null,
+        hasCodes && blockCount >= RangeMatcher.MIN_BLOCK_COUNT_FOR_SEARCH
+            ? writeDocsByValue()
+            : null,
         terms);
+  }
+
+  private PackedArray writeDocsByValue() throws IOException {
+    int[] ranks = Ranks.rankKeys(firstValues).sortIndexes();
+    return PackedArray.writeArray(
+        output,
+        PackedArray.computeWidth(buffer.docs[buffer.docCount - 1]),
+        ranks.length,
+        index -> buffer.docs[ranks[index]]);
   }
 
   private RangeCodes writeCodes(PackedArray values) throws IOException {

@@ -41,9 +41,6 @@ final class DocSorter {
   /** Bounds the columns that one merge reads to select its order. */
   private static final int MAX_CANDIDATE_COUNT = 8;
 
-  /** The dense rank of each top-level document by some keys; {@code count} are distinct. */
-  private record Ranks(int[] values, int count) {}
-
   private record Candidate(String field, Ranks ranks, double benefit) {}
 
   private final List<IndexMerger.Input> inputs;
@@ -78,7 +75,7 @@ final class DocSorter {
         goal.filterShares().isEmpty() ? findInheritedShares(inputs) : goal.filterShares();
     if (goal.indexSort() != null) {
       for (SortField key : goal.indexSort().getSort()) {
-        sorter.addKey(key.getField(), sorter.refineRanks(rankKeys(sorter.readKeys(key))));
+        sorter.addKey(key.getField(), sorter.refineRanks(Ranks.rankKeys(sorter.readKeys(key))));
       }
     }
     if (sorter.rootCount >= 2 * MIN_RUN_LENGTH) {
@@ -133,7 +130,7 @@ final class DocSorter {
           findValuesType(field) == DocValuesType.SORTED_SET
               ? new SortedSetSortField(field, false)
               : new SortedNumericSortField(field, SortField.Type.LONG);
-      Ranks fieldRanks = rankKeys(readKeys(key));
+      Ranks fieldRanks = Ranks.rankKeys(readKeys(key));
       double benefit = requireNonNull(shares.get(field)) * estimateExcludedShare(fieldRanks);
       if (fieldRanks.count() <= maxRunCount && benefit >= MIN_BENEFIT) {
         candidates.add(new Candidate(field, fieldRanks, benefit));
@@ -164,7 +161,7 @@ final class DocSorter {
       int latitude = (int) (keys[i] >> Integer.SIZE) ^ Integer.MIN_VALUE;
       keys[i] = BitUtil.interleave(latitude, (int) keys[i] ^ Integer.MIN_VALUE) ^ Long.MIN_VALUE;
     }
-    addKey(field, refineRanks(rankKeys(keys)));
+    addKey(field, refineRanks(Ranks.rankKeys(keys)));
   }
 
   /** Returns a long for each top-level document that ascends in the order of {@code key}. */
@@ -181,22 +178,6 @@ final class DocSorter {
     return keys;
   }
 
-  private static Ranks rankKeys(long[] keys) {
-    long[] distinct = keys.clone();
-    Arrays.sort(distinct);
-    int count = 0;
-    for (int i = 0; i < distinct.length; i++) {
-      if (i == 0 || distinct[i] != distinct[count - 1]) {
-        distinct[count++] = distinct[i];
-      }
-    }
-    int[] values = new int[keys.length];
-    for (int i = 0; i < keys.length; i++) {
-      values[i] = Arrays.binarySearch(distinct, 0, count, keys[i]);
-    }
-    return new Ranks(values, count);
-  }
-
   /** Returns the ranks by the keys so far and then by {@code next}. */
   private Ranks refineRanks(Ranks next) {
     if (ranks.count() == 1) {
@@ -204,34 +185,28 @@ final class DocSorter {
     }
     long[] keys = new long[rootCount];
     Arrays.setAll(keys, i -> (long) ranks.values()[i] << Integer.SIZE | next.values()[i]);
-    return rankKeys(keys);
+    return Ranks.rankKeys(keys);
   }
 
-  /** Assigns the new doc IDs by a stable counting sort. */
   private DocOrder createOrder(Map<String, Float> shares) {
-    int[] nextDocs = new int[ranks.count() + 1];
-    int index = 0;
-    for (int input = 0; input < rootDocs.length; input++) {
-      for (int rootDoc : rootDocs[input]) {
-        nextDocs[ranks.values()[index++] + 1] += rootDoc + 1 - findBlockStart(input, rootDoc);
-      }
-    }
-    for (int rank = 1; rank < nextDocs.length; rank++) {
-      nextDocs[rank] += nextDocs[rank - 1];
-    }
     int[][] docMaps = new int[rootDocs.length][];
-    index = 0;
+    int[] inputByRoot = new int[rootCount];
+    int[] firstRoots = new int[rootDocs.length + 1];
     for (int input = 0; input < rootDocs.length; input++) {
       docMaps[input] = new int[readers.get(input).maxDoc()];
       Arrays.fill(docMaps[input], IndexMerger.DELETED);
-      for (int rootDoc : rootDocs[input]) {
-        int rank = ranks.values()[index++];
-        for (int doc = findBlockStart(input, rootDoc); doc <= rootDoc; doc++) {
-          docMaps[input][doc] = nextDocs[rank]++;
-        }
+      firstRoots[input + 1] = firstRoots[input] + rootDocs[input].length;
+      Arrays.fill(inputByRoot, firstRoots[input], firstRoots[input + 1], input);
+    }
+    int docCount = 0;
+    for (int root : ranks.sortIndexes()) {
+      int input = inputByRoot[root];
+      int rootDoc = rootDocs[input][root - firstRoots[input]];
+      for (int doc = findBlockStart(input, rootDoc); doc <= rootDoc; doc++) {
+        docMaps[input][doc] = docCount++;
       }
     }
-    return new DocOrder(nextDocs[ranks.count()], docMaps, sortFields, shares);
+    return new DocOrder(docCount, docMaps, sortFields, shares);
   }
 
   /** Returns the first nested document of {@code rootDoc}, or that document if it has none. */

@@ -95,6 +95,7 @@ record IndexLayout(
    * @param bounds the lower and upper bound of each block of 64 documents, alternately
    * @param hasBoxes whether the values are points and the bounds are corners
    * @param codes a code for each document of a direct column
+   * @param docsByValue in a large column with codes, its documents in the order of their values
    * @param terms the terms that the values are ordinals of, which the field's postings can share
    */
   record ColumnParts(
@@ -106,6 +107,7 @@ record IndexLayout(
       @Nullable PackedArray bounds,
       boolean hasBoxes,
       @Nullable RangeCodes codes,
+      @Nullable PackedArray docsByValue,
       @Nullable DictionaryParts terms) {}
 
   /**

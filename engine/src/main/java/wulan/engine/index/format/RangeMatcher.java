@@ -15,6 +15,15 @@ final class RangeMatcher {
   /** With fewer candidates for each block of their span, their values take fewer cache lines. */
   private static final int MIN_DOCS_PER_BLOCK_FOR_CODES = 1;
 
+  /** Comparing the codes of fewer blocks is faster than a binary search of the values. */
+  static final int MIN_BLOCK_COUNT_FOR_SEARCH = 256;
+
+  /** A range of more codes probably has too many matches for the binary search to pay off. */
+  private static final int MAX_CODE_COUNT_FOR_SEARCH = 256;
+
+  /** Adding this many listed matches costs as much as comparing the codes of one block. */
+  private static final int LISTED_DOCS_PER_BLOCK = 4;
+
   private final Section section;
   private final ColumnParts column;
   private final long min;
@@ -30,6 +39,9 @@ final class RangeMatcher {
 
   /** Keeps the matches in {@code docs}, which all have a value. */
   void retainMatches(DocSet docs) {
+    if (tryRetainListed(docs)) {
+      return;
+    }
     Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
     PackedArray bounds = column.hasBoxes() ? null : column.bounds();
 
@@ -43,6 +55,51 @@ final class RangeMatcher {
       }
     }
     Workspace.getCurrent().returnBatch(batch);
+  }
+
+  /** Looks a narrow range up among the documents by value; returns false if it does not pay off. */
+  private boolean tryRetainListed(DocSet docs) {
+    PackedArray docsByValue = column.docsByValue();
+    RangeCodes codes = column.codes();
+    int blockCount = docs.getEnd() - docs.getStart();
+    if (docsByValue == null
+        || codes == null
+        || blockCount < MIN_BLOCK_COUNT_FOR_SEARCH
+        || codes.scale().computeCode(max) - codes.scale().computeCode(min)
+            > MAX_CODE_COUNT_FOR_SEARCH
+        || docs.countDocs() < MIN_BLOCK_COUNT_FOR_SEARCH) {
+      return false;
+    }
+    int start = countLowerValues(docsByValue, min);
+    int end = max == Long.MAX_VALUE ? docsByValue.length() : countLowerValues(docsByValue, max + 1);
+    if (end - start > (long) LISTED_DOCS_PER_BLOCK * blockCount) {
+      return false;
+    }
+    DocSet matches = Workspace.getCurrent().acquireEmptySet(docs);
+    MemorySegment memory = docsByValue.loadElements(section, start, end);
+    for (int index = start; index < end; index++) {
+      int doc = (int) docsByValue.getElement(memory, index);
+      if (docs.containsDoc(doc)) {
+        matches.addDoc(doc);
+      }
+    }
+    docs.intersectSet(matches);
+    Workspace.getCurrent().returnSet(matches);
+    return true;
+  }
+
+  private int countLowerValues(PackedArray docsByValue, long value) {
+    int low = 0;
+    for (int high = docsByValue.length(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      int doc = (int) docsByValue.readElement(section, middle);
+      if (column.minValue() + column.values().readElement(section, doc) < value) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private void retainByValues(DocSet docs, DocCursor cursor) {

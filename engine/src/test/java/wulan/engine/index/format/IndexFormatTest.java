@@ -169,6 +169,39 @@ class IndexFormatTest {
   }
 
   @Test
+  void findsNarrowRangesInALargeColumn() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    long[] values = random.longs(20_000, -30_000, 30_000).map(value -> value * 1_000).toArray();
+    values[1] = Long.MIN_VALUE;
+    values[2] = Long.MAX_VALUE;
+    SegmentIndex tail =
+        RandomSegments.indexDocuments(
+            values.length,
+            doc -> {
+              Document document = new Document();
+              if (doc % 10 != 0) {
+                document.add(new SortedNumericDocValuesField("price", values[doc]));
+              }
+              return document;
+            });
+    Column column =
+        RandomSegments.mergeSegments(
+                List.of(new IndexMerger.Input(tail, null, null)),
+                RandomSegments.createGoal(Map.of()))
+            .index()
+            .findColumn("price");
+    for (int round = 0; round < 300; round++) {
+      long min = values[round];
+      long max = Math.max(min, min + round % 3 * random.nextLong(100_000));
+      DocSet docs = generateSet(values.length, random);
+      int[] expected =
+          listDocs(docs, doc -> doc % 10 != 0 && values[doc] >= min && values[doc] <= max);
+      column.retainRange(docs, min, max);
+      assertThat(listDocs(docs, _ -> true)).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void sparseFieldsCostWhatTheyHold() throws IOException {
     TailIndex tail = new TailIndex();
     for (int doc = 0; doc < 100_000; doc++) {

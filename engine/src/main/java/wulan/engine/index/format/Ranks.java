@@ -1,0 +1,42 @@
+package wulan.engine.index.format;
+
+import java.util.Arrays;
+
+/**
+ * For each of some keys, the number of distinct lower ones.
+ *
+ * @param count the number of distinct keys
+ */
+record Ranks(int[] values, int count) {
+  static Ranks rankKeys(long[] keys) {
+    long[] distinct = keys.clone();
+    Arrays.sort(distinct);
+    int count = 0;
+    for (int i = 0; i < distinct.length; i++) {
+      if (i == 0 || distinct[i] != distinct[count - 1]) {
+        distinct[count++] = distinct[i];
+      }
+    }
+    int[] values = new int[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      values[i] = Arrays.binarySearch(distinct, 0, count, keys[i]);
+    }
+    return new Ranks(values, count);
+  }
+
+  /** Returns the indexes of the keys in the order of the keys, and ascending among equal ones. */
+  int[] sortIndexes() {
+    int[] nextPositions = new int[count + 1];
+    for (int rank : values) {
+      nextPositions[rank + 1]++;
+    }
+    for (int rank = 1; rank <= count; rank++) {
+      nextPositions[rank] += nextPositions[rank - 1];
+    }
+    int[] indexes = new int[values.length];
+    for (int index = 0; index < values.length; index++) {
+      indexes[nextPositions[values[index]]++] = index;
+    }
+    return indexes;
+  }
+}

@@ -1,0 +1,79 @@
+package wulan.engine.plan;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.ConstantScoreScorer;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FilterWeight;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BitSetIterator;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.column.ColumnQuery;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SegmentReader;
+import wulan.engine.index.Workspace;
+
+/**
+ * Evaluates a {@link ColumnQuery} inside a clause that Lucene runs, such as a nested query. With
+ * many candidates it filters the whole column at once; Lucene tests a few one at a time.
+ */
+public final class ColumnWeight extends FilterWeight {
+  private final ColumnQuery columnQuery;
+  private final ScoreMode scoreMode;
+  private final float boost;
+
+  public ColumnWeight(ColumnQuery query, Weight luceneWeight, ScoreMode scoreMode, float boost) {
+    super(luceneWeight);
+    columnQuery = query;
+    this.scoreMode = scoreMode;
+    this.boost = boost;
+  }
+
+  @Override
+  public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
+    ScorerSupplier supplier = in.scorerSupplier(leaf);
+    Column column = SegmentReader.getIndex(leaf).findColumn(columnQuery.getField());
+    if (supplier == null || column == null) {
+      return null;
+    }
+    int maxDoc = leaf.reader().maxDoc();
+    return new ScorerSupplier() {
+      @Override
+      public Scorer get(long leadCost) throws IOException {
+        return leadCost < DocSet.countBlocks(maxDoc)
+            ? supplier.get(leadCost)
+            : new ConstantScoreScorer(boost, scoreMode, findMatches(column, maxDoc));
+      }
+
+      @Override
+      public long cost() {
+        return supplier.cost();
+      }
+    };
+  }
+
+  private DocIdSetIterator findMatches(Column column, int maxDoc) {
+    DocSet docs = Workspace.getCurrent().acquireSet();
+    docs.resetSpan(0, DocSet.countBlocks(maxDoc));
+    Cancellation.getCurrent().countSteps(docs.getEnd());
+    Arrays.fill(docs.getWords(), 0, docs.getEnd(), -1L);
+    MatcherFactory.createColumnFilter(columnQuery).retainMatchingValues(column, docs);
+    FixedBitSet matches = new FixedBitSet(maxDoc);
+    System.arraycopy(
+        docs.getWords(),
+        docs.getStart(),
+        matches.getBits(),
+        docs.getStart(),
+        docs.getEnd() - docs.getStart());
+    DocIdSetIterator iterator = new BitSetIterator(matches, docs.countDocs());
+    Workspace.getCurrent().returnSet(docs);
+    return iterator;
+  }
+}
