@@ -140,6 +140,7 @@ final class CatchUpSource implements RecoverySource.Transfer {
     long bytes = operations.stream().mapToLong(CatchUpSource::estimateBytes).sum();
     ChangeBatch next = new ChangeBatch(operations, bytes, throttledBytesFunction.applyAsInt(bytes));
     context.throttle.awaitSendPermit(
+        bytes,
         next.throttledBytes(),
         () -> {
           batch = next;

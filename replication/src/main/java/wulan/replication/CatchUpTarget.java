@@ -70,7 +70,7 @@ final class CatchUpTarget extends RecoveryTarget {
           return Unit.INSTANCE;
         },
         _ -> copiedBytes += batch.bytes());
-    context.throttle.awaitReceivePermit(batch.throttledBytes(), this::requestBatch);
+    context.throttle.awaitReceivePermit(batch.bytes(), batch.throttledBytes(), this::requestBatch);
   }
 
   @Override

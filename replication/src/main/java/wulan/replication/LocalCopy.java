@@ -404,8 +404,7 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
       log.repairLog();
     }
     if (isVerified(copy)) {
-      failures.resetRetryDelay();
-      lifecycle.deleteReceivedFiles();
+      lifecycle.recordInSync();
     }
     if (primary == null && isAssignedPrimary()) {
       failures.recordPrimaryRole(copy);

@@ -80,14 +80,24 @@ final class RecoveryThrottle {
     return receivedBytes;
   }
 
-  void awaitSendPermit(int bytes, Runnable action) {
+  /** Counts {@code bytes} as sent, and runs {@code action} once the rate allows {@code throttledBytes}. */
+  void awaitSendPermit(long bytes, int throttledBytes, Runnable action) {
     sentBytes += bytes;
-    awaitPermit(bytes, action);
+    awaitPermit(throttledBytes, action);
+  }
+
+  void awaitSendPermit(int bytes, Runnable action) {
+    awaitSendPermit(bytes, bytes, action);
+  }
+
+  /** Like {@link #awaitSendPermit(long, int, Runnable)}, for received bytes. */
+  void awaitReceivePermit(long bytes, int throttledBytes, Runnable action) {
+    receivedBytes += bytes;
+    awaitPermit(throttledBytes, action);
   }
 
   void awaitReceivePermit(int bytes, Runnable action) {
-    receivedBytes += bytes;
-    awaitPermit(bytes, action);
+    awaitReceivePermit(bytes, bytes, action);
   }
 
   void handleTick() {

@@ -112,7 +112,7 @@ public final class ReplicationService {
       copyCount += assignment != null ? 1 : 0;
       primaryCount += copy.getPrimary() != null ? 1 : 0;
       inSyncCount +=
-          assignment != null && assignment.inSyncBootId() == context.identity.bootId() ? 1 : 0;
+          assignment != null && assignment.isVerifiedIn(context.identity.bootId()) ? 1 : 0;
       if (store != null) {
         maxRefreshLag =
             Math.max(maxRefreshLag, copy.log.getCommitPoint() - store.applier.getRefreshedSeqNo());

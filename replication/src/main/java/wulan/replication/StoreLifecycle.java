@@ -82,6 +82,9 @@ final class StoreLifecycle {
   private State state = new Closed(null);
   private CopyStats.@Nullable Recovery lastRecovery;
 
+  /** The transfers that have completed since the copy was last in sync, or null. */
+  private CopyStats.@Nullable Recovery completedTransfers;
+
   /** Whether an unfinished file copy, also of an earlier process, can have left files. */
   private boolean mayHaveReceivedFiles = true;
 
@@ -106,9 +109,11 @@ final class StoreLifecycle {
     return state instanceof Open(StoreDriver driver) ? driver : null;
   }
 
-  /** Returns the running or the latest transfer into this copy, or null. */
+  /** Returns the sum of the transfers of the running or the latest recovery, or null. */
   CopyStats.@Nullable Recovery findRecovery() {
-    return state instanceof Recovering(RecoveryTarget target) ? target.getProgress() : lastRecovery;
+    return state instanceof Recovering(RecoveryTarget target)
+        ? target.getProgress().addEarlier(completedTransfers)
+        : lastRecovery;
   }
 
   void openStore(IndexMetadata index, BlockingExecutor executor) {
@@ -204,8 +209,10 @@ final class StoreLifecycle {
     }
   }
 
-  /** Deletes what unfinished file copies have left beside the open store, which is in sync. */
-  void deleteReceivedFiles() {
+  /** Ends any recovery of the open store, and deletes what unfinished file copies have left. */
+  void recordInSync() {
+    failures.resetRetryDelay();
+    completedTransfers = null;
     if (mayHaveReceivedFiles && state instanceof Open(StoreDriver driver)) {
       mayHaveReceivedFiles = false;
       driver.runTask(
@@ -285,6 +292,9 @@ final class StoreLifecycle {
 
   private void endRecovery(NodeIdentity source, Header header, RecoveryTarget.Outcome outcome) {
     lastRecovery = findRecovery();
+    if (outcome instanceof RecoveryTarget.CaughtUp || outcome instanceof RecoveryTarget.Installed) {
+      completedTransfers = lastRecovery;
+    }
     switch (outcome) {
       case RecoveryTarget.CaughtUp(ShardStore store, long seqNo, TermHistory terms) -> {
         IndexMetadata index = listener.findIndex();

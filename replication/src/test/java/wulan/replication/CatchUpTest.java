@@ -89,7 +89,15 @@ final class CatchUpTest {
     recovery.writeUntil(() -> fixture.isActive(third), 60);
     fixture.assertConverges(fixture.nodes);
     assertThat(recovery.listMessages(RecoveryMessages.FileList.class)).hasSize(1);
-    assertThat(recovery.listCatchUpOperations()).isNotEmpty();
+    long catchUpBytes =
+        recovery.listMessages(RecoveryMessages.ChangeBatch.class).stream()
+            .mapToLong(RecoveryMessages.ChangeBatch::bytes)
+            .sum();
+    assertThat(catchUpBytes).isPositive();
+    fixture.runForMillis(1000);
+    assertThat(fixture.getStats(third).recovery().copiedBytes())
+        .isEqualTo(recovery.countFileBytes() + catchUpBytes)
+        .isEqualTo(third.service.getStats().recoveryBytesReceived());
   }
 
   /** Each batch takes longer than the WAL lasts without a lease. */

@@ -12,7 +12,7 @@ import wulan.runtime.codec.TypeId;
  * @param allocationId 0 for files that are not assigned
  * @param lastTerm the primary term of the operation {@code lastSeqNo}, or 0
  * @param store without document counts while the store is not open
- * @param recovery the running or latest file copy or catch-up from a store into this copy, or null
+ * @param recovery the file copy and the catch-ups of the running or latest recovery of this copy, or null
  */
 public record CopyStats(
     ShardId shardId,
@@ -47,5 +47,16 @@ public record CopyStats(
    * The progress of a transfer. For a file copy, {@code copiedBytes} includes reused files. For a
    * catch-up, {@code totalBytes} grows with each received batch.
    */
-  public record Recovery(NodeId source, long totalBytes, long copiedBytes, long elapsedNanos) {}
+  public record Recovery(NodeId source, long totalBytes, long copiedBytes, long elapsedNanos) {
+    /** Returns the sum of this transfer and {@code earlier}, if that is not null. */
+    public Recovery addEarlier(@Nullable Recovery earlier) {
+      return earlier == null
+          ? this
+          : new Recovery(
+              source,
+              totalBytes + earlier.totalBytes,
+              copiedBytes + earlier.copiedBytes,
+              elapsedNanos + earlier.elapsedNanos);
+    }
+  }
 }

@@ -16,7 +16,7 @@ import wulan.state.IndexOptions;
 import wulan.state.NodeInfo;
 import wulan.state.ShardRouting;
 
-/** {@code _cat/recovery}: the running or latest file copy into each shard copy that had one. */
+/** {@code _cat/recovery}: the running or latest recovery from a store into each shard copy that had one. */
 record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row> {
   record Row(
       String indexName,
@@ -42,7 +42,7 @@ record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row
         CatColumn.createColumn("shard,s,sh", "shard number", row -> row.stats().shardId().number()),
         CatColumn.createColumn(
             "time,t,ti",
-            "duration of the file copy",
+            "duration of the transfers",
             row -> Quantity.ofNanos(row.recovery().elapsedNanos())),
         CatColumn.createColumn("type,ty", "always peer", _ -> "peer"),
         CatColumn.createColumn("stage,st", "recovery stage", Row::getStage),
@@ -64,7 +64,7 @@ record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row
                     + "%"),
         CatColumn.createColumn(
             "bytes_total,bt,bytes,b",
-            "size of the files",
+            "size of the files and the changes",
             row -> Quantity.ofBytes(row.recovery().totalBytes())));
   }
 
