@@ -63,6 +63,11 @@ final class CatchUpSource implements RecoverySource.Transfer {
     store.requestApply(minSeqNo);
   }
 
+  /** Returns the last operation of the current batch, or -1 if it has none. */
+  long getSentSeqNo() {
+    return batch.operations().isEmpty() ? -1 : batch.operations().getLast().seqNo();
+  }
+
   void describeChanges(Callback<ChangeRange> reply) {
     openIfApplied();
     reader.awaitResource(

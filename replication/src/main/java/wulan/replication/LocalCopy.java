@@ -369,7 +369,8 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
       sendUnmatched(source, header, Reason.READY);
       return;
     }
-    boolean catchesUp = current.matcher.isPrefix() && log.getCommitPoint() >= 0;
+    boolean catchesUp =
+        current.matcher.isPrefix() && log.getCommitPoint() >= 0 && lifecycle.mayCatchUp();
     if (catchesUp && log.getFlushedSeqNo() < log.getCommitPoint()) {
       // The catch-up starts from the store's commit, so the store first takes what the log has.
       sendUnmatched(source, header, Reason.NOT_READY);

@@ -190,6 +190,13 @@ final class RecoverySource {
   }
 
   void handleTick() {
+    for (ReplicaProgress replica : group.inSync.getReplicas()) {
+      if (replica.isRequiredForCommit()) {
+        replica.backpressure.resetProgress();
+      } else {
+        replica.backpressure.recordTick(findReachedSeqNo(replica), group.log.getLastSeqNo());
+      }
+    }
     if (recoveries.isEmpty()) {
       return;
     }
@@ -212,6 +219,16 @@ final class RecoverySource {
   void close() {
     recoveries.forEach(Recovery::close);
     recoveries.clear();
+  }
+
+  /** Returns how far the store of a copy that is not in sync has got, or -1 if that is unknown. */
+  private long findReachedSeqNo(ReplicaProgress replica) {
+    for (Recovery recovery : recoveries) {
+      if (recovery.target == replica && recovery.transfer instanceof CatchUpSource catchUp) {
+        return catchUp.getSentSeqNo();
+      }
+    }
+    return replica.getAppliedSeqNo();
   }
 
   private <T extends Transfer> T requireTransfer(Header header, Class<T> type) {

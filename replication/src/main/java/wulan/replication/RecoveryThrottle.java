@@ -80,7 +80,10 @@ final class RecoveryThrottle {
     return receivedBytes;
   }
 
-  /** Counts {@code bytes} as sent, and runs {@code action} once the rate allows {@code throttledBytes}. */
+  /**
+   * Counts {@code bytes} as sent, and runs {@code action} once the rate allows {@code
+   * throttledBytes}.
+   */
   void awaitSendPermit(long bytes, int throttledBytes, Runnable action) {
     sentBytes += bytes;
     awaitPermit(throttledBytes, action);

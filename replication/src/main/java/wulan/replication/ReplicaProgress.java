@@ -55,6 +55,7 @@ final class ReplicaProgress {
 
   final long allocationId;
   final NodeIdentity node;
+  final RecoveryBackpressure backpressure = new RecoveryBackpressure();
 
   private Membership membership = Membership.EXCLUDED;
 
@@ -306,6 +307,10 @@ final class ReplicaProgress {
   /** Returns the last sequence number whose acknowledgement the copy permits. */
   long getVisibleSeqNo() {
     return visibleSeqNo;
+  }
+
+  long getAppliedSeqNo() {
+    return appliedSeqNo;
   }
 
   long getRefreshedSeqNo() {

@@ -78,10 +78,12 @@ final class ReplicationGroup {
         && inSync.matchesAllRequired(replica -> replica.getVisibleSeqNo() >= seqNo);
   }
 
-  /** Returns whether the store of a required copy is too far behind for more writes. */
+  /** Returns whether a required or a recovering copy is too far behind for more writes. */
   boolean hasCongestedReplica() {
     for (ReplicaProgress replica : inSync.getReplicas()) {
-      if (replica.isRequiredForCommit() && replica.isCongested(log.getCommitPoint())) {
+      if (replica.isRequiredForCommit()
+          ? replica.isCongested(log.getCommitPoint())
+          : replica.backpressure.delaysWrites(log.getLastSeqNo())) {
         return true;
       }
     }

@@ -142,8 +142,11 @@ final class StoreDriver implements StoreApplier.Owner {
 
   /** Starts the commits that are due by time or for the store's own reasons, and checks faults. */
   void handleTick(long nowNanos) {
-    // This bounds the time that a restart spends applying the log.
-    if (unflushedBytes > 0 && nowNanos - unflushedSinceNanos > maxUnflushedNanos) {
+    // The age bounds the time that a restart spends applying the log. At the flood stage, a commit
+    // frees the space that is set aside for these operations.
+    if (unflushedBytes > 0
+        && (nowNanos - unflushedSinceNanos > maxUnflushedNanos
+            || context.diskMonitor.isAtFloodStage())) {
       requestFlush();
     }
     commitDue = !maintaining && store.isCommitDue();

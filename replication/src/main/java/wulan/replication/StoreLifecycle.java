@@ -28,6 +28,8 @@ import wulan.state.IndexMetadata;
 final class StoreLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(StoreLifecycle.class);
 
+  private static final int MAX_FAILED_CATCH_UP_COUNT = 3;
+
   /** Only {@link Closed} and {@link Open} are stable. Every other state ends by itself. */
   sealed interface State {}
 
@@ -84,6 +86,8 @@ final class StoreLifecycle {
 
   /** The transfers that have completed since the copy was last in sync, or null. */
   private CopyStats.@Nullable Recovery completedTransfers;
+
+  private int failedCatchUpCount;
 
   /** Whether an unfinished file copy, also of an earlier process, can have left files. */
   private boolean mayHaveReceivedFiles = true;
@@ -188,6 +192,13 @@ final class StoreLifecycle {
     }
   }
 
+  /**
+   * Returns false if the store keeps failing to apply the primary's changes, and so needs files.
+   */
+  boolean mayCatchUp() {
+    return failedCatchUpCount < MAX_FAILED_CATCH_UP_COUNT;
+  }
+
   /** Catches the store up from the primary's, or copies files if the primary refuses that. */
   void startCatchUp(StoreDriver driver, NodeIdentity source, Header header) {
     driver.detachStore(
@@ -213,6 +224,7 @@ final class StoreLifecycle {
   void recordInSync() {
     failures.resetRetryDelay();
     completedTransfers = null;
+    failedCatchUpCount = 0;
     if (mayHaveReceivedFiles && state instanceof Open(StoreDriver driver)) {
       mayHaveReceivedFiles = false;
       driver.runTask(
@@ -292,6 +304,11 @@ final class StoreLifecycle {
 
   private void endRecovery(NodeIdentity source, Header header, RecoveryTarget.Outcome outcome) {
     lastRecovery = findRecovery();
+    if (state instanceof Recovering(CatchUpTarget _)
+        && outcome instanceof RecoveryTarget.StoreFailed(WulanException cause)
+        && !cause.hasType(StoreFailures.REFUSED)) {
+      failedCatchUpCount++;
+    }
     if (outcome instanceof RecoveryTarget.CaughtUp || outcome instanceof RecoveryTarget.Installed) {
       completedTransfers = lastRecovery;
     }

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createItem;
 
+import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
@@ -212,6 +215,59 @@ final class CatchUpTest {
     second.link.receivesStates = true;
 
     fixture.assertConverges(List.of(first, second));
+  }
+
+  @Test
+  void importThatOutrunsTheCopyIsSlowedUntilTheCopyIsInSync() {
+    importUntil(() -> first.service.getDurableSeqNo(SHARD) > 30_000);
+    second.crashNode();
+    importUntil(() -> first.service.getDurableSeqNo(SHARD) > 45_000);
+    second.startNode();
+    fixture.waitUntil(() -> second.getStore() != null);
+
+    // The copy applies 6,700 operations a second, and the import offers nearly 10,000.
+    second.getStore().startFailing(() -> second.machine.prolongCurrentTask(150_000));
+
+    importUntil(() -> fixture.isActive(second));
+    assertThat(recovery.countFileBytes()).isZero();
+  }
+
+  @Test
+  void storeThatKeepsFailingToCatchUpReceivesFiles() {
+    fixture.flushCopy(second);
+    second.crashNode();
+    recovery.rollOverWal(SHARD);
+    second.startNode();
+
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      int expectedCount = attempt;
+      fixture.waitUntil(
+          () -> recovery.listMessages(RecoveryMessages.OpenChanges.class).size() == expectedCount);
+      second
+          .getStore()
+          .startFailing(
+              () -> {
+                throw new IOException("cannot apply the change");
+              });
+      fixture.waitUntil(() -> fixture.getCopy(second) == null);
+      assertThat(recovery.countFileBytes()).isZero();
+      fixture.addCopy(second, null);
+    }
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(recovery.countFileBytes()).isPositive();
+  }
+
+  private void importUntil(BooleanSupplier condition) {
+    for (int requestCount = 0; !condition.getAsBoolean(); requestCount++) {
+      assertThat(requestCount).isLessThan(80);
+      long firstId = first.service.getDurableSeqNo(SHARD);
+      fixture.writeItems(
+          LongStream.range(firstId, firstId + 2000)
+              .mapToObj(id -> ShardFixture.createIndexItem("import-" + id, "1"))
+              .toArray(WriteItem[]::new));
+      fixture.runForMillis(200);
+    }
   }
 
   private void deleteDocument(String id) {

@@ -16,7 +16,10 @@ import wulan.state.IndexOptions;
 import wulan.state.NodeInfo;
 import wulan.state.ShardRouting;
 
-/** {@code _cat/recovery}: the running or latest recovery from a store into each shard copy that had one. */
+/**
+ * {@code _cat/recovery}: the running or latest recovery from a store into each shard copy that had
+ * one.
+ */
 record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row> {
   record Row(
       String indexName,
