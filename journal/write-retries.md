@@ -51,5 +51,6 @@ A bulk of 1,000 price updates to documents of 100 KB is small, but rewrites 100 
 1 GB heap executed 537 and rejected 463, in 0.3 to 0.4 s. The primary now ends a batch after 4 MB of
 stored sources and queues the rest of the request behind the others. It executes all 1,000, in 3.7 to
 6.0 s on a machine with a load average of 38 (three runs each); that time includes waiting for the store
-to index the earlier parts. A request is therefore no longer resolved at one position of the log, which
+to index the earlier parts. With the store that patches documents, it takes 0.7 to 0.9 s.
+A request is therefore no longer resolved at one position of the log, which
 nothing had promised.

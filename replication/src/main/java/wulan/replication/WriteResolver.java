@@ -172,8 +172,11 @@ final class WriteResolver {
       if (rejection != null) {
         return new WriteResult.Failed(rejection);
       }
+      WriteFilter filter = write.request.filter();
       try {
-        return resolveItem(item, itemIndex);
+        return filter == null
+            ? resolveItem(item, itemIndex)
+            : resolveFilteredItem(item, itemIndex, filter);
       } catch (WulanException failure) {
         if (failure.getFailure().isRetryable()) {
           rejection = failure.getFailure();
@@ -184,22 +187,35 @@ final class WriteResolver {
       }
     }
 
+    /** A document that a search has matched is matched again only if it has changed since. */
+    private @Nullable WriteResult resolveFilteredItem(
+        WriteItem item, int itemIndex, WriteFilter filter) throws IOException {
+      StoredDocument latest = findLatest(item.id(), false);
+      if (latest == null || latest.deleted()) {
+        return new WriteResult.Success(Kind.NOOP, 0, -1, 0, 0, 0, null);
+      }
+      boolean unchanged =
+          item.condition().equals(new WriteItem.IfSeqNo(latest.seqNo(), latest.primaryTerm()));
+      if (!unchanged
+          && !matchesFilter(filter, item.id(), requireNonNull(findLatest(item.id(), true)))) {
+        return createSuccess(item, Kind.NOOP, latest);
+      }
+      return resolveItem(
+          new WriteItem(item.id(), item.routing(), item.action(), WriteItem.Condition.NONE),
+          itemIndex);
+    }
+
     private @Nullable WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
-      WriteFilter filter = write.request.filter();
       Operation head =
           item.action() instanceof WriteItem.Update
               ? readLatest(item.id(), ValueSelector.NONE)
               : null;
       StoredDocument latest =
-          head != null && !head.isDelete() && filter == null
+          head != null && !head.isDelete()
               ? StoredDocument.fromOperation(head, false)
-              : findLatest(item.id(), filter != null);
+              : findLatest(item.id(), false);
       StoredDocument live = latest == null || latest.deleted() ? null : latest;
-      if (filter != null && live == null) {
-        return new WriteResult.Success(Kind.NOOP, 0, -1, 0, 0, 0, null);
-      } else if (filter != null && live != null && !matchesFilter(filter, item.id(), live)) {
-        return createSuccess(item, Kind.NOOP, live);
-      }
+
       return switch (item.action()) {
         case WriteItem.Index(byte[] source) ->
             resolveWrite(

@@ -8,9 +8,10 @@ import org.junit.jupiter.api.Test;
 import wulan.api.query.Query;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteFilter;
+import wulan.api.write.WriteItem;
 import wulan.replication.protocol.WriteRequest;
 
-/** The primary evaluates the filter of a write by query, whatever a search has returned. */
+/** The primary evaluates the filter of a write by query on the current version. */
 final class FilteredWriteTest extends WriteTestBase {
   private final long requestId = fixture.createRequestId();
 
@@ -33,7 +34,39 @@ final class FilteredWriteTest extends WriteTestBase {
     assertThat(fixture.getDocument("renewed")).isEqualTo("active");
   }
 
+  @Test
+  void versionThatTheSearchSawIsNoCondition() {
+    writeItems(
+        createIndexItem("unchanged", "expired"),
+        createIndexItem("edited", "expired"),
+        createIndexItem("renewed", "expired"),
+        createIndexItem("edited", "expired"),
+        createIndexItem("renewed", "active"));
+    List<String> ids = List.of("unchanged", "edited", "renewed");
+    List<WriteItem> items =
+        ids.stream()
+            .map(
+                id ->
+                    new WriteItem(
+                        id,
+                        null,
+                        new WriteItem.Delete(),
+                        new WriteItem.IfSeqNo(ids.indexOf(id), 1)))
+            .toList();
+
+    assertThat(sendFiltered(primary, 1, items)).containsExactly("DELETED 2", "DELETED 3", "NOOP 2");
+  }
+
   private List<String> deleteExpired(DataNode node, int attempt) {
+    return sendFiltered(
+        node,
+        attempt,
+        List.of("expired", "never-matched", "renewed", "missing").stream()
+            .map(WriteTestBase::createDelete)
+            .toList());
+  }
+
+  private List<String> sendFiltered(DataNode node, int attempt, List<WriteItem> items) {
     WriteRequest.Shard shard =
         new WriteRequest.Shard(
             ShardFixture.SHARD,
@@ -41,9 +74,7 @@ final class FilteredWriteTest extends WriteTestBase {
             attempt,
             attempt > 1,
             -1,
-            List.of("expired", "never-matched", "renewed", "missing").stream()
-                .map(WriteTestBase::createDelete)
-                .toList(),
+            items,
             new WriteFilter(new Query.Term("value", "expired", false), 0));
     return awaitResults(fixture.startWrite(node, requestId, RefreshPolicy.NONE, shard));
   }

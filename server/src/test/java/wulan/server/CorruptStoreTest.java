@@ -84,6 +84,32 @@ class CorruptStoreTest {
     assertCopyIsRebuilt(file);
   }
 
+  /** The request's search is the first to read the corrupt blocks, on the only copy it may use. */
+  @Test
+  void deleteByQueryOverCorruptIndexBlocksDeletesOnlyMatches() throws Exception {
+    int replica = 1 - createIndex(1);
+    cluster.sendOk(
+        "POST",
+        "/ads/_bulk?refresh=true",
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> "{\"index\":{}}\n{\"price\":%d}\n".formatted(500 + i * 1_000_003L))
+            .collect(Collectors.joining()));
+    cluster.sendOk("POST", "/ads/_forcemerge?max_num_segments=1", null);
+    cluster.sendOk("POST", "/ads/_flush", null);
+    Path file = corruptFile(replica, SEGMENT_HEADER, 52, 300_000);
+    String body = "{\"query\":{\"range\":{\"price\":{\"lt\":1000}}}}";
+
+    TestCluster.Response corrupt =
+        cluster.sendRequest(replica, "POST", "/ads/_delete_by_query?preference=_only_local", body);
+
+    assertThat(corrupt.status()).as(corrupt.body()).isGreaterThanOrEqualTo(500);
+    assertCopyIsRebuilt(file);
+    JsonNode repeated = cluster.sendOk(replica, "POST", "/ads/_delete_by_query?refresh", body);
+    assertThat(repeated.path("deleted").asInt()).isOne();
+    assertThat(cluster.sendOk("GET", "/ads/_count", null).path("count").asInt())
+        .isEqualTo(DOCUMENT_COUNT + 9_999);
+  }
+
   @Test
   void restartedLastCopyRepairsItsIndexBeforeItAnswers() throws Exception {
     int primary = createIndex(0);

@@ -26,7 +26,7 @@ class WriteByQueryTest {
         "PUT",
         "/kinds",
         """
-        {'mappings':{'properties':{'title':{'type':'text'},'city':{'type':'keyword'},
+        {'settings':{'number_of_replicas':0},'mappings':{'properties':{'title':{'type':'text'},'city':{'type':'keyword'},
           'price':{'type':'long','index':false},'posted':{'type':'date'},'shop':{'type':'geo_point'},
           'offers':{'type':'nested','properties':{'size':{'type':'keyword'},'stock':{'type':'long'}}}}}}""");
     cluster.sendExpecting(
@@ -63,20 +63,35 @@ class WriteByQueryTest {
         "{'nested':{'path':'offers','query':{'query_string':{'query':'offers.size:L AND offers.stock:>0'}}}}",
         "{'bool':{'must_not':{'nested':{'path':'offers','query':{'match_all':{}}}}}}",
         "{'bool':{'should':[{'ids':{'values':['3']}},{'term':{'_routing':'s1'}}]}}",
-        "{'function_score':{'query':{'term':{'city':'depok'}},'random_score':{}}}",
-        "{'function_score':{'query':{'match':{'title':'motor'}},'min_score':0.3}}",
-        "{'more_like_this':{'like':'sepeda','fields':['title'],'min_term_freq':1,'min_doc_freq':2}}"
+        "{'function_score':{'query':{'term':{'city':'depok'}},'random_score':{}}}"
       })
-  void writesWhatASearchFinds(String query) {
+  void writesTheEditedDocumentsThatASearchFinds(String query) throws Exception {
     String body = "{'query':" + query + "}";
     int expectedCount =
         cluster.sendExpecting(200, "POST", "/kinds/_count", body).path("count").asInt();
     assertThat(expectedCount).isBetween(1, 2);
 
     JsonNode response =
-        cluster.sendExpecting(200, "POST", "/kinds/_update_by_query?refresh&slices=2", body);
+        runPausedJob("kinds", "kinds/_update_by_query", body, WriteByQueryTest::rewriteKinds);
 
-    assertThat(response.path("updated").asInt()).isEqualTo(expectedCount);
+    assertThat(readCounts(response, "updated")).containsExactly(expectedCount, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'function_score':{'query':{'match':{'title':'sepeda'}},'min_score':0.01}}",
+        "{'more_like_this':{'like':'sepeda','fields':['title'],'min_term_freq':1,'min_doc_freq':2}}"
+      })
+  void queryThatNeedsStatisticsRequiresTheSearchedVersion(String query) throws Exception {
+    String body = "{'conflicts':'proceed','query':" + query + "}";
+    JsonNode unchanged =
+        cluster.sendExpecting(200, "POST", "/kinds/_update_by_query?slices=2", body);
+    JsonNode edited =
+        runPausedJob("kinds", "kinds/_update_by_query", body, WriteByQueryTest::rewriteKinds);
+
+    assertThat(readCounts(unchanged, "updated")).containsExactly(2, 0, 0);
+    assertThat(readCounts(edited, "updated")).containsExactly(0, 0, 2);
   }
 
   @Test
@@ -129,12 +144,27 @@ class WriteByQueryTest {
         .isZero();
   }
 
-  /**
-   * The job requires a second copy, so its writes wait until the index has no replica. Meanwhile
-   * listing 2 gets an edit and still matches, 3 no longer matches, and 4 is deleted.
-   */
+  /** Listing 2 gets an edit and still matches, 3 no longer matches, and 4 is deleted. */
   private static JsonNode editDuringJob(String index, String path, String body) throws Exception {
-    createListings(index, "{'number_of_replicas':1}");
+    createListings(index, "{}");
+    return runPausedJob(
+        index,
+        path,
+        body,
+        () -> {
+          cluster.sendExpecting(200, "POST", "/" + index + "/_update/2", "{'doc':{'views':1}}");
+          cluster.sendExpecting(200, "POST", "/" + index + "/_update/3", "{'doc':{'seller':'s2'}}");
+          cluster.sendExpecting(200, "DELETE", "/" + index + "/_doc/4", null);
+        });
+  }
+
+  /**
+   * Runs {@code edits} between a job's search and its writes. The job requires a second copy, so
+   * its writes wait until the index has no replica.
+   */
+  private static JsonNode runPausedJob(String index, String path, String body, Runnable edits)
+      throws Exception {
+    cluster.sendExpecting(200, "PUT", "/" + index + "/_settings", "{'number_of_replicas':1}");
     String parameters = "?wait_for_active_shards=all&wait_for_completion=false";
     String taskPath =
         "/_tasks/"
@@ -144,11 +174,13 @@ class WriteByQueryTest {
                 .asText();
     TestCluster.waitUntil(
         () -> cluster.sendOk("GET", taskPath, null).at("/task/status/batches").asInt() == 1);
-    cluster.sendExpecting(200, "POST", "/" + index + "/_update/2", "{'doc':{'views':1}}");
-    cluster.sendExpecting(200, "POST", "/" + index + "/_update/3", "{'doc':{'seller':'s2'}}");
-    cluster.sendExpecting(200, "DELETE", "/" + index + "/_doc/4", null);
+    edits.run();
     cluster.sendExpecting(200, "PUT", "/" + index + "/_settings", "{'number_of_replicas':0}");
     return cluster.sendOk("GET", taskPath + "?wait_for_completion=true", null).path("response");
+  }
+
+  private static void rewriteKinds() {
+    cluster.sendExpecting(200, "POST", "/kinds/_update_by_query", null);
   }
 
   private static void createListings(String index, String settings) {

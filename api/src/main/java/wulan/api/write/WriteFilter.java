@@ -4,8 +4,9 @@ import java.util.List;
 import wulan.api.query.Query;
 
 /**
- * Restricts writes to the documents whose current version matches a query. The primary evaluates
- * it; the write of any other document, or of a missing one, is a no-op.
+ * Restricts writes to the documents whose current version matches a query. The write of any other
+ * document, or of a missing one, is a no-op. An item's {@link WriteItem.IfSeqNo} names a version
+ * that is known to match, and is no condition; the primary evaluates the query on any other.
  *
  * @param nowMillis the value of {@code now} in date math
  */

@@ -26,9 +26,9 @@ import wulan.runtime.WulanException;
 import wulan.state.IndexSettings;
 
 /**
- * Deletes or reindexes in place the documents that match a query. The search only finds candidates:
- * each primary evaluates the query again on the current version of a candidate. If a document alone
- * cannot decide the query, the primary requires the version that the search saw. Single use.
+ * Deletes or reindexes in place the documents that match a query. Each write names the version that
+ * the search saw. If the document has another by then, the primary evaluates the query on that one,
+ * or reports a conflict if a document alone cannot decide the query. Single use.
  */
 public final class MatchRewriter implements HitConverter {
   /** Indexes the current source again, with the current mapping. */
@@ -90,9 +90,7 @@ public final class MatchRewriter implements HitConverter {
         content.id(),
         content.routing(),
         action,
-        filters.containsKey(content.index())
-            ? WriteItem.Condition.NONE
-            : new WriteItem.IfSeqNo(hit.seqNo(), content.primaryTerm()),
+        new WriteItem.IfSeqNo(hit.seqNo(), content.primaryTerm()),
         false);
   }
 
