@@ -55,3 +55,10 @@ next, and the two products highlight hits in different orders. Each value now ha
 The `unified` highlighter chose other fragments for some queries with regular expressions. The first guess was the
 hash order in which Lucene lists patterns. In 400 random searches, the 10 that differed all had one expression twice:
 the highlighter identifies a pattern by its text, and ours printed the identity of its automaton.
+
+## The `unique` filter and existing indices
+
+Release 0.1.0 left a gap for each word that `unique` removed, and OpenSearch leaves none. Changing the filter alone would
+have made the phrase `jual mobil jual murah` miss the documents that were indexed with the gap. The segment migration
+copies postings, and analyzing again would leave those misses until it ends. Searching for both forms would add wrong hits to
+new indices. So an index records its `analysisVersion` and keeps it: old indices answer as before, and new ones as OpenSearch.

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
 
@@ -12,13 +13,14 @@ import wulan.state.Settings;
  * The index settings that analysis depends on. Indices with equal values share their analyzers.
  *
  * @param definitions {@code index.analysis.*} as a tree of kind, component name and option
+ * @param analysisVersion see {@link IndexMetadata#analysisVersion}
  */
 public record AnalysisSettings(
-    JsonNode definitions, int maxNgramDifference, int maxShingleDifference) {
+    JsonNode definitions, int maxNgramDifference, int maxShingleDifference, int analysisVersion) {
   private static final List<String> KINDS =
       List.of("analyzer", "normalizer", "tokenizer", "filter", "char_filter");
 
-  public static AnalysisSettings parseSettings(Settings settings) {
+  public static AnalysisSettings parseSettings(Settings settings, int analysisVersion) {
     String prefix = IndexSettings.ANALYSIS.key();
     ObjectNode definitions = Json.createObject();
     settings
@@ -45,7 +47,8 @@ public record AnalysisSettings(
     return new AnalysisSettings(
         definitions,
         IndexSettings.MAX_NGRAM_DIFFERENCE.getValue(settings),
-        IndexSettings.MAX_SHINGLE_DIFFERENCE.getValue(settings));
+        IndexSettings.MAX_SHINGLE_DIFFERENCE.getValue(settings),
+        analysisVersion);
   }
 
   /** Returns the definition of a component given inline, by a configured name or by a type name. */

@@ -31,6 +31,7 @@ import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.util.ElisionFilter;
 import wulan.state.IndexSettings;
 
@@ -213,7 +214,7 @@ final class TokenFilters {
       case "unique" ->
           options.getBoolean("only_on_same_position", false)
               ? RemoveDuplicatesTokenFilter::new
-              : UniqueFilter::new;
+              : input -> new UniqueFilter(input, settings.analysisVersion() == 1);
       case "keep" -> {
         CharArraySet words =
             new CharArraySet(
@@ -304,29 +305,44 @@ final class TokenFilters {
             : 0);
   }
 
-  /** Drops each token whose term has already occurred in the stream, together with its position. */
+  /** Drops each token whose term has already occurred in the stream. */
   private static final class UniqueFilter extends TokenFilter {
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+    private final PositionIncrementAttribute increment =
+        addAttribute(PositionIncrementAttribute.class);
     private final Set<String> seenTerms = new HashSet<>();
+    private final boolean leavesGaps;
+    private int gap;
 
-    UniqueFilter(TokenStream input) {
+    UniqueFilter(TokenStream input, boolean leavesGaps) {
       super(input);
+      this.leavesGaps = leavesGaps;
     }
 
     @Override
     public boolean incrementToken() throws IOException {
+      gap = 0;
       while (input.incrementToken()) {
         if (seenTerms.add(term.toString())) {
+          increment.setPositionIncrement(increment.getPositionIncrement() + gap);
           return true;
         }
+        gap += leavesGaps ? increment.getPositionIncrement() : 0;
       }
       return false;
+    }
+
+    @Override
+    public void end() throws IOException {
+      super.end();
+      increment.setPositionIncrement(increment.getPositionIncrement() + gap);
     }
 
     @Override
     public void reset() throws IOException {
       super.reset();
       seenTerms.clear();
+      gap = 0;
     }
   }
 }

@@ -2,6 +2,7 @@ package wulan.engine.document;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.AnalysisSettings;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.state.IndexMetadata;
@@ -23,11 +24,15 @@ public final class IndexSchemas {
     return schemas.get(index);
   }
 
-  IndexAnalyzers getAnalyzers(Settings settings) {
-    return analyzers.get(AnalysisSettings.parseSettings(settings));
+  /** Without {@code index}, returns the built-in analyzers. */
+  IndexAnalyzers getAnalyzers(@Nullable IndexMetadata index) {
+    return analyzers.get(
+        index == null
+            ? AnalysisSettings.parseSettings(Settings.EMPTY, IndexMetadata.LATEST_ANALYSIS_VERSION)
+            : AnalysisSettings.parseSettings(index.settings(), index.analysisVersion()));
   }
 
   private IndexSchema createSchema(IndexMetadata index) {
-    return new IndexSchema(index.mapping(), index.settings(), getAnalyzers(index.settings()));
+    return new IndexSchema(index.mapping(), index.settings(), getAnalyzers(index));
   }
 }

@@ -23,7 +23,7 @@ public final class SchemaTextAnalyzer implements TextAnalyzer {
     Settings settings = index == null ? Settings.EMPTY : index.settings();
     AnalysisReport report =
         new AnalysisReport(
-            schemas.getAnalyzers(settings),
+            schemas.getAnalyzers(index),
             request,
             IndexSettings.MAX_ANALYZED_TOKEN_COUNT.getValue(settings));
     if (request.field() == null) {

@@ -58,7 +58,8 @@ final class IndexSettingsUpdate {
         replicaCount,
         updated.withSetting(IndexSettings.REPLICA_COUNT.key(), replicaCount),
         metadata.mapping(),
-        metadata.aliases());
+        metadata.aliases(),
+        metadata.analysisVersion());
   }
 
   /**
