@@ -1,5 +1,7 @@
 package wulan.engine.document;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import org.apache.lucene.document.Document;
 import org.slf4j.Logger;
@@ -44,16 +46,32 @@ final class SourceIndexer {
   }
 
   /**
-   * Adds a stored source to {@code cost}, and returns its values that a new document must not have.
+   * The values of a stored source that a new document must not have.
+   *
+   * @param refusedValues those that a mapping refuses which has changed since they were stored
    */
-  static ValueParser walkStoredSource(IndexSchema schema, byte[] source, IndexingCost cost) {
+  record StoredValues(
+      Set<ValueParser.FieldValue> misreadableValues, Set<SourceParser.RefusedValue> refusedValues) {}
+
+  /** Adds a stored source to {@code cost}. */
+  static StoredValues walkStoredSource(IndexSchema schema, byte[] source, IndexingCost cost) {
     ValueParser values = new ValueParser(cost, false);
+    Set<SourceParser.RefusedValue> refusedValues = new HashSet<>();
     try {
-      SourceParser.checkSource(schema, "", source, values, null);
+      SourceParser.checkSource(
+          schema,
+          "",
+          source,
+          values,
+          value -> {
+            refusedValues.add(value);
+            return true;
+          },
+          null);
     } catch (WulanException _) {
-      // A later mapping can refuse a stored value. The values before it have been counted.
+      // A few refusals cannot be skipped. The values before them have been counted.
     }
-    return values;
+    return new StoredValues(values.getMisreadableValues().keySet(), refusedValues);
   }
 
   /** Each test is more exact and more expensive than the previous one. */

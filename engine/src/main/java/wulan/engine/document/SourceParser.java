@@ -1,5 +1,7 @@
 package wulan.engine.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -22,15 +24,23 @@ import wulan.state.mapping.MappingErrors;
  */
 final class SourceParser {
   private static final int MAX_PREVIEW_LENGTH = 200;
+ private static final long NO_CONTAINER = -1;
 
   /** The Lucene document of the root or of one nested object; null while validating. */
   private record Scope(
       @Nullable String nestedPath, @Nullable Document document, @Nullable Scope parent) {}
 
+  /** A value that the mapping refuses, with its path and its JSON text or scalar text. */
+  record RefusedValue(String path, String text) {}
+
   private final IndexSchema schema;
   private final String id;
+  private final byte[] source;
   private final JsonParser parser;
   private final ValueParser valueParser;
+
+  /** Decides whether a refused value is skipped; otherwise the walk throws a 400. */
+  private final Predicate<RefusedValue> skipsRefusal;
 
   /** Collects unmapped fields; if null, they are skipped. */
   private final @Nullable DynamicFields dynamicFields;
@@ -42,14 +52,12 @@ final class SourceParser {
 
   private SourceParser(
       IndexSchema schema,
-      String id,
-      JsonParser parser,
-      ValueParser valueParser,
+      String id, byte[] source, JsonParser parser, ValueParser valueParser, Predicate<RefusedValue> skipsRefusal,
       @Nullable DynamicFields dynamicFields,
       @Nullable FieldBudgets budgets) {
     this.schema = schema;
     this.id = id;
-    this.parser = parser;
+    this.source = source; this.parser = parser; this.skipsRefusal = skipsRefusal;
     this.valueParser = valueParser;
     this.dynamicFields = dynamicFields;
     this.budgets = budgets;
@@ -63,17 +71,19 @@ final class SourceParser {
       IndexSchema schema,
       String id,
       byte[] source,
-      ValueParser valueParser,
-      @Nullable DynamicFields dynamicFields) {
+      ValueParser valueParser, Predicate<RefusedValue> skipsRefusal, @Nullable DynamicFields dynamicFields) {
     SourceJson.readSource(
         dynamicFields == null ? Json.MAPPER : Json.getRequestMapper(),
         source,
         parser ->
-            new SourceParser(schema, id, parser, valueParser, dynamicFields, null)
+            new SourceParser(schema, id, source, parser, valueParser, skipsRefusal, dynamicFields, null)
                 .parseObject(schema.getRoot(), new Scope(null, null, null)));
   }
 
-  /** Returns the nested documents, followed by the root. */
+  /**
+   * Returns the nested documents, followed by the root. A refused value was accepted because an
+   * earlier version of the document had it, and is skipped.
+   */
   static List<Document> parseDocuments(
       IndexSchema schema,
       String id,
@@ -86,7 +96,7 @@ final class SourceParser {
         Json.MAPPER,
         source,
         parser -> {
-          SourceParser walk = new SourceParser(schema, id, parser, valueParser, null, budgets);
+          SourceParser walk = new SourceParser(schema, id, source, parser, valueParser, _ -> true, null, budgets);
           walk.parseObject(schema.getRoot(), new Scope(null, root, null));
           documents.addAll(walk.nestedDocuments);
         });
@@ -161,7 +171,7 @@ final class SourceParser {
 
   /** Returns the object that holds the last segment, or null if the value is not to be indexed. */
   private @Nullable SchemaField resolveParent(
-      SchemaField object, List<String> segments, boolean allowNested) {
+      SchemaField object, List<String> segments, boolean allowNested) throws IOException {
     SchemaField parent = object;
     for (String segment : segments.subList(0, segments.size() - 1)) {
       SchemaField child = findProperty(parent, segment);
@@ -176,6 +186,9 @@ final class SourceParser {
       }
       if (child.getType() != FieldType.OBJECT
           && !(allowNested && child.getType() == FieldType.NESTED)) {
+        if (isSkipped(child.getPath(), findContainerOffset())) {
+          return null;
+        }
         throw MappingErrors.createParsingError(
             "Could not dynamically add mapping for field ["
                 + String.join(".", segments)
@@ -198,8 +211,11 @@ final class SourceParser {
     return field != null || dynamicFields == null ? field : dynamicFields.findField(object, name);
   }
 
-  private boolean acceptsNewField(SchemaField object, String name) {
-    if (dynamicFields == null) {
+  private boolean acceptsNewField(SchemaField object, String name) throws IOException {
+    boolean skipped =
+        object.dynamic.startsWith("strict")
+            && isSkipped(FieldNames.joinPath(object.getPath(), name), findContainerOffset());
+    if (skipped || dynamicFields == null) {
       return false;
     }
     if (FieldNames.isMetadataField(FieldNames.joinPath(object.getPath(), name))) {
@@ -233,6 +249,10 @@ final class SourceParser {
         parseObject(field, scope);
       }
     } else if (token != JsonToken.VALUE_NULL && field.enabled) {
+      if (isSkipped(field.getPath(), NO_CONTAINER)) {
+        markIgnored(field, scope);
+        return;
+      }
       throw MappingErrors.createParsingError(
           "object mapping for ["
               + field.getPath()
@@ -261,7 +281,8 @@ final class SourceParser {
       throw MappingErrors.createParsingError(
           "Cannot write to a field alias [" + field.getPath() + "].");
     }
-    boolean scalar = parser.currentToken().isScalarValue();
+    long containerOffset = findContainerOffset();
+ boolean scalar = containerOffset == NO_CONTAINER;
     if (dynamicFields != null) {
       dynamicFields.recordValue(field, parser);
     }
@@ -272,7 +293,10 @@ final class SourceParser {
         parser.skipChildren();
       }
     } catch (WulanException cause) {
-      if (!(scalar ? field.ignoreMalformed : field.ignoresObjects)) {
+      // Indexing does not repeat the checks of a text's tokens, so it could not skip such a text.
+      boolean skippable = !scalar || field.getType() != FieldType.TEXT;
+      if (!(scalar ? field.ignoreMalformed : field.ignoresObjects)
+          && !(skippable && isSkipped(field.getPath(), containerOffset))) {
         throw createValueFailure(field, id, scalar ? parser.getText() : "{...}", cause);
       }
       parser.skipChildren();
@@ -281,6 +305,26 @@ final class SourceParser {
     }
     for (int i = 0; scalar && i < field.multiFields.size(); i++) {
       parseLeaf(field.multiFields.get(i), scope);
+    }
+  }
+
+  /** Returns the offset of the object or array that starts at the current token. */
+  private long findContainerOffset() {
+    return parser.currentToken().isScalarValue()
+        ? NO_CONTAINER
+        : parser.currentTokenLocation().getByteOffset();
+  }
+
+  /** Returns whether the refused container at an offset, or else the current scalar, is skipped. */
+  private boolean isSkipped(String path, long containerOffset) throws IOException {
+    if (containerOffset == NO_CONTAINER) {
+      return skipsRefusal.test(new RefusedValue(path, parser.getText()));
+    }
+    int start = Math.toIntExact(containerOffset);
+    try (JsonParser value = Json.MAPPER.createParser(source, start, source.length - start)) {
+      value.nextToken();
+      int length = Math.toIntExact(value.skipChildren().currentLocation().getByteOffset());
+      return skipsRefusal.test(new RefusedValue(path, new String(source, start, length, UTF_8)));
     }
   }
 

@@ -15,7 +15,7 @@ import wulan.state.mapping.MappingErrors;
 
 /**
  * Decides on the primary whether a source is written. An ordinary source takes one walk. The limits
- * and the refusal of misreadable values apply to what a write changes: whatever the stored version
+ * and the refusals of values apply to what a write changes: whatever the stored version
  * of the document already has is accepted again. Single use.
  */
 final class SourceValidator {
@@ -38,6 +38,11 @@ final class SourceValidator {
   private final long maxBytes = Limit.INDEXING_MEMORY.getValue();
   private final NumberKinds numberKinds = new NumberKinds();
 
+  /** The stored values that the mapping has come to refuse; empty until a walk has met a refusal. */
+  private Set<SourceParser.RefusedValue> skippedValues = Set.of();
+
+  private boolean hasRefusedValue;
+
   /** The cost of the last walk that passed its maximum. */
   private @Nullable IndexingCost exceededCost;
 
@@ -54,12 +59,34 @@ final class SourceValidator {
 
   /** Returns a mapping patch with the new fields, or null if there are none. Throws a 400. */
   @Nullable JsonNode validateSource() {
-    Walk walk = walkWithinLimit();
-    if (walk.cost().getNestedObjectCount() > schema.getMaxNestedObjectCount()
+    Walk walk = walkSkippingStoredRefusals(); if (walk.cost().getNestedObjectCount() > schema.getMaxNestedObjectCount()
         || !walk.values().getMisreadableValues().isEmpty()) {
       checkAgainstStoredSource(walk);
     }
     return walk.dynamicFields().createPatch();
+  }
+
+  private Walk walkSkippingStoredRefusals() {
+    try {
+      return walkWithinLimit();
+    } catch (WulanException failure) {
+      byte[] storedSource = hasRefusedValue ? storedSourceSupplier.get() : null;
+      if (storedSource != null) {
+        skippedValues =
+            SourceIndexer.walkStoredSource(
+                    schema, storedSource, IndexingCost.createUpperBound(Long.MAX_VALUE, 0))
+                .refusedValues();
+      }
+      if (skippedValues.isEmpty()) {
+        throw failure;
+      }
+      return walkWithinLimit();
+    }
+  }
+
+  private boolean skipsRefusal(SourceParser.RefusedValue value) {
+    hasRefusedValue = true;
+    return skippedValues.contains(value);
   }
 
   private Walk walkWithinLimit() {
@@ -115,7 +142,7 @@ final class SourceValidator {
       ValueParser values = new ValueParser(cost, false);
       DynamicFields dynamicFields = new DynamicFields(schema, numberKinds);
       try {
-        SourceParser.checkSource(schema, id, source, values, dynamicFields);
+        SourceParser.checkSource(schema, id, source, values, this::skipsRefusal, dynamicFields);
         if (!dynamicFields.isOutdated()) {
           return new Walk(cost, values, dynamicFields);
         }
@@ -137,9 +164,7 @@ final class SourceValidator {
     Set<ValueParser.FieldValue> storedValues =
         storedSource == null
             ? Set.of()
-            : SourceIndexer.walkStoredSource(schema, storedSource, storedCost)
-                .getMisreadableValues()
-                .keySet();
+            : SourceIndexer.walkStoredSource(schema, storedSource, storedCost).misreadableValues();
     if (walk.cost().getNestedObjectCount()
         > Math.max(schema.getMaxNestedObjectCount(), storedCost.getNestedObjectCount())) {
       throw MappingErrors.createParsingError(

@@ -156,4 +156,29 @@ class ValueReadingTest {
                             assertThat(failure.getFailure().cause().reason())
                                 .endsWith(expectedEnd)));
   }
+
+  @ParameterizedTest
+  @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
+      'properties':{'v':{'type':'long','coerce':false}} | 'v':'1' | 'v':'2'
+      'properties':{'v':{'type':'long'}} | 'v':['abc',{'a':[1]}] | 'v':['abc',{'a':[2]}]
+      'properties':{'v':{'type':'keyword','fields':{'n':{'type':'date'}}}} | 'v':'x' | 'v':'y'
+      'properties':{'v':{'type':'geo_point'}} | 'v':{'lat':100,'lon':1} | 'v':{'lat':101,'lon':1}
+      'properties':{'v':{'type':'object'}} | 'v':1 | 'v':2
+      'properties':{'v':{'type':'long'}} | 'v.a':{'b':1} | 'v.a':{'b':2}
+      'dynamic':'strict' | 'v':[{'a':1}],'w.x':1 | 'v':[{'a':1}],'w.x':2
+      'dynamic':'strict_allow_templates' | 'v':1 | 'v':2
+      """)
+  void marksAListingSoldWhoseStoredValueALaterMappingRefuses(
+      String mappingMembers, String storedMembers, String changedMembers) {
+    IndexMetadata base = createIndex("{" + mappingMembers + "}", "{}");
+    IndexMetadata index =
+        base.withMapping(base.mapping().mergePatch(toJson("{'properties':{'sold':{'type':'long'}}}")));
+    String stored = "{'sold':0, " + storedMembers + "}";
+    String sold = "{" + storedMembers + ",'sold':1}";
+
+    assertThat(validateWrite(index, stored, sold)).isSameAs(index);
+    assertThat(listNumbers(indexSource(index, sold, false), "sold")).containsExactly(1L);
+    assertRefusal(() -> validateWrite(index, null, sold), "[v");
+    assertRefusal(() -> validateWrite(index, stored, "{" + changedMembers + "}"), "_exception");
+  }
 }
