@@ -18,6 +18,14 @@ public interface DocumentProcessor {
   @Nullable JsonNode validateDocument(
       IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource);
 
+  /**
+   * Returns a generous estimate of the bytes that indexing {@code operation} allocates, which is
+   * also a measure of the time that it takes.
+   */
+  default long estimateIndexingBytes(IndexMetadata index, Operation operation) {
+    return 0;
+  }
+
   /** Selects the large values that validating a source needs. The others can be placeholders. */
   default ValueSelector selectIndexedValues(IndexMetadata index) {
     return ValueSelector.ALL;

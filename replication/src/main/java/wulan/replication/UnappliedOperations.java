@@ -11,12 +11,33 @@ import wulan.runtime.MemoryPool;
 
 /** The operations of a primary that its store has not applied, and their memory. Data loop only. */
 final class UnappliedOperations {
+  /**
+   * The estimated indexing cost at which a batch ends and the next one waits. A store indexes that
+   * much in a few seconds, whereas analysis can make sources of equal size differ a hundredfold.
+   */
+  static final long MAX_INDEXING_BYTES = 2L << 30;
+
+  /** The estimated indexing cost of the batch that ends at {@code seqNo}. */
+  private record BatchCost(long seqNo, long indexingBytes) {}
+
   /** The memory of the documents that a batch rewrote, held until the store has {@code seqNo}. */
   private record HeldMemory(long seqNo, MemoryPool.Reservation reservation) {}
 
   private final Deque<Operation> operations = new ArrayDeque<>();
   private final Map<String, Operation> latestById = new HashMap<>();
   private final Deque<HeldMemory> heldMemory = new ArrayDeque<>();
+  private final Deque<BatchCost> batchCosts = new ArrayDeque<>();
+  private long indexingBytes;
+
+  /** Counts {@code batchIndexingBytes} until the operation {@code seqNo} is removed. */
+  void addIndexingCost(long seqNo, long batchIndexingBytes) {
+    batchCosts.add(new BatchCost(seqNo, batchIndexingBytes));
+    indexingBytes += batchIndexingBytes;
+  }
+
+  boolean isIndexingCostAtLimit() {
+    return indexingBytes >= MAX_INDEXING_BYTES;
+  }
 
   void addOperation(Operation operation) {
     operations.add(operation);
@@ -49,6 +70,9 @@ final class UnappliedOperations {
   /** Removes the operations up to {@code seqNo}. */
   void removeThrough(long seqNo) {
     releaseMemory(seqNo);
+    while (!batchCosts.isEmpty() && batchCosts.getFirst().seqNo() <= seqNo) {
+      indexingBytes -= batchCosts.removeFirst().indexingBytes();
+    }
     while (!operations.isEmpty() && operations.getFirst().seqNo() <= seqNo) {
       Operation operation = operations.removeFirst();
       if (latestById.get(operation.id()) == operation) {

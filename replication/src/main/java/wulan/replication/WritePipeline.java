@@ -136,7 +136,7 @@ final class WritePipeline {
     return group.isActive()
         && (backlogBytes == 0
             || (backlogBytes < context.options.maxBacklogBytes() / 4 && !context.isBacklogFull()))
-        && !group.hasCongestedReplica();
+        && !unapplied.isIndexingCostAtLimit() && !group.hasCongestedReplica();
   }
 
   private void scheduleNextBatch() {
@@ -194,6 +194,9 @@ final class WritePipeline {
         Callback.createCallback(
             result -> {
               finishBatch(batch, result, index.mapping().version());
+              if (result.indexingBytes() > 0 && store.getAppliedSeqNo() < log.getLastSeqNo()) {
+                unapplied.addIndexingCost(log.getLastSeqNo(), result.indexingBytes());
+              }
               holdUntilApplied(rewrittenBytes);
               continueAfterBatch(result.memoryExhausted());
             },

@@ -65,8 +65,9 @@ final class WriteResolver {
    *
    * @param resolutions one for each of the first requests; the batch had no room for the others
    * @param memoryExhausted whether it ended because the node's update memory is in use
+   * @param indexingBytes the estimated cost of indexing its operations
    */
-  record BatchResult(List<Resolution> resolutions, boolean memoryExhausted) {}
+  record BatchResult(List<Resolution> resolutions, boolean memoryExhausted, long indexingBytes) {}
 
   /** What matching a query adds to the bytes read, so that other requests wait only briefly. */
   private static final int MATCH_COST_BYTES = 16 << 10;
@@ -85,6 +86,7 @@ final class WriteResolver {
 
   private long nextSeqNo;
   private long readBytes;
+ private long indexingBytes;
   private boolean memoryExhausted;
 
   /** The batch ends once it has read {@code maxReadBytes} of stored sources. */
@@ -109,7 +111,7 @@ final class WriteResolver {
     while (resolutions.size() < batch.size() && hasRoom()) {
       resolutions.add(new RequestResolution(batch.get(resolutions.size())).resolveRequest());
     }
-    return new BatchResult(resolutions, memoryExhausted);
+    return new BatchResult(resolutions, memoryExhausted, indexingBytes);
   }
 
   static Kind getResultKind(WriteItem item, boolean existed) {
@@ -120,7 +122,7 @@ final class WriteResolver {
   }
 
   private boolean hasRoom() {
-    return !memoryExhausted && readBytes < maxReadBytes;
+    return !memoryExhausted && readBytes < maxReadBytes && indexingBytes < UnappliedOperations.MAX_INDEXING_BYTES;
   }
 
   /** The operations of one request, kept apart until it is known that the mapping covers them. */
@@ -386,7 +388,8 @@ final class WriteResolver {
       if (source != null && previousHead != null && previousHead.isPatch()) {
         operation = operation.withSource(source.omitValuesOf(previousHead.getPartialSource()));
       }
-      entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
+      indexingBytes += Math.min(documents.estimateIndexingBytes(index, operation), UnappliedOperations.MAX_INDEXING_BYTES);
+ entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
       operations.put(item.id(), operation);
       return result;
     }

@@ -1,5 +1,6 @@
 package wulan.engine.document;
 
+import wulan.replication.Operation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.Supplier;
@@ -32,6 +33,11 @@ public final class SourceProcessor implements DocumentProcessor {
   public ValueSelector selectUpdatedValues(byte[] partial) {
     SourceJson.readSource(Json.MAPPER, partial, JsonParser::skipChildren);
     return PathValues.selectUpdatedValues(partial);
+  }
+
+  @Override
+  public long estimateIndexingBytes(IndexMetadata index, Operation operation) {
+    return schemas.getSchema(index).estimateIndexingBytes(operation);
   }
 
   @Override

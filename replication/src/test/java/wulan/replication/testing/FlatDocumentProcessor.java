@@ -1,5 +1,6 @@
 package wulan.replication.testing;
 
+import wulan.replication.Operation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
@@ -33,5 +34,11 @@ public final class FlatDocumentProcessor implements DocumentProcessor {
     ObjectNode original = (ObjectNode) Json.parseJson(source);
     ObjectNode merged = original.deepCopy().setAll((ObjectNode) Json.parseJson(partial));
     return merged.equals(original) ? null : Json.toBytes(merged);
+  }
+
+  /** A document whose ID starts with {@code costly} stands for one that analysis multiplies. */
+  @Override
+  public long estimateIndexingBytes(IndexMetadata index, Operation operation) {
+    return operation.id().startsWith("costly") ? Long.MAX_VALUE : 1;
   }
 }
