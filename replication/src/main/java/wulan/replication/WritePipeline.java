@@ -136,7 +136,8 @@ final class WritePipeline {
     return group.isActive()
         && (backlogBytes == 0
             || (backlogBytes < context.options.maxBacklogBytes() / 4 && !context.isBacklogFull()))
-        && !unapplied.isIndexingCostAtLimit() && !group.hasCongestedReplica();
+        && !unapplied.isIndexingCostAtLimit()
+        && !group.hasCongestedReplica();
   }
 
   private void scheduleNextBatch() {

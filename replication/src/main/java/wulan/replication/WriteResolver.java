@@ -86,7 +86,7 @@ final class WriteResolver {
 
   private long nextSeqNo;
   private long readBytes;
- private long indexingBytes;
+  private long indexingBytes;
   private boolean memoryExhausted;
 
   /** The batch ends once it has read {@code maxReadBytes} of stored sources. */
@@ -122,7 +122,9 @@ final class WriteResolver {
   }
 
   private boolean hasRoom() {
-    return !memoryExhausted && readBytes < maxReadBytes && indexingBytes < UnappliedOperations.MAX_INDEXING_BYTES;
+    return !memoryExhausted
+        && readBytes < maxReadBytes
+        && indexingBytes < UnappliedOperations.MAX_INDEXING_BYTES;
   }
 
   /** The operations of one request, kept apart until it is known that the mapping covers them. */
@@ -388,8 +390,11 @@ final class WriteResolver {
       if (source != null && previousHead != null && previousHead.isPatch()) {
         operation = operation.withSource(source.omitValuesOf(previousHead.getPartialSource()));
       }
-      indexingBytes += Math.min(documents.estimateIndexingBytes(index, operation), UnappliedOperations.MAX_INDEXING_BYTES);
- entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
+      indexingBytes +=
+          Math.min(
+              documents.estimateIndexingBytes(index, operation),
+              UnappliedOperations.MAX_INDEXING_BYTES);
+      entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
       operations.put(item.id(), operation);
       return result;
     }

@@ -1,7 +1,6 @@
 package wulan.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static wulan.replication.ShardFixture.createIndexItem;
 import static wulan.replication.ShardFixture.createItem;
 import static wulan.replication.ShardFixture.toBytes;
 

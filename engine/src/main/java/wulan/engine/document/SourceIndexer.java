@@ -1,8 +1,8 @@
 package wulan.engine.document;
 
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import org.apache.lucene.document.Document;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +51,8 @@ final class SourceIndexer {
    * @param refusedValues those that a mapping refuses which has changed since they were stored
    */
   record StoredValues(
-      Set<ValueParser.FieldValue> misreadableValues, Set<SourceParser.RefusedValue> refusedValues) {}
+      Set<ValueParser.FieldValue> misreadableValues,
+      Set<SourceParser.RefusedValue> refusedValues) {}
 
   /** Adds a stored source to {@code cost}. */
   static StoredValues walkStoredSource(IndexSchema schema, byte[] source, IndexingCost cost) {

@@ -1,7 +1,6 @@
 package wulan.engine.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.lucene.document.Document;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
@@ -24,7 +24,7 @@ import wulan.state.mapping.MappingErrors;
  */
 final class SourceParser {
   private static final int MAX_PREVIEW_LENGTH = 200;
- private static final long NO_CONTAINER = -1;
+  private static final long NO_CONTAINER = -1;
 
   /** The Lucene document of the root or of one nested object; null while validating. */
   private record Scope(
@@ -52,12 +52,18 @@ final class SourceParser {
 
   private SourceParser(
       IndexSchema schema,
-      String id, byte[] source, JsonParser parser, ValueParser valueParser, Predicate<RefusedValue> skipsRefusal,
+      String id,
+      byte[] source,
+      JsonParser parser,
+      ValueParser valueParser,
+      Predicate<RefusedValue> skipsRefusal,
       @Nullable DynamicFields dynamicFields,
       @Nullable FieldBudgets budgets) {
     this.schema = schema;
     this.id = id;
-    this.source = source; this.parser = parser; this.skipsRefusal = skipsRefusal;
+    this.source = source;
+    this.parser = parser;
+    this.skipsRefusal = skipsRefusal;
     this.valueParser = valueParser;
     this.dynamicFields = dynamicFields;
     this.budgets = budgets;
@@ -71,12 +77,15 @@ final class SourceParser {
       IndexSchema schema,
       String id,
       byte[] source,
-      ValueParser valueParser, Predicate<RefusedValue> skipsRefusal, @Nullable DynamicFields dynamicFields) {
+      ValueParser valueParser,
+      Predicate<RefusedValue> skipsRefusal,
+      @Nullable DynamicFields dynamicFields) {
     SourceJson.readSource(
         dynamicFields == null ? Json.MAPPER : Json.getRequestMapper(),
         source,
         parser ->
-            new SourceParser(schema, id, source, parser, valueParser, skipsRefusal, dynamicFields, null)
+            new SourceParser(
+                    schema, id, source, parser, valueParser, skipsRefusal, dynamicFields, null)
                 .parseObject(schema.getRoot(), new Scope(null, null, null)));
   }
 
@@ -96,7 +105,8 @@ final class SourceParser {
         Json.MAPPER,
         source,
         parser -> {
-          SourceParser walk = new SourceParser(schema, id, source, parser, valueParser, _ -> true, null, budgets);
+          SourceParser walk =
+              new SourceParser(schema, id, source, parser, valueParser, _ -> true, null, budgets);
           walk.parseObject(schema.getRoot(), new Scope(null, root, null));
           documents.addAll(walk.nestedDocuments);
         });
@@ -282,7 +292,7 @@ final class SourceParser {
           "Cannot write to a field alias [" + field.getPath() + "].");
     }
     long containerOffset = findContainerOffset();
- boolean scalar = containerOffset == NO_CONTAINER;
+    boolean scalar = containerOffset == NO_CONTAINER;
     if (dynamicFields != null) {
       dynamicFields.recordValue(field, parser);
     }

@@ -1,11 +1,11 @@
 package wulan.engine.document;
 
-import wulan.replication.Operation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.DocumentProcessor;
+import wulan.replication.Operation;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Json;
 import wulan.state.IndexMetadata;

@@ -15,8 +15,8 @@ import wulan.state.mapping.MappingErrors;
 
 /**
  * Decides on the primary whether a source is written. An ordinary source takes one walk. The limits
- * and the refusals of values apply to what a write changes: whatever the stored version
- * of the document already has is accepted again. Single use.
+ * and the refusals of values apply to what a write changes: whatever the stored version of the
+ * document already has is accepted again. Single use.
  */
 final class SourceValidator {
   /** How much an edit can add to a document that is at or above the limit. */
@@ -38,7 +38,9 @@ final class SourceValidator {
   private final long maxBytes = Limit.INDEXING_MEMORY.getValue();
   private final NumberKinds numberKinds = new NumberKinds();
 
-  /** The stored values that the mapping has come to refuse; empty until a walk has met a refusal. */
+  /**
+   * The stored values that the mapping has come to refuse; empty until a walk has met a refusal.
+   */
   private Set<SourceParser.RefusedValue> skippedValues = Set.of();
 
   private boolean hasRefusedValue;
@@ -59,7 +61,8 @@ final class SourceValidator {
 
   /** Returns a mapping patch with the new fields, or null if there are none. Throws a 400. */
   @Nullable JsonNode validateSource() {
-    Walk walk = walkSkippingStoredRefusals(); if (walk.cost().getNestedObjectCount() > schema.getMaxNestedObjectCount()
+    Walk walk = walkSkippingStoredRefusals();
+    if (walk.cost().getNestedObjectCount() > schema.getMaxNestedObjectCount()
         || !walk.values().getMisreadableValues().isEmpty()) {
       checkAgainstStoredSource(walk);
     }

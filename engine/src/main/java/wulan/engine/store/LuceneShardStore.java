@@ -39,6 +39,7 @@ final class LuceneShardStore implements ShardStore {
   private static final int MAX_CHUNK_OPERATION_COUNT = 128;
 
   private static final long MAX_CHUNK_BYTES = 256 << 10;
+  private static final long MAX_CHUNK_INDEXING_BYTES = 8 << 20;
 
   /** A commit is due when replaced files take this share of the current ones. */
   private static final double MAX_REPLACED_SHARE = 0.02;
@@ -324,18 +325,22 @@ final class LuceneShardStore implements ShardStore {
   private void applyInChunks(IndexMetadata newIndex, List<Operation> operations, boolean isCatchUp)
       throws IOException {
     index = newIndex;
+    IndexSchema schema = schemas.getSchema(newIndex);
     for (int from = 0, to = 0; from < operations.size(); from = to) {
       long byteCount = 0;
+      double indexingBytes = 0;
       while (to < operations.size()
           && to - from < MAX_CHUNK_OPERATION_COUNT
-          && byteCount < MAX_CHUNK_BYTES) {
+          && byteCount < MAX_CHUNK_BYTES
+          && indexingBytes < MAX_CHUNK_INDEXING_BYTES) {
         Operation operation = operations.get(to++);
         byteCount += operation.isDelete() ? 0 : operation.getPartialSource().computeWholeLength();
+        indexingBytes += schema.estimateIndexingBytes(operation);
       }
       List<Operation> chunk = operations.subList(from, to);
       maintenance.runWrite(
-          byteCount > 2 * MAX_CHUNK_BYTES,
-          () -> state.applyOperations(chunk, isCatchUp, schemas.getSchema(newIndex), usage));
+          byteCount > 2 * MAX_CHUNK_BYTES || indexingBytes > 2 * MAX_CHUNK_INDEXING_BYTES,
+          () -> state.applyOperations(chunk, isCatchUp, schema, usage));
     }
   }
 

@@ -158,7 +158,11 @@ class ValueReadingTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiterString = " | ",
+      quoteCharacter = '`',
+      textBlock =
+          """
       'properties':{'v':{'type':'long','coerce':false}} | 'v':'1' | 'v':'2'
       'properties':{'v':{'type':'long'}} | 'v':['abc',{'a':[1]}] | 'v':['abc',{'a':[2]}]
       'properties':{'v':{'type':'keyword','fields':{'n':{'type':'date'}}}} | 'v':'x' | 'v':'y'
@@ -172,7 +176,8 @@ class ValueReadingTest {
       String mappingMembers, String storedMembers, String changedMembers) {
     IndexMetadata base = createIndex("{" + mappingMembers + "}", "{}");
     IndexMetadata index =
-        base.withMapping(base.mapping().mergePatch(toJson("{'properties':{'sold':{'type':'long'}}}")));
+        base.withMapping(
+            base.mapping().mergePatch(toJson("{'properties':{'sold':{'type':'long'}}}")));
     String stored = "{'sold':0, " + storedMembers + "}";
     String sold = "{" + storedMembers + ",'sold':1}";
 

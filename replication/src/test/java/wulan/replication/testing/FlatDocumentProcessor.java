@@ -1,11 +1,11 @@
 package wulan.replication.testing;
 
-import wulan.replication.Operation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
 import java.util.function.Supplier;
 import wulan.replication.DocumentProcessor;
+import wulan.replication.Operation;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
