@@ -145,7 +145,12 @@ public final class LoadedCluster implements AutoCloseable {
    * Returns the nodes with a started copy of a shard of the workload's index, the primary first.
    */
   public List<NodeProcess> fetchCopyHolders(int shardNumber) {
-    return fetchJson("/_cat/shards/" + options.indexName + "?format=json&s=prirep")
+    return fetchCopyHolders(options.indexName, shardNumber);
+  }
+
+  /** Like {@link #fetchCopyHolders(int)}, for the index {@code indexName}. */
+  public List<NodeProcess> fetchCopyHolders(String indexName, int shardNumber) {
+    return fetchJson("/_cat/shards/" + indexName + "?format=json&s=prirep")
         .valueStream()
         .filter(
             copy ->

@@ -20,7 +20,8 @@ import wulan.server.launcher.NodeProcess;
 
 /**
  * Three masters and some data nodes, each its own process, and the faults that can be injected into
- * them. All transport connections pass through a {@link PartitionProxy}. Used by one thread.
+ * them. All transport connections pass through a {@link PartitionProxy}. {@code
+ * -Dwulan.node_class_path} runs the nodes on another build. Used by one thread.
  */
 public final class ProcessCluster implements AutoCloseable {
   /** The heap and JVM options of each node. */
@@ -55,6 +56,7 @@ public final class ProcessCluster implements AutoCloseable {
     options.dataNodeCount = dataNodeCount;
     options.firstHttpPort = ports.firstPort();
     options.processorCount = 2;
+    options.classPath = System.getProperty("wulan.node_class_path", options.classPath);
     if (jvmProfile == JvmProfile.TEST) {
       TestJvm.configureNodes(options);
     }
