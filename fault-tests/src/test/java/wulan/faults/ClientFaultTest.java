@@ -55,9 +55,7 @@ class ClientFaultTest extends FaultScenario {
     NodeProcess coordinator = listFollowers().getFirst();
     sendOk(coordinator, "PUT", "/ads/_settings", "{'refresh_interval':'1h'}");
     List<String> items =
-        Stream.of(MARK_ACTIVE, MARK_SOLD)
-            .map("{'update':{'_id':'1'}}\n%s\n"::formatted)
-            .toList();
+        Stream.of(MARK_ACTIVE, MARK_SOLD).map("{'update':{'_id':'1'}}\n%s\n"::formatted).toList();
 
     Future<Response> bulk =
         startRequest(coordinator, "/ads/_bulk?refresh=wait_for", String.join("", items));

@@ -4,7 +4,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.server.launcher.NodeProcess;
 
-/** Faults under a load whose documents have a large value, so that updates are logged as patches. */
+/**
+ * Faults under a load whose documents have a large value, so that updates are logged as patches.
+ */
 class PatchFaultTest extends FaultScenario {
   @Test
   void keepsLargeValuesThroughFailoversARebuildAndAReplay() throws Exception {

@@ -170,7 +170,7 @@ final class CheckedCluster {
 
   /**
    * From now on, acts as the operator who gives up retained files. The history check finds any
-   * acknowledged write that only those files held.
+   * acknowledged write that only those files held. A shard with one history must need no operator.
    */
   private void discardRetainedFiles() {
     ClusterState state = checker.getLatestState();
@@ -180,6 +180,9 @@ final class CheckedCluster {
         ShardCopy primary = routing.findActivePrimary(state);
         if (primary != null
             && routing.retainedFiles().stream().anyMatch(RetainedFiles::awaitsOperator)) {
+          checkCondition(
+              routing.getHistoryStartTerm() > 0,
+              () -> "liveness: files are retained, but every promotion was proven: " + routing);
           history.countEvent("discards of retained files");
           admin.submitRequest(
               cluster.drawElement(cluster.listProcesses()),
