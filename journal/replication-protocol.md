@@ -26,6 +26,8 @@ writing every item.
 
 ## Leases renewed always, in node-wide rounds
 
+The state lease has since replaced these read leases. See [search-visibility.md](search-visibility.md).
+
 On-demand leases cost nothing when idle, but the copy that searches do not prefer would have none
 when its primary freezes, and a hedged search would wait for the whole failover. All primaries of a node
 therefore start a round at the same tick every 2 s: three frames for each pair of nodes. A replica then
@@ -42,6 +44,14 @@ removes it when a request is held up. The whole failover after `kill -9` takes 1
 
 Promotion is safe at any moment, so relocation needs no state of its own. The primary drains first only
 to spare writes in flight a retry, and resumes after 1 s if the master does not answer.
+
+## Progress as plain data
+
+`ReplicationGroup`, `InSyncTracker` and `ReplicaStream` were one object in three files, and assigned each
+other's fields that decide durability. `ReplicaProgress` now holds those fields. Its membership is one of four
+states instead of a flag, an epoch and a look at the routing, and each transition checks its precondition. The
+simulator's trace hash of 200 seeds was the same before and after, and 10,000 seeds passed before the checks
+could stop a node.
 
 ## Wrong guesses
 
