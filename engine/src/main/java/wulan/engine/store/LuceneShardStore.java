@@ -54,7 +54,7 @@ final class LuceneShardStore implements ShardStore {
   private final TailUsage usage;
   private final RetentionLeases leases = new RetentionLeases();
   private final FilterStatistics filterStatistics =
-      new FilterStatistics(System::nanoTime, this::scheduleMerge);
+      new FilterStatistics(System::nanoTime, this::scheduleReordering);
   private final SegmentCompactor compactor;
   private final ValueCollector collector;
   private final StoreVerifier verifier;
@@ -382,9 +382,7 @@ final class LuceneShardStore implements ShardStore {
     }
   }
 
-  private void scheduleMerge() {
-    maintenance.scheduleMerge();
-  }
+  private void scheduleReordering() { maintenance.scheduleReordering(); }
 
   private OrderGoal createOrderGoal() {
     IndexSchema schema = schemas.getSchema(index);

@@ -261,6 +261,11 @@ final class StoreMaintenance implements Closeable {
       }
     }
 
+    /** Called by a search when the segments' order may be outdated. It never flushes the tail. */
+    void scheduleReordering() {
+      scheduleCompaction(Integer.MAX_VALUE);
+    }
+
     /** Called when the store applies no more operations. */
     void unregisterShard() {
       shards.remove(this);

@@ -109,6 +109,19 @@ class GroupExecutorTest {
     checkSearches(expectedSeqNos);
   }
 
+  /** Dropping a deleted document changes scores, which a client that pages by score would notice. */
+  @Test
+  void reordersASegmentWithDeletionsOnlyAfterAWrite() throws IOException {
+    shard.addDocuments(1_100, n -> "{\"kind\":\"k%d\"}".formatted(n % 4));
+    shard.getStore().forceMerge(1);
+    shard.deleteDocument("7");
+    // The filters start only once the merge thread has long finished with the forced merge.
+    for (int i = 0; i < 20_000; i++) { findMatches(i < 5_000 ? "{'match_all':{}}" : "{'term':{'kind':'k1'}}"); }
+    assertThat(getSortFields()).isEmpty();
+    shard.deleteDocument("8");
+    TestIndices.waitUntil(() -> getSortFields().equals(List.of("kind")));
+  }
+
   private void checkSearches(Map<String, List<Long>> expectedSeqNos) throws IOException {
     for (Map.Entry<String, List<Long>> search : expectedSeqNos.entrySet()) {
       assertThat(shard.findSeqNos(search.getKey().replace('\'', '"')))

@@ -81,6 +81,11 @@ final class SearchedShard implements AutoCloseable {
     store.refreshReader();
   }
 
+  void deleteDocument(String documentId) throws IOException {
+    store.applyOperations(index, List.of(new Operation(1, nextSeqNo++, documentId, null, 2, null, index.mapping().version(), Operation.NO_EXTERNAL_VERSION, 0)));
+    store.refreshReader();
+  }
+
   PartialResult runSearch(String json, Runnable checkDeadline) throws IOException {
     SearchBody body = SearchBodyParser.parseBody(Json.parseJson(json), null, false).body();
     Shard shard = new Shard(0, id, index, null, searcher.acquireReader(id));
