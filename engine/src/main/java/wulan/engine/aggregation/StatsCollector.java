@@ -10,14 +10,15 @@ import wulan.api.aggregation.ValueSource;
  * extended_stats} and {@code value_count}.
  */
 final class StatsCollector implements BucketCollector {
-  // The offsets of one bucket's numbers in the state array.
+  // The offsets of one bucket's numbers in the state array. A sum is followed by its rounding
+  // error.
   private static final int COUNT = 0;
   private static final int SUM = 1;
-  private static final int ROUNDING_ERROR = 2;
+
   private static final int MIN = 3;
   private static final int MAX = 4;
   private static final int SUM_OF_SQUARES = 5;
-  private static final int STRIDE = 6;
+  private static final int STRIDE = 7;
 
   private final AggregationContext context;
   private final ValueReader reader;
@@ -57,14 +58,25 @@ final class StatsCollector implements BucketCollector {
       if (isFirst || value > state[base + MAX]) {
         state[base + MAX] = value;
       }
-      // Knuth's two-sum gives the exact rounding error of each addition.
-      double sum = state[base + SUM];
-      double newSum = sum + value;
-      double addedPart = newSum - sum;
-      state[base + ROUNDING_ERROR] += (sum - (newSum - addedPart)) + (value - addedPart);
-      state[base + SUM] = newSum;
-      state[base + SUM_OF_SQUARES] += value * value;
+      addToSum(base + SUM, value);
+      addToSum(base + SUM_OF_SQUARES, value * value);
     }
+  }
+
+  /**
+   * Knuth's two-sum gives the exact rounding error of each addition, which keeps the order of the
+   * documents out of the result.
+   */
+  private void addToSum(int index, double value) {
+    double sum = state[index];
+    double newSum = sum + value;
+    double addedPart = newSum - sum;
+    state[index + 1] += (sum - (newSum - addedPart)) + (value - addedPart);
+    state[index] = newSum;
+  }
+
+  private double getSum(int index) {
+    return Double.isFinite(state[index]) ? state[index] + state[index + 1] : state[index];
   }
 
   @Override
@@ -73,13 +85,13 @@ final class StatsCollector implements BucketCollector {
       return AggregationResult.Stats.createEmpty(reader.format);
     }
     int base = parent * STRIDE;
-    double sum = state[base + SUM];
+
     return new AggregationResult.Stats(
         reader.format,
         (long) state[base + COUNT],
-        Double.isFinite(sum) ? sum + state[base + ROUNDING_ERROR] : sum,
+        getSum(base + SUM),
         state[base + MIN],
         state[base + MAX],
-        state[base + SUM_OF_SQUARES]);
+        getSum(base + SUM_OF_SQUARES));
   }
 }

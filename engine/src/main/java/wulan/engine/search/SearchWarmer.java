@@ -18,8 +18,8 @@ import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
 
 /**
- * Fills the caches of a copy that does not serve yet, by running a sample of the node's recent
- * searches of its index on it. Thread-safe.
+ * Loads the searched blocks of a copy that does not serve yet, by running a sample of the node's
+ * recent searches of its index on it. Thread-safe.
  */
 final class SearchWarmer {
   private static final Logger LOG = LoggerFactory.getLogger(SearchWarmer.class);

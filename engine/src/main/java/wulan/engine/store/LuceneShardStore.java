@@ -382,7 +382,9 @@ final class LuceneShardStore implements ShardStore {
     }
   }
 
-  private void scheduleReordering() { maintenance.scheduleReordering(); }
+  private void scheduleReordering() {
+    maintenance.scheduleReordering();
+  }
 
   private OrderGoal createOrderGoal() {
     IndexSchema schema = schemas.getSchema(index);

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.aggregation.AggregationResult;
+import wulan.coordinator.search.PartialResult;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.format.StoredIndex;
 import wulan.engine.store.ShardSnapshot;
@@ -109,17 +111,30 @@ class GroupExecutorTest {
     checkSearches(expectedSeqNos);
   }
 
-  /** Dropping a deleted document changes scores, which a client that pages by score would notice. */
+  /**
+   * Dropping a deleted document changes scores, which a client that pages by score would notice.
+   */
   @Test
   void reordersASegmentWithDeletionsOnlyAfterAWrite() throws IOException {
     shard.addDocuments(1_100, n -> "{\"kind\":\"k%d\"}".formatted(n % 4));
     shard.getStore().forceMerge(1);
     shard.deleteDocument("7");
     // The filters start only once the merge thread has long finished with the forced merge.
-    for (int i = 0; i < 20_000; i++) { findMatches(i < 5_000 ? "{'match_all':{}}" : "{'term':{'kind':'k1'}}"); }
+    for (int i = 0; i < 20_000; i++) {
+      findMatches(i < 5_000 ? "{'match_all':{}}" : "{'term':{'kind':'k1'}}");
+    }
     assertThat(getSortFields()).isEmpty();
     shard.deleteDocument("8");
     TestIndices.waitUntil(() -> getSortFields().equals(List.of("kind")));
+  }
+
+  @Test
+  void sumsSquaresWithoutLosingTheSmallOnesAfterALargeOne() throws IOException {
+    shard.addDocuments(1_025, n -> "{\"price\":%d}".formatted(n == 0 ? 1 << 30 : 1));
+    PartialResult result =
+        shard.runSearch("{\"aggs\":{\"a\":{\"extended_stats\":{\"field\":\"price\"}}}}", () -> {});
+    assertThat(((AggregationResult.Stats) result.aggregations().getFirst()).sumOfSquares())
+        .isEqualTo(0x1p60 + 1_024);
   }
 
   private void checkSearches(Map<String, List<Long>> expectedSeqNos) throws IOException {

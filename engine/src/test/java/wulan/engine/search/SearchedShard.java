@@ -82,7 +82,19 @@ final class SearchedShard implements AutoCloseable {
   }
 
   void deleteDocument(String documentId) throws IOException {
-    store.applyOperations(index, List.of(new Operation(1, nextSeqNo++, documentId, null, 2, null, index.mapping().version(), Operation.NO_EXTERNAL_VERSION, 0)));
+    store.applyOperations(
+        index,
+        List.of(
+            new Operation(
+                1,
+                nextSeqNo++,
+                documentId,
+                null,
+                2,
+                null,
+                index.mapping().version(),
+                Operation.NO_EXTERNAL_VERSION,
+                0)));
     store.refreshReader();
   }
 

@@ -1,14 +1,13 @@
 package wulan.engine.index.format;
 
 import java.lang.foreign.MemorySegment;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.FieldTerms;
 import wulan.engine.store.file.Section;
 
 /** Lucene's iterator over the documents, frequencies and positions of one term in the section. */
-final class StoredPostingsEnum extends PostingsEnum {
+final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
   private static final int MAX_BUFFER_LENGTH = 128;
 
   /** A caller that skips is likely to skip again, so it gets few documents at a time. */
@@ -117,20 +116,5 @@ final class StoredPostingsEnum extends PostingsEnum {
       repeatSum += (int) repeats.getElement(memory, summedRank);
     }
     return repeatSum;
-  }
-
-  @Override
-  public int startOffset() {
-    return -1;
-  }
-
-  @Override
-  public int endOffset() {
-    return -1;
-  }
-
-  @Override
-  public @Nullable BytesRef getPayload() {
-    return null;
   }
 }

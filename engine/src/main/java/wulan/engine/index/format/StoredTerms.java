@@ -2,29 +2,32 @@ package wulan.engine.index.format;
 
 import static java.util.Objects.requireNonNull;
 
-import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.FieldInfo;
-import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.SlowImpactsEnum;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.IOBooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
 import wulan.engine.store.file.Section;
 
 /** The terms, postings and statistics of one field in the section. Immutable. */
-final class StoredTerms extends Terms {
+final class StoredTerms extends FieldTerms {
   private final Section section;
   private final FieldInfo info;
   private final IndexLayout.PostingsParts parts;
   private final StoredDictionary dictionary;
 
   StoredTerms(Section section, FieldInfo info, IndexLayout.PostingsParts parts) {
+    super(
+        info.getIndexOptions(),
+        new Statistics(
+            parts.terms().entryStarts().length(),
+            parts.docCount(),
+            parts.sumDocFreq(),
+            parts.sumTotalTermFreq()));
     this.section = section;
     this.info = info;
     this.parts = parts;
@@ -45,48 +48,8 @@ final class StoredTerms extends Terms {
     return new TermCursor();
   }
 
-  @Override
-  public long size() {
-    return dictionary.getTermCount();
-  }
-
-  @Override
-  public long getSumTotalTermFreq() {
-    return parts.sumTotalTermFreq();
-  }
-
-  @Override
-  public long getSumDocFreq() {
-    return parts.sumDocFreq();
-  }
-
-  @Override
-  public int getDocCount() {
-    return parts.docCount();
-  }
-
-  @Override
-  public boolean hasFreqs() {
-    return TermEntry.hasFrequencies(info);
-  }
-
-  @Override
-  public boolean hasOffsets() {
-    return false;
-  }
-
-  @Override
-  public boolean hasPositions() {
-    return TermEntry.hasPositions(info);
-  }
-
-  @Override
-  public boolean hasPayloads() {
-    return false;
-  }
-
   /** An exact seek is a hash lookup, which does not yield the term's ordinal. */
-  private final class TermCursor extends BaseTermsEnum {
+  private final class TermCursor extends HashedTermsEnum {
     private static final int UNKNOWN_ORDINAL = -2;
 
     private final Cancellation cancellation = Cancellation.getCurrent();
@@ -110,16 +73,6 @@ final class StoredTerms extends Terms {
         entry = null;
       }
       return found != null;
-    }
-
-    @Override
-    public @Nullable IOBooleanSupplier prepareSeekExact(BytesRef target) {
-      return seekExact(target) ? () -> true : null;
-    }
-
-    @Override
-    public boolean preferSeekExact() {
-      return true;
     }
 
     @Override
@@ -200,11 +153,6 @@ final class StoredTerms extends Terms {
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
       return new StoredPostingsEnum(section, getEntry(), hasPositions());
-    }
-
-    @Override
-    public ImpactsEnum impacts(int flags) {
-      return new SlowImpactsEnum(postings(null, flags));
     }
   }
 }

@@ -14,6 +14,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.FieldTerms;
 
 /** Inverts one field as {@link IndexWriter} does, without offsets or payloads. One thread. */
 final class InvertedField {
@@ -146,9 +147,10 @@ final class InvertedField {
     if (docCount == 0) {
       return null;
     }
-    TailTerms.Statistics statistics =
-        new TailTerms.Statistics(docCount, postingCount, occurrenceCount);
-    return new TailTerms(dictionary.createView(), lists, options, docLimit, statistics);
+    TermDictionary.View terms = dictionary.createView();
+    FieldTerms.Statistics statistics =
+        new FieldTerms.Statistics(terms.getTermCount(), docCount, postingCount, occurrenceCount);
+    return new TailTerms(terms, lists, options, docLimit, statistics);
   }
 
   long getMemoryBytes() {

@@ -1,14 +1,12 @@
 package wulan.engine.store.tail;
 
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.FieldTerms;
 import wulan.engine.index.SortedDocs;
 
 /** Iterates over the entries {@code [start, end)} of a pool of {@link PostingLists}. */
-final class TailPostings extends PostingsEnum {
+final class TailPostings extends FieldTerms.PlainPostingsEnum {
   private final int[] pool;
   private final int start;
   private final int end;
@@ -79,20 +77,5 @@ final class TailPostings extends PostingsEnum {
     return position >= 0
         ? position
         : pool[~position + PostingLists.POSITION_LIST_HEADER_LENGTH + positionIndex++];
-  }
-
-  @Override
-  public int startOffset() {
-    return -1;
-  }
-
-  @Override
-  public int endOffset() {
-    return -1;
-  }
-
-  @Override
-  public @Nullable BytesRef getPayload() {
-    return null;
   }
 }

@@ -1,32 +1,25 @@
 package wulan.engine.store.tail;
 
-import org.apache.lucene.index.BaseTermsEnum;
-import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.OrdTermState;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.SlowImpactsEnum;
 import org.apache.lucene.index.TermState;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IOBooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.ArrayPostings;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
 import wulan.engine.index.SortedDocs;
 
 /** The terms, postings and exact statistics of one field, for doc IDs below a limit. Immutable. */
-final class TailTerms extends Terms {
-  /** The sums over the field's visible documents. */
-  record Statistics(int docCount, long postingCount, long occurrenceCount) {}
+final class TailTerms extends FieldTerms {
 
   private final TermDictionary.View dictionary;
   private final PostingLists lists;
-  private final IndexOptions options;
+
   private final int docLimit;
-  private final Statistics statistics;
 
   TailTerms(
       TermDictionary.View dictionary,
@@ -34,11 +27,11 @@ final class TailTerms extends Terms {
       IndexOptions options,
       int docLimit,
       Statistics statistics) {
+    super(options, statistics);
     this.dictionary = dictionary;
     this.lists = lists;
-    this.options = options;
+
     this.docLimit = docLimit;
-    this.statistics = statistics;
   }
 
   @Nullable Postings findPostings(BytesRef term) {
@@ -77,48 +70,8 @@ final class TailTerms extends Terms {
     return new TermCursor();
   }
 
-  @Override
-  public long size() {
-    return dictionary.getTermCount();
-  }
-
-  @Override
-  public long getSumTotalTermFreq() {
-    return hasFreqs() ? statistics.occurrenceCount() : statistics.postingCount();
-  }
-
-  @Override
-  public long getSumDocFreq() {
-    return statistics.postingCount();
-  }
-
-  @Override
-  public int getDocCount() {
-    return statistics.docCount();
-  }
-
-  @Override
-  public boolean hasFreqs() {
-    return options != IndexOptions.DOCS;
-  }
-
-  @Override
-  public boolean hasOffsets() {
-    return false;
-  }
-
-  @Override
-  public boolean hasPositions() {
-    return options == IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
-  }
-
-  @Override
-  public boolean hasPayloads() {
-    return false;
-  }
-
   /** An exact seek is a hash lookup; only ordered access sorts the terms. */
-  private final class TermCursor extends BaseTermsEnum {
+  private final class TermCursor extends HashedTermsEnum {
     private final BytesRef term = new BytesRef();
     private final Cancellation cancellation = Cancellation.getCurrent();
     private int termId = -1;
@@ -133,16 +86,6 @@ final class TailTerms extends Terms {
         moveTo(id);
       }
       return id >= 0;
-    }
-
-    @Override
-    public @Nullable IOBooleanSupplier prepareSeekExact(BytesRef target) {
-      return seekExact(target) ? () -> true : null;
-    }
-
-    @Override
-    public boolean preferSeekExact() {
-      return true;
     }
 
     @Override
@@ -217,11 +160,6 @@ final class TailTerms extends Terms {
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
       return new TailPostings(pool, start, end, lists.getEntryLength(), hasPositions());
-    }
-
-    @Override
-    public ImpactsEnum impacts(int flags) {
-      return new SlowImpactsEnum(postings(null, flags));
     }
   }
 }
