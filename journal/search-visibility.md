@@ -83,7 +83,7 @@ disk that needs 20 ms cannot meet a write p99 of 100 ms.
   that waits for an unreachable copy needs another trigger, so a blocked search is reported to the primary.
   Reporting only the first one failed when that message was lost.
 - **Refreshes exposed a fault in the acknowledgement.** The earlier identities of a machine whose disk was
-  replaced counted as offline nodes again when their successor went offline. About 1 seed in 1,000 then never
+  replaced counted as offline nodes again when their successor went offline. 3 of 5,000 seeds then never
   acknowledged a version.
 - **The write pacer's probe stopped working** at the new latency. See [write-path-cpu.md](write-path-cpu.md).
 
