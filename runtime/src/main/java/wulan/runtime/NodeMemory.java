@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Request bodies, responses, aggregations, updates and tail segments each have a limit of their
  * own, but reserve from one shared part of the heap, {@link Limit#RESERVED_MEMORY}. The rest is for
- * the writes on the node's primaries. The verified blocks of the stores are outside the heap.
+ * the writes on the node's primaries, and for recently read records. The verified blocks of the stores are outside the heap.
  *
  * @param heapBytes the maximum size of the heap
  * @param blockCacheBytes the memory for verified index blocks
@@ -71,6 +71,11 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
   /** Returns the heap above which tail segments are flushed. Writers wait at twice as much. */
   public long getTailBytes() {
     return heapBytes / 8;
+  }
+
+  /** Returns the most heap that recently read records of the stores can take. */
+  public long getRecordCacheBytes() {
+    return heapBytes / 32;
   }
 
   /** Returns the limit of the writes that the node coordinates, which are also request bodies. */

@@ -193,7 +193,7 @@ class StoreFaultTest {
     Path root = createStore("unreadable", 100);
     try (LuceneStoreProvider provider = TestIndices.createProvider(root, this::createFaults)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
-      store.getDocument("id42", true);
+      store.getDocument("id41", true);
       faults.isUnreadable = (_, _) -> true;
 
       assertThatThrownBy(() -> store.getDocument("id42", true))

@@ -34,6 +34,7 @@ public final class DiskSegment extends Segment {
   private final SegmentTables tables;
   private final @Nullable FixedBitSet rootDocs;
   private final ReferenceCount references;
+  private final RecordCache recordCache;
 
   /** Null if the segment has only tombstones, or needs reindexing. */
   private final @Nullable SegmentIndex index;
@@ -93,6 +94,7 @@ public final class DiskSegment extends Segment {
       IOUtils.closeWhileHandlingException(resources);
       throw exception;
     }
+    recordCache = new RecordCache(layout.recordCount());
     references = files.retainOpenFile(name, resources);
     reportsFailures = true;
   }
@@ -155,7 +157,26 @@ public final class DiskSegment extends Segment {
 
   @Override
   public StoredRecord readRecord(int record, boolean includeHead) throws IOException {
-    return readRecord(file::readBytes, record, includeHead);
+    StoredRecord stored = recordCache.findRecord(record);
+    if (stored == null) {
+      if (!includeHead && getRecordLength(record) > RecordCache.MAX_RECORD_BYTES) {
+        return readRecord(file::readBytes, record, false);
+      }
+      try {
+        stored = readRecord(file::readBytes, record, true);
+      } catch (CorruptRecordException exception) {
+        if (includeHead) {
+          throw exception;
+        }
+        return readRecord(file::readBytes, record, false);
+      }
+      recordCache.putRecord(record, stored);
+    }
+    if (includeHead && stored.hasCompressedHead()) {
+      stored = stored.decompressHead();
+      recordCache.putRecord(record, stored);
+    }
+    return stored;
   }
 
   @Override
@@ -233,7 +254,7 @@ public final class DiskSegment extends Segment {
   private StoredRecord readRecord(RecordFormat.ByteSource source, int record, boolean includeHead)
       throws IOException {
     long offset = tables.getRecordOffset(record);
-    int length = Math.toIntExact(tables.getRecordOffset(record + 1) - offset);
+    int length = getRecordLength(record);
     HeadDictionary headDictionary = includeHead ? readDictionary() : null;
     try {
       return layout2
@@ -245,6 +266,10 @@ public final class DiskSegment extends Segment {
       damage = description;
       throw new CorruptRecordException(description);
     }
+  }
+
+  private int getRecordLength(int record) throws IOException {
+    return Math.toIntExact(tables.getRecordOffset(record + 1) - tables.getRecordOffset(record));
   }
 
   private boolean hasNestedDocs() {

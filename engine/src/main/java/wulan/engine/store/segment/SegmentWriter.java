@@ -212,11 +212,7 @@ public final class SegmentWriter {
             }
             Head head = requireNonNull(stored.getHead());
             headBytes += head.length();
-            stored =
-                stored.withHead(
-                    dictionary == null
-                        ? Head.wrapJson(head.decodeJson())
-                        : dictionary.compressHead(requireNonNull(compressor), head));
+            stored = dictionary == null ? stored.decompressHead() : stored.withHead(dictionary.compressHead(requireNonNull(compressor), head));
           }
           tables.addRecord(header.id(), output.getFilePointer(), rootDoc);
           RecordFormat.writeRecord(output, stored);

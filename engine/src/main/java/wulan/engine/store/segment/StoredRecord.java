@@ -116,6 +116,15 @@ public final class StoredRecord {
     return head;
   }
 
+  boolean hasCompressedHead() {
+    return head != null && head.dictionary() != null;
+  }
+
+  /** Requires a write that was read with its head. */
+  StoredRecord decompressHead() {
+    return withHead(Head.wrapJson(requireNonNull(head).decodeJson()));
+  }
+
   StoredRecord withHead(@Nullable Head newHead) {
     return newHead == head ? this : new StoredRecord(header, newHead, values);
   }
