@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
 import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.source.ValueSelector;
@@ -143,18 +144,22 @@ final class Primary {
       ResponseBudget budget,
       List<@Nullable Operation> unapplied)
       throws IOException {
+    List<SourceFilter> filters = request.sourceFilters();
+    ValueSelector selector =
+        filters.contains(SourceFilter.ALL)
+            ? ValueSelector.ALL
+            : (keys, firstByte) ->
+                filters.stream().anyMatch(filter -> filter.maySelectValue(keys, firstByte));
     List<@Nullable StoredDocument> documents = new ArrayList<>(unapplied.size());
     for (int i = 0; i < unapplied.size(); i++) {
       Operation operation = unapplied.get(i);
       String id = request.ids().get(i);
       StoredDocument document;
-      if (operation == null) {
-        document = store.getDocument(id, request.includeSource());
+      if (operation == null && filters.isEmpty()) {
+        document = store.getDocument(id, false);
       } else {
-        ValueSelector selector = request.includeSource() ? ValueSelector.ALL : ValueSelector.NONE;
         Operation latest = LatestVersions.readOperation(store, id, operation, selector);
-        document =
-            latest == null ? null : StoredDocument.fromOperation(latest, request.includeSource());
+        document = latest == null ? null : StoredDocument.fromOperation(latest, !filters.isEmpty());
       }
       budget.reserveBytes(StoredDocument.countSourceBytes(document));
       documents.add(document == null || document.deleted() ? null : document);

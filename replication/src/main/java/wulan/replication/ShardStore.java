@@ -92,6 +92,13 @@ public interface ShardStore extends Closeable {
   @Nullable Operation readOperation(String id, ValueSelector selector) throws IOException;
 
   /**
+   * Returns whether the store has large values, whose reads mostly miss every cache. Never blocks.
+   */
+  default boolean hasLargeValues() {
+    return false;
+  }
+
+  /**
    * Applies the next contiguous operations; several edits of one ID may be coalesced. The mapping
    * of {@code index} is at or past each operation's {@code mappingVersion}.
    */

@@ -171,7 +171,12 @@ final class StoreDriver implements StoreApplier.Owner {
       return;
     }
     taskCount++;
-    executor.submitTask(
+    // The lookup executor can run a task on the loop, which must not wait for the disk.
+    BlockingExecutor selected =
+        executor == context.lookupExecutor && store.hasLargeValues()
+            ? context.writeExecutor
+            : executor;
+    selected.submitTask(
         StoreFailures.classifyFailures(() -> task.runTask(store)),
         Callback.createCallback(
             result -> finishTask(() -> callback.onSuccess(result)),

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
@@ -241,7 +242,7 @@ final class ShardFixture {
         new GetRequest(
             getKnownState(node).version(),
             TIMEOUT_NANOS,
-            List.of(new GetRequest.Shard(SHARD, List.of(id), true))),
+            List.of(new GetRequest.Shard(SHARD, List.of(id), List.of(SourceFilter.ALL)))),
         response -> response.shards().getFirst());
   }
 

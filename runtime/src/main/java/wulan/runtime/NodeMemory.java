@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Request bodies, responses, aggregations, updates and tail segments each have a limit of their
  * own, but reserve from one shared part of the heap, {@link Limit#RESERVED_MEMORY}. The rest is for
- * the writes on the node's primaries, and for recently read records. The verified blocks of the stores are outside the heap.
+ * the writes on the node's primaries, and for recently read records. The verified blocks of the
+ * stores are outside the heap.
  *
  * @param heapBytes the maximum size of the heap
  * @param blockCacheBytes the memory for verified index blocks

@@ -16,7 +16,8 @@ class NodeMemoryTest {
     assertThat(
             Limit.RESERVED_MEMORY.getValue()
                 + memory.getInFlightWriteBytes()
-                + memory.getBacklogBytes() + memory.getRecordCacheBytes())
+                + memory.getBacklogBytes()
+                + memory.getRecordCacheBytes())
         .isLessThan(heapBytes);
     assertThat(memory.blockCacheBytes()).isBetween(GIBIBYTE, GIBIBYTE / 4 * 5);
     assertThat(NodeMemory.divideMemory(heapBytes, heapBytes).blockCacheBytes())

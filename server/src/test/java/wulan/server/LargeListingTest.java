@@ -120,6 +120,15 @@ class LargeListingTest {
                 .at("/inner_hits/offers/hits/hits/0/_source/amount")
                 .asInt())
         .isEqualTo(42);
+    assertThat(cluster.sendOk("GET", "/ads/_source/1?_source_excludes=photo", null))
+        .isEqualTo(listing.deepCopy().without("photo"));
+    JsonNode documents =
+        cluster.sendOk(
+            "POST",
+            "/ads/_mget",
+            "{\"docs\":[{\"_id\":\"1\",\"_source\":[\"notes\"]},{\"_id\":\"1\",\"_source\":[\"offers\"]}]}");
+    assertThat(documents.at("/docs/0/_source")).isEqualTo(listing.deepCopy().retain("notes"));
+    assertThat(documents.at("/docs/1/_source")).isEqualTo(listing.deepCopy().retain("offers"));
     assertThat(updateListing("{\"price\":2}")).isEqualTo("updated");
 
     assertThat(cluster.sendRequest("GET", "/ads/_doc/1", null).body())

@@ -106,6 +106,6 @@ public final class Model {
   }
 
   private String formatHeader() {
-    return "format " + FORMAT_VERSION + " " + getDataset() + " " + partition;
+    return "format " + FORMAT_VERSION + " " + getDataset().describeContent() + " " + partition;
   }
 }

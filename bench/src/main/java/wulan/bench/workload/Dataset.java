@@ -49,6 +49,13 @@ public record Dataset(
     this(seed, indexPrefix, indexCount, shardCount, listingsPerShard, 0, false);
   }
 
+  /** Describes what the load phase writes, which does not depend on {@code fetchesDetails}. */
+  public String describeContent() {
+    return new Dataset(
+            seed, indexPrefix, indexCount, shardCount, listingsPerShard, listingBytes, false)
+        .toString();
+  }
+
   /** Returns the {@code mappings} of each index. */
   public String getMappings() {
     return listingBytes == 0

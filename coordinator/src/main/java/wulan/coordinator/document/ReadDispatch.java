@@ -2,8 +2,11 @@ package wulan.coordinator.document;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import wulan.api.document.DocumentRead;
+import wulan.api.document.SourceFilter;
 import wulan.replication.StoredDocument;
 import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.GetResponse;
@@ -18,6 +21,9 @@ import wulan.state.IndexResolver;
 
 /** Delivers the gets of one request. They are safe to repeat. */
 final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
+  /** Each filter is tested against every large value of a shard batch. */
+  private static final int MAX_FILTER_COUNT = 8;
+
   private final Callback<List<ReadOutcome>> callback;
   private final ResponseBudget budget = new ResponseBudget();
   private ReadOutcome[] outcomes = {};
@@ -50,12 +56,20 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
     List<GetRequest.Shard> shards = new ArrayList<>(nodeBatches.size());
     for (ShardBatch<DocumentRead> batch : nodeBatches) {
       List<String> ids = new ArrayList<>(batch.items.size());
-      boolean includeSource = false;
+      Set<SourceFilter> filters = new LinkedHashSet<>();
       for (DocumentRead read : batch.items) {
         ids.add(read.id());
-        includeSource |= read.includeSource();
+        if (read.sourceFilter().enabled()) {
+          filters.add(read.sourceFilter());
+        }
       }
-      shards.add(new GetRequest.Shard(batch.shardId, ids, includeSource));
+      shards.add(
+          new GetRequest.Shard(
+              batch.shardId,
+              ids,
+              filters.size() > MAX_FILTER_COUNT
+                  ? List.of(SourceFilter.ALL)
+                  : List.copyOf(filters)));
     }
     return new GetRequest(stateVersion, timeoutNanos, shards);
   }

@@ -42,7 +42,7 @@ final class LuceneShardStore implements ShardStore {
   private static final long MAX_CHUNK_INDEXING_BYTES = 8 << 20;
 
   /** A commit is due when replaced files take this share of the current ones. */
-  private static final double MAX_REPLACED_SHARE = 0.02;
+  private static final double MAX_REPLACED_SHARE = 0.05;
 
   private final StoreFiles files;
   private final IndexSchemas schemas;
@@ -154,6 +154,11 @@ final class LuceneShardStore implements ShardStore {
   @Override
   public @Nullable Operation readOperation(String id, ValueSelector selector) throws IOException {
     return readLatest(id, selector);
+  }
+
+  @Override
+  public boolean hasLargeValues() {
+    return !state.peekSegments().getValues().getFiles().isEmpty();
   }
 
   @Override

@@ -18,7 +18,7 @@ record StoreLimits(
     long blockCacheBytes,
     long minValueFileBytes) {
   /** The garbage collection needs many files to choose from, but each one is an open file. */
-  private static final int VALUE_FILES_PER_STORE = 16;
+  private static final int VALUE_FILES_PER_STORE = 32;
 
   private static final int MAX_VALUE_FILE_FACTOR = 32;
 
@@ -43,6 +43,6 @@ record StoreLimits(
 
   /** Returns how much a store of any size can have in replaced files before it needs a commit. */
   long getMinReplacedBytes() {
-    return 4 * minValueFileBytes;
+    return minValueFileBytes / 4;
   }
 }

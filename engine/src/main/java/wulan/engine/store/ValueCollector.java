@@ -54,11 +54,11 @@ final class ValueCollector {
     void visitValue(ValueFile file, ValueReference reference, String documentId);
   }
 
-  /** A value is rewritten 1.65 times at this share of a store's bytes; 3.8 times at 10%. */
-  private static final double MAX_GARBAGE_SHARE = 0.2;
+  /** A lower share of a store's bytes costs more writes; see journal/large-values.md. */
+  private static final double MAX_GARBAGE_SHARE = 0.25;
 
   /** Lower than the maximum, because each collection reads the headers of all records. */
-  private static final double TARGET_GARBAGE_SHARE = 0.17;
+  private static final double TARGET_GARBAGE_SHARE = 0.23;
 
   /** A forced collection skips a file with less garbage, which its own table could exceed. */
   private static final double MIN_FORCED_GARBAGE_SHARE = 0.05;

@@ -109,10 +109,25 @@ class LargeValueTest {
       history.verifySnapshot(snapshot);
     }
 
-    TestIndices.waitUntil(() -> sumFileBytes("") < 1.4 * initialBytes);
+    TestIndices.waitUntil(() -> sumFileBytes("") < 1.5 * initialBytes);
     verifyStore();
     reopenStore();
     verifyStore();
+  }
+
+  @Test
+  void requestsTheCommitThatDeletesReplacedFiles() throws IOException {
+    assertThat(store.isCommitDue()).isFalse();
+    long initialBytes = sumFileBytes(VALUES);
+    editListings("photo", "description", "details");
+    store.forceMerge(1);
+    assertThat(store.isCommitDue()).isTrue();
+    assertThat(sumFileBytes(VALUES)).isGreaterThan(initialBytes * 3 / 2);
+
+    store.commitStore(new byte[0]);
+
+    TestIndices.waitUntil(
+        () -> !store.isCommitDue() && sumFileBytes(VALUES) < initialBytes * 5 / 4);
   }
 
   @Test

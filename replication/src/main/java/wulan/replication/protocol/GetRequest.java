@@ -1,6 +1,7 @@
 package wulan.replication.protocol;
 
 import java.util.List;
+import wulan.api.document.SourceFilter;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
@@ -12,6 +13,10 @@ import wulan.runtime.codec.TypeId;
 @TypeId(614)
 public record GetRequest(long stateVersion, long timeoutNanos, List<Shard> shards)
     implements Request<GetResponse> {
-  /** The IDs to read from one shard. */
-  public record Shard(ShardId shardId, List<String> ids, boolean includeSource) {}
+  /**
+   * The IDs to read from one shard.
+   *
+   * @param sourceFilters each source has at least what these select; empty to read no source
+   */
+  public record Shard(ShardId shardId, List<String> ids, List<SourceFilter> sourceFilters) {}
 }

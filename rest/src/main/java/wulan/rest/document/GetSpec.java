@@ -47,7 +47,7 @@ record GetSpec(
             index,
             id,
             routing == null || routing.isEmpty() ? null : routing,
-            filter.enabled() || !storedFields.isEmpty()),
+            storedFields.isEmpty() ? filter : SourceFilter.ALL),
         filter,
         storedFields,
         version);

@@ -37,12 +37,14 @@ final class RecordCache {
   /** Keeps {@code stored}, which was read with its head, unless it is large. */
   void putRecord(int record, StoredRecord stored) {
     Head head = stored.getHead();
-    if (head == null || head.length() + VALUE_ENTRY_BYTES * stored.getValues().size() <= MAX_RECORD_BYTES) {
+    if (head == null
+        || head.length() + VALUE_ENTRY_BYTES * stored.getValues().size() <= MAX_RECORD_BYTES) {
       ENTRIES[computeSlot(record)] = new Entry(firstKey + record, stored);
     }
   }
 
   private int computeSlot(int record) {
-    return (int) Math.unsignedMultiplyHigh((firstKey + record) * 0x9E3779B97F4A7C15L, ENTRIES.length);
+    return (int)
+        Math.unsignedMultiplyHigh((firstKey + record) * 0x9E3779B97F4A7C15L, ENTRIES.length);
   }
 }

@@ -212,7 +212,10 @@ public final class SegmentWriter {
             }
             Head head = requireNonNull(stored.getHead());
             headBytes += head.length();
-            stored = dictionary == null ? stored.decompressHead() : stored.withHead(dictionary.compressHead(requireNonNull(compressor), head));
+            stored =
+                dictionary == null
+                    ? stored.decompressHead()
+                    : stored.withHead(dictionary.compressHead(requireNonNull(compressor), head));
           }
           tables.addRecord(header.id(), output.getFilePointer(), rootDoc);
           RecordFormat.writeRecord(output, stored);
