@@ -46,3 +46,18 @@ finalized its version.
 A patched source tree would have needed a second build in every test run, and would change only the records that the
 patch names. `NextFormatBuild` rewrites the class files instead, with the JDK's class-file API, so that every record has one
 more component in the next version. Any place that reads bytes in another version than they were written in then fails.
+
+## Cost
+
+We compared 0d7e006 with b285b63, which also has the new store, executor and commit rule, so this is not the cost of the
+formats alone. Four data nodes shared 6 cores and took 4,000 operations/s for 25 s after a 60 s warm-up, alternately, three times
+each. The cells are CPU seconds per 1,000 operations. The host was short of CPU during the first pair.
+
+| profile | 0d7e006 | b285b63 |
+|---|---|---|
+| `market` | 1.23, 0.79, 0.71 | 1.37, 0.79, 0.77 |
+| `unique` | 1.25, 0.77, 0.67 | 1.33, 0.72, 0.70 |
+| `full-shards` | 1.26, 0.91, 0.69 | 1.08, 0.80, 0.76 |
+| `wide` | 1.17, 0.80, 0.71 | 1.27, 0.80, 0.78 |
+
+Each median lies within the other build's range. In the quietest pair the new build used 4 to 10% more. No run had a wrong answer.
