@@ -10,12 +10,19 @@ import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 
 /**
- * The log's files: segments by sequence number, and one spare with allocated blocks, so that an
+ * The log's files: segments by sequence number, and a spare with allocated blocks, so that an
  * fsync of the next segment writes no file system metadata. Every method blocks and is thread-safe.
  */
 final class SegmentFiles {
   private static final String SEGMENT_PREFIX = "segment-";
   private static final String SPARE_NAME = "spare";
+
+  /**
+   * A segment is released only after the spare has been replaced, so it waits under this name.
+   * Otherwise every spare would be filled with zeros, which doubles the bytes that the log writes.
+   */
+  private static final String NEXT_SPARE_NAME = "spare.next";
+
   private static final String UNFINISHED_SPARE_NAME = "spare.tmp";
   private static final int ZERO_CHUNK_BYTES = 256 * 1024;
 
@@ -66,8 +73,9 @@ final class SegmentFiles {
   void recycleSegments(long firstRetainedSegment) throws IOException {
     for (Map.Entry<Long, DiskFile> entry : segments.headMap(firstRetainedSegment).entrySet()) {
       long size = entry.getValue().getSize();
-      if (size >= segmentBytes && size <= 2L * segmentBytes && !hasSpare()) {
-        disk.renameFile(formatName(entry.getKey()), SPARE_NAME);
+      String spareName = hasSpare() ? NEXT_SPARE_NAME : SPARE_NAME;
+      if (size >= segmentBytes && size <= 2L * segmentBytes && !hasFile(spareName)) {
+        disk.renameFile(formatName(entry.getKey()), spareName);
       } else {
         disk.deleteFile(formatName(entry.getKey()));
       }
@@ -77,7 +85,12 @@ final class SegmentFiles {
       // Oldest first, each one durably: a gap between surviving segments would read as corruption.
       disk.syncDirectory();
     }
-    if (!hasSpare()) {
+    if (hasSpare()) {
+      return;
+    }
+    if (hasFile(NEXT_SPARE_NAME)) {
+      disk.renameFile(NEXT_SPARE_NAME, SPARE_NAME);
+    } else {
       allocateSpare();
     }
   }
@@ -103,7 +116,11 @@ final class SegmentFiles {
   }
 
   private boolean hasSpare() throws IOException {
-    return disk.listFiles().contains(SPARE_NAME);
+    return hasFile(SPARE_NAME);
+  }
+
+  private boolean hasFile(String name) throws IOException {
+    return disk.listFiles().contains(name);
   }
 
   private static String formatName(long segment) {

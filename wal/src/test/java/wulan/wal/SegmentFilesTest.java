@@ -1,5 +1,7 @@
 package wulan.wal;
 
+import java.nio.ByteBuffer;
+import wulan.runtime.DiskFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,5 +37,22 @@ class SegmentFilesTest {
     assertThatThrownBy(() -> files.recycleSegments(2)).hasMessage("injected");
     files.recycleSegments(3);
     assertThat(disk.listFiles()).containsExactly("segment-0000000003", "spare");
+  }
+
+  /** The log asks for a spare when it starts a segment, and releases the oldest one only later. */
+  @Test
+  void reusesReleasedSegmentsInsteadOfWritingZeros() throws IOException {
+    SegmentFiles files = new SegmentFiles(new SimulatedDisk().getRoot(), SEGMENT_BYTES);
+    files.recycleSegments(1);
+    int reusedCount = 0;
+    for (long segment = 1; segment <= 20; segment++) {
+      DiskFile file = files.openSegment(segment);
+      reusedCount += file.readBytes(0, 1)[0];
+      file.writeBytes(0, ByteBuffer.wrap(new byte[] {1}));
+      files.recycleSegments(segment - 2);
+      files.recycleSegments(segment - 1);
+    }
+
+    assertThat(reusedCount).isEqualTo(16);
   }
 }

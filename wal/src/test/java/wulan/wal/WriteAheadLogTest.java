@@ -151,6 +151,6 @@ class WriteAheadLogTest {
       log.releaseBefore(appendDurably(log, new byte[5_000]));
     }
     simulation.runFor(TIMEOUT_NANOS);
-    assertThat(machine.getDisk().getRoot().openDirectory("wal").listFiles()).hasSize(2);
+    assertThat(machine.getDisk().getRoot().openDirectory("wal").listFiles()).containsExactly("segment-0000000050", "spare", "spare.next");
   }
 }
