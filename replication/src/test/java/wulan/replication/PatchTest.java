@@ -22,16 +22,16 @@ final class PatchTest extends WriteTestBase {
     fixture.assertConverges(List.of(primary, replica));
   }
 
-  /** The whole documents would fill more than two segments. */
+  /** The partition keeps the operations in the backlog, which counts their bytes. */
   @Test
   void updatesAndResentListingsDoNotLogTheUnchangedValue() {
-    int segmentCount = primary.service.getStats().walSegmentCount();
-    for (int count = 1; count <= 8; count++) {
-      writeItems(count % 2 == 0 ? createUpdate("a", "" + count) : createListing("" + count, TEXT));
-    }
+    fixture.partitionNodes(primary, replica);
+    fixture.startWrite(
+        primary, createUpdate("a", "1"), createListing("2", TEXT), createUpdate("a", "3"));
+    fixture.waitUntil(() -> primary.service.getDurableSeqNo(SHARD) == 3);
+    fixture.waitUntil(() -> primary.service.getStats().backlogBytes() > 0);
 
-    assertThat(primary.service.getStats().walSegmentCount()).isLessThanOrEqualTo(segmentCount + 1);
-    assertStoredOnBothCopies("8", TEXT);
+    assertThat(primary.service.getStats().backlogBytes()).isLessThan(2000);
   }
 
   @Test
