@@ -1,5 +1,7 @@
 # Corruption of an open store
 
+[Block checksums](block-checksums.md) have since replaced the verification of Lucene's files and of the ID table.
+
 ## Problem
 
 A primary with a corrupt file failed every file copy at the target's checksum and was never failed

@@ -10,8 +10,8 @@ import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 
 /**
- * The log's files: segments by sequence number, and a spare with allocated blocks, so that an
- * fsync of the next segment writes no file system metadata. Every method blocks and is thread-safe.
+ * The log's files: segments by sequence number, and a spare with allocated blocks, so that an fsync
+ * of the next segment writes no file system metadata. Every method blocks and is thread-safe.
  */
 final class SegmentFiles {
   private static final String SEGMENT_PREFIX = "segment-";

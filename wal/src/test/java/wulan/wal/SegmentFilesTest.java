@@ -1,15 +1,15 @@
 package wulan.wal;
 
-import java.nio.ByteBuffer;
-import wulan.runtime.DiskFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Disk;
+import wulan.runtime.DiskFile;
 import wulan.simulation.SimulatedDisk;
 
 class SegmentFilesTest {

@@ -151,6 +151,7 @@ class WriteAheadLogTest {
       log.releaseBefore(appendDurably(log, new byte[5_000]));
     }
     simulation.runFor(TIMEOUT_NANOS);
-    assertThat(machine.getDisk().getRoot().openDirectory("wal").listFiles()).containsExactly("segment-0000000050", "spare", "spare.next");
+    assertThat(machine.getDisk().getRoot().openDirectory("wal").listFiles())
+        .containsExactly("segment-0000000050", "spare", "spare.next");
   }
 }
