@@ -23,6 +23,8 @@ public final class RecordFile<T> {
   /** How much larger than the current value a reserved one can be. */
   private static final int RESERVED_GROWTH_BYTES = 512;
 
+  private static final int RESERVATION_STEP_BYTES = 64;
+
   private final Disk disk;
   private final String name;
   private final Codec<T> codec;
@@ -82,13 +84,17 @@ public final class RecordFile<T> {
 
   /**
    * Allocates the space of the next write, so that it succeeds on a full disk. Called directly
-   * after a write, it takes the space that the replaced value has freed. Does nothing if that
-   * fails.
+   * after a write, it takes the space that the replaced value has freed. A failure is not an error.
    */
   public void reserveNextWrite() {
     try (DiskFile current = disk.openFile(name);
         DiskFile next = disk.openFile(name + TEMPORARY_SUFFIX)) {
-      next.writeBytes(0, ByteBuffer.allocate((int) current.getSize() + RESERVED_GROWTH_BYTES));
+      int length = (int) current.getSize();
+      next.writeBytes(0, ByteBuffer.allocate(length));
+      // In steps, so that a full disk keeps as much of the growth as fits.
+      for (int growth = 0; growth < RESERVED_GROWTH_BYTES; growth += RESERVATION_STEP_BYTES) {
+        next.writeBytes((long) length + growth, ByteBuffer.allocate(RESERVATION_STEP_BYTES));
+      }
     } catch (IOException exception) {
       LOG.debug("cannot reserve the next version of file {}", name, exception);
     }

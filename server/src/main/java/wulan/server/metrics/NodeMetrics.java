@@ -199,11 +199,11 @@ public final class NodeMetrics implements RequestObserver {
     addGauge("wal_segments", "WAL segments retained", () -> stats.get().walSegmentCount());
     addCounter(
         "recovery_sent_bytes",
-        "File bytes sent to recovering copies",
+        "Bytes of files and changes sent to recovering copies",
         () -> (double) stats.get().recoveryBytesSent());
     addCounter(
         "recovery_received_bytes",
-        "File bytes received by recovering copies",
+        "Bytes of files and changes received by recovering copies",
         () -> (double) stats.get().recoveryBytesReceived());
     addGauge(
         "recovery_throttle_bytes_per_second",
