@@ -1,5 +1,8 @@
 # Searching on bit sets and cached arrays
 
+Release 0.1.0 searched this way. [index-format.md](index-format.md) and [executor.md](executor.md) replace its caches and its
+second path.
+
 ## Problem
 
 At peak a node runs 6,250 shard searches a second on one core, so a shard search and its share of

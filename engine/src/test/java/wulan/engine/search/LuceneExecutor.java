@@ -9,14 +9,18 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FilterWeight;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
@@ -31,6 +35,25 @@ import wulan.engine.store.ShardSnapshot;
  */
 final class LuceneExecutor implements SearchExecutor {
   private record Match(int doc, float score, long seqNo) {}
+
+  /**
+   * Has a scorer in every segment. Lucene sums a Boolean query's scores in another order where some
+   * clauses have none, so that the last bit of a score would depend on the document's segment.
+   */
+  private static final class PresentWeight extends FilterWeight {
+    PresentWeight(Weight weight) {
+      super(weight);
+    }
+
+    @Override
+    public ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
+      ScorerSupplier supplier = in.scorerSupplier(leaf);
+      return supplier != null
+          ? supplier
+          : new DefaultScorerSupplier(
+              new ConstantScoreScorer(0, ScoreMode.COMPLETE, DocIdSetIterator.empty()));
+    }
+  }
 
   private final CompiledSearch search;
   private final SearchBody body;
@@ -92,6 +115,12 @@ final class LuceneExecutor implements SearchExecutor {
     IndexSearcher statistics = search.createSearcher(snapshot);
     IndexSearcher searcher =
         new IndexSearcher(snapshot.getReader()) {
+          @Override
+          public Weight createWeight(Query query, ScoreMode scoreMode, float boost)
+              throws IOException {
+            return new PresentWeight(super.createWeight(query, scoreMode, boost));
+          }
+
           @Override
           public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq)
               throws IOException {
