@@ -1,6 +1,7 @@
 package wulan.master;
 
 import wulan.runtime.NodeIdentity;
+import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.StateBuilder;
 
@@ -9,6 +10,12 @@ import wulan.state.StateBuilder;
  * term of leadership, so anything that they remember is lost in an election.
  */
 public interface MasterComponent {
+  /**
+   * Refuses a request of any component by throwing a {@code WulanException}. Every component checks
+   * a request before one executes it.
+   */
+  default void checkRequest(ClusterState state, MasterRequest request) {}
+
   /**
    * Executes {@code request} if its type belongs to this component, and returns whether it did.
    * Refuses by throwing a {@code WulanException}; changes applied before that are still committed.

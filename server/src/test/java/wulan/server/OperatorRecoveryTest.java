@@ -63,8 +63,37 @@ class OperatorRecoveryTest {
     assertThat(health.path("cluster_name").asText()).isEqualTo("production");
     assertThat(health.at("/waiting_for/0/reason").asText()).contains("`wulan admin forget node-2`");
 
-    assertThat(runAdmin("forget", "node-2")).isZero();
+    // The command is refused until node-1 has opened its copy.
+    TestCluster.waitUntil(() -> runAdmin("forget", "node-2") == 0);
 
+    assertThat(countListings()).isEqualTo(10);
+  }
+
+  @Test
+  void intactCopyIsNotForgottenForOneThatCannotBeOpened() throws Exception {
+    cluster.sendOk("POST", "/listings/_flush", null);
+    cluster.stopNode(1);
+    cluster.stopNode(2);
+    try (Stream<Path> files = Files.walk(cluster.getDataDirectory(1).resolve("shards"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+    }
+    cluster.startNode(1);
+    fetchHealth("wait_for_nodes=2", 1);
+    TestCluster.waitUntil(
+        () ->
+            cluster
+                .sendOk("POST", "/_cluster/allocation/explain", PRIMARY)
+                .findValuesAsText("state")
+                .contains("failed"));
+
+    TestCluster.Response refusal = cluster.sendRequest("DELETE", "/_nodes/node-2", null);
+
+    assertThat(refusal.status()).isEqualTo(400);
+    assertThat(refusal.body()).contains("[listings][0]", "--accept-data-loss");
+    cluster.startNode(2);
+    cluster.waitForGreen();
     assertThat(countListings()).isEqualTo(10);
   }
 

@@ -38,6 +38,7 @@ final class ComponentChain {
     return runGuarded(
         request.getClass(),
         () -> {
+          components.forEach(component -> component.checkRequest(builder.getState(), request));
           for (MasterComponent component : components) {
             if (component.executeRequest(builder, sender, request)) {
               return;

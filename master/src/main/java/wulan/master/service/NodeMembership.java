@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import wulan.master.MasterComponent;
 import wulan.master.protocol.JoinRequest;
-import wulan.master.shard.ShardDescriptions;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
@@ -36,8 +35,6 @@ import wulan.state.StateChange;
 final class NodeMembership implements MasterComponent {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMembership.class);
   private static final long CLEANUP_INTERVAL_NANOS = Nanos.ofSeconds(5);
-
-  private static final int MAX_NAMED_SHARD_COUNT = 20;
 
   /**
    * A heartbeat that arrives this long after another process tried to join was not just delayed.
@@ -91,11 +88,28 @@ final class NodeMembership implements MasterComponent {
   }
 
   @Override
+  public void checkRequest(ClusterState state, MasterRequest request) {
+    if (request instanceof ForgetNodeRequest forget) {
+      for (NodeId nodeId : forget.nodeIds()) {
+        NodeInfo node = state.getNode(nodeId);
+        if (node != null && node.online()) {
+          throw WulanException.createIllegalArgument(
+              "node [" + node.name() + "] is online; stop it before forgetting it");
+        }
+      }
+    }
+  }
+
+  @Override
   public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
     switch (request) {
       case JoinRequest join -> joinNode(builder, join);
       case FinalizeUpgradeRequest _ -> FormatUpgrade.finalizeUpgrade(builder);
-      case ForgetNodeRequest forget -> forgetNodes(builder, forget);
+      case ForgetNodeRequest forget ->
+          new TreeSet<>(forget.nodeIds())
+              .stream()
+                  .filter(builder.getState().nodes()::containsKey)
+                  .forEach(nodeId -> forgetNode(builder, nodeId));
       case RecordShutdownRequest(BootSummary summary) -> {
         NodeInfo node = builder.getState().findProcess(sender);
         if (node != null && node.cleanShutdown() == null) {
@@ -246,33 +260,6 @@ final class NodeMembership implements MasterComponent {
         .log("marking node {} ({}) offline: {}", node.name(), node.getId(), reason);
     builder.applyChange(
         new StateChange.PutNode(node.withStatus(false, builder.getBaseState().version() + 1)));
-  }
-
-  private static void forgetNodes(StateBuilder builder, ForgetNodeRequest request) {
-    ClusterState state = builder.getState();
-    Set<NodeId> nodeIds = new TreeSet<>(request.nodeIds());
-    nodeIds.retainAll(state.nodes().keySet());
-    for (NodeId nodeId : nodeIds) {
-      NodeInfo node = requireNonNull(state.getNode(nodeId));
-      if (node.online()) {
-        throw WulanException.createIllegalArgument(
-            "node [" + node.name() + "] is online; stop it before forgetting it");
-      }
-    }
-    List<String> shards = ShardDescriptions.listShardsThatNeed(state, nodeIds);
-    if (!shards.isEmpty() && !request.acceptDataLoss()) {
-      throw WulanException.createIllegalArgument(
-          "no other in-sync copy is online for the shards "
-              + shards.stream().limit(MAX_NAMED_SHARD_COUNT).collect(Collectors.joining(", "))
-              + (shards.size() > MAX_NAMED_SHARD_COUNT
-                  ? " and " + (shards.size() - MAX_NAMED_SHARD_COUNT) + " more"
-                  : "")
-              + ", so acknowledged writes can be lost; bring a node with an in-sync copy back, or"
-              + " confirm with --accept-data-loss (accept_data_loss=true)");
-    } else if (!shards.isEmpty()) {
-      LOGGER.warn("an operator accepted the loss of in-sync copies of the shards {}", shards);
-    }
-    nodeIds.forEach(nodeId -> forgetNode(builder, nodeId));
   }
 
   private static void forgetNode(StateBuilder builder, NodeId nodeId) {

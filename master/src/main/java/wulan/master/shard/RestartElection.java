@@ -49,6 +49,12 @@ final class RestartElection {
     reportsByAllocationId.put(report.allocationId(), new ProcessReport(report, bootId));
   }
 
+  /** Returns whether an in-sync copy that is online has opened its store, and found it intact. */
+  boolean hasIntactCopy(ClusterState state, ShardRouting routing, InSyncCandidates candidates) {
+    return listReportedCopies(state, routing, candidates).stream()
+        .anyMatch(candidate -> candidate.report.status() == Status.INTACT);
+  }
+
   /**
    * Promotes the intact copy with the highest {@code (last term, seqNo)}, or returns {@code
    * routing} itself. Two intact copies, or one that is known to be complete, prove that it has

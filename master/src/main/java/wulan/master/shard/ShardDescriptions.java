@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
@@ -87,20 +86,6 @@ public final class ShardDescriptions {
         + ". To promote them and discard the primary's later writes, name their node instead";
   }
 
-  /** Returns the shards that have an in-sync copy on {@code nodeIds}, and no usable one online. */
-  public static List<String> listShardsThatNeed(ClusterState state, Set<NodeId> nodeIds) {
-    List<String> shards = new ArrayList<>();
-    for (ShardId shardId : state.listShardIds()) {
-      ShardRouting routing = requireNonNull(state.getShard(shardId));
-      if (routing.copies().stream()
-              .anyMatch(copy -> copy.isInSync() && nodeIds.contains(copy.nodeId()))
-          && InSyncCandidates.classifyCopies(state, routing, _ -> false).present().isEmpty()) {
-        shards.add(formatShardName(state, shardId));
-      }
-    }
-    return shards;
-  }
-
   /** Returns the name that operators see, and the ID that data nodes log. */
   static String describeShard(ClusterState state, ShardId shardId) {
     IndexState index = state.getIndex(shardId.index());
@@ -147,7 +132,7 @@ public final class ShardDescriptions {
     return "node [" + describeNode(state, copy.nodeId()) + "] (" + copy.nodeId() + ")";
   }
 
-  private static String formatShardName(ClusterState state, ShardId shardId) {
+  static String formatShardName(ClusterState state, ShardId shardId) {
     return "[" + getIndexName(state, shardId) + "][" + shardId.number() + "]";
   }
 

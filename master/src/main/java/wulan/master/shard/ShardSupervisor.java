@@ -19,7 +19,9 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.ForgetNodeRequest;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.RetainedFiles;
@@ -39,6 +41,7 @@ import wulan.state.shard.ShardRequest;
 /** Makes every change of a primary term or an in-sync set, on the elected master (P1, P2). */
 public final class ShardSupervisor implements MasterComponent {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSupervisor.class);
+  private static final int MAX_NAMED_SHARD_COUNT = 20;
 
   private final MasterContext context;
   private final ShardLocations locations = new ShardLocations();
@@ -67,6 +70,33 @@ public final class ShardSupervisor implements MasterComponent {
       return routing;
     }
     return RoutingChanges.dropCopy(routing, allocationId);
+  }
+
+  /** Refuses to forget the last usable in-sync copy of a shard without a confirmation. */
+  @Override
+  public void checkRequest(ClusterState state, MasterRequest request) {
+    if (!(request instanceof ForgetNodeRequest forget)) {
+      return;
+    }
+    List<String> shards =
+        state.listShardIds().stream()
+            .filter(shardId -> dependsOnNodes(state, shardId, forget.nodeIds()))
+            .map(shardId -> ShardDescriptions.formatShardName(state, shardId))
+            .toList();
+    if (!shards.isEmpty() && !forget.acceptDataLoss()) {
+      throw WulanException.createIllegalArgument(
+          "no other in-sync copy is online and open for the shards "
+              + String.join(", ", shards.subList(0, Math.min(shards.size(), MAX_NAMED_SHARD_COUNT)))
+              + (shards.size() > MAX_NAMED_SHARD_COUNT
+                  ? " and " + (shards.size() - MAX_NAMED_SHARD_COUNT) + " more"
+                  : "")
+              + ", so acknowledged writes can be lost; see store_copies in"
+              + " _cluster/allocation/explain, and wait for a copy that is opening, bring a node"
+              + " with an in-sync copy back, or confirm with --accept-data-loss"
+              + " (accept_data_loss=true)");
+    } else if (!shards.isEmpty()) {
+      LOG.warn("an operator accepted the loss of in-sync copies of the shards {}", shards);
+    }
   }
 
   @Override
@@ -107,6 +137,24 @@ public final class ShardSupervisor implements MasterComponent {
       }
     }
     dirtyShards.clear();
+  }
+
+  /**
+   * Returns whether the offline {@code nodeIds} have an in-sync copy, and no other one is known to
+   * work. A restarted copy can turn out to be corrupt until it has reported itself intact.
+   */
+  private boolean dependsOnNodes(ClusterState state, ShardId shardId, List<NodeId> nodeIds) {
+    ShardRouting routing = requireNonNull(state.getShard(shardId));
+    if (routing.copies().stream()
+            .noneMatch(copy -> copy.isInSync() && nodeIds.contains(copy.nodeId()))
+        || !routing.listActiveCopies(state).isEmpty()) {
+      return false;
+    }
+    RestartElection election = elections.get(shardId);
+    return election == null
+        || election.getPrimaryTerm() != routing.primaryTerm()
+        || !election.hasIntactCopy(
+            state, routing, InSyncCandidates.classifyCopies(state, routing, _ -> false));
   }
 
   private void collectChanges(StateBuilder builder) {
