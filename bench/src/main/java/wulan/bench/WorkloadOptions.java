@@ -15,7 +15,8 @@ final class WorkloadOptions {
   @Option(
       names = "--profile",
       paramLabel = "NAME",
-      description = "market (default), unique, full-shards, wide or large.")
+      description =
+          "market (default), unique, full-shards, wide, large, production or production-small.")
   String profileName = Profile.MARKET.toString();
 
   @Option(
@@ -81,8 +82,16 @@ final class WorkloadOptions {
   @Option(
       names = "--bulk-size",
       paramLabel = "N",
-      description = "Writes in each request of the run. Default: 20 for unique, otherwise 1.")
+      description = "Writes in each request of the run. Default: from the profile.")
   @Nullable Integer bulkSize;
+
+  @Option(
+      names = "--fresh-percent",
+      paramLabel = "N",
+      description =
+          "The percentage of keyword searches that have a freshness decay. Default: 25 for the"
+              + " production profiles, otherwise 0.")
+  @Nullable Integer freshPercent;
 
   @Option(
       names = "--constant-size",
@@ -107,9 +116,11 @@ final class WorkloadOptions {
     Profile profile = Profile.parseName(profileName);
     Traffic traffic =
         Traffic.parseMix(
-            mix,
-            Objects.requireNonNullElse(bulkSize, profile.getBulkSize()),
-            profile.hasUniqueQueries());
+                mix,
+                Objects.requireNonNullElse(bulkSize, profile.getBulkSize()),
+                profile.hasUniqueQueries())
+            .withFreshPercent(Objects.requireNonNullElse(freshPercent, profile.getFreshPercent()))
+            .withUnseededQueries(profile.hasUnseededQueries());
     return hasConstantSize ? traffic.excludeNewListings() : traffic;
   }
 

@@ -99,11 +99,11 @@ public final class AnswerChecker {
       double value = hit.sortValue();
       double expectedValue = sort.computeValue(hit.listing());
       boolean isOrdered = sort.isDescending() ? value <= previousValue : value >= previousValue;
-      if (!isOrdered || !sort.isSameValue(expectedValue, value)) {
+      if (!isOrdered || !sort.acceptsValue(expectedValue, value)) {
         return new Violation(
             Reason.WRONG_ORDER,
             "hit %s has sort value %s after %s; its _source gives %s"
-                .formatted(hit.id(), value, previousValue, expectedValue));
+                .formatted(hit.id(), value, previousValue, sort.describeValue(expectedValue)));
       }
       if (!ids.add(hit.id())) {
         return new Violation(Reason.WRONG_COUNT, "hit " + hit.id() + " occurs twice");

@@ -91,13 +91,15 @@ public final class FinalVerifier {
   /**
    * Refreshes an index and compares a sample of queries with a scan of the model. Call it after
    * {@link #verifyListings}. Returns the number of queries.
+   *
+   * @param includesFreshKeywords whether the sample has searches with a freshness decay
    */
-  public int verifyQueries(int index) {
+  public int verifyQueries(int index, boolean includesFreshKeywords) {
     client.sendWithRetries(
         HttpCall.createCall("POST", "/" + dataset.getIndexName(index) + "/_refresh"),
         result -> result.isSuccess() && result.parseJson().at("/_shards/failed").asInt() == 0);
     List<ExpectedAnswer> expectedAnswers =
-        sampleQueries(index).stream().map(ExpectedAnswer::new).toList();
+        sampleQueries(index, includesFreshKeywords).stream().map(ExpectedAnswer::new).toList();
     IndexModel indexModel = model.getIndex(index);
     for (int slot = 0; slot < indexModel.getSlotCount(); slot++) {
       Listing listing = indexModel.getAcknowledgedListing(slot);
@@ -131,7 +133,7 @@ public final class FinalVerifier {
     }
   }
 
-  private List<Query> sampleQueries(int index) {
+  List<Query> sampleQueries(int index, boolean includesFreshKeywords) {
     QueryGenerator generator = new QueryGenerator(model.getGenerator(), false);
     SplittableRandom random = new SplittableRandom(dataset.seed() + index);
     List<Query> queries = new ArrayList<>();
@@ -140,7 +142,9 @@ public final class FinalVerifier {
       queries.add(new Query(OperationKind.FACETS, index, filters, new Sort.Newest(), 0));
     }
     for (OperationKind kind : OperationKind.values()) {
-      for (int count = 0; kind.isSearch() && count < QUERIES_PER_KIND; count++) {
+      boolean isSampled =
+          kind == OperationKind.FRESH_KEYWORDS ? includesFreshKeywords : kind.isSearch();
+      for (int count = 0; isSampled && count < QUERIES_PER_KIND; count++) {
         queries.add(generator.sampleQuery(index, kind, random));
       }
     }

@@ -35,7 +35,7 @@ public final class DemoScenario {
   }
 
   private static final Dataset DATASET = new Dataset(1, "listings-", 1, 6, 5000);
-  private static final Traffic TRAFFIC = new Traffic(12, 5, 1, 1, false, true);
+  private static final Traffic TRAFFIC = Traffic.parseMix("12:5:1", 1, false);
 
   /** Operations per second. Seven cold JVMs on two processors saturate below 300. */
   private static final int RATE = Math.min(300, 40 * Runtime.getRuntime().availableProcessors());

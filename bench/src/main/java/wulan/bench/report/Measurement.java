@@ -298,7 +298,10 @@ public final class Measurement {
   }
 
   private static void addHistogram(Histogram target, JsonNode description) {
-    target.add(Histograms.decodeHistogram(description.path("histogram").asText()));
+    // The result of an older generator lacks the kinds of operation that it does not send.
+    if (!description.isMissingNode()) {
+      target.add(Histograms.decodeHistogram(description.path("histogram").asText()));
+    }
   }
 
   private Histogram getHistogram(Enum<?> distribution) {

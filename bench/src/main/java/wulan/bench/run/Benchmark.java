@@ -139,7 +139,9 @@ public final class Benchmark implements AutoCloseable {
         VERIFICATION_CONCURRENCY,
         task ->
             measurement.addCount(
-                Counter.VERIFIED_QUERIES, verifier.verifyQueries(queriedIndices[task])));
+                Counter.VERIFIED_QUERIES,
+                verifier.verifyQueries(
+                    queriedIndices[task], settings.traffic().freshPercent() > 0)));
   }
 
   @Override

@@ -23,12 +23,16 @@ final class OperationSampler {
   private final Zipf listingRanks;
   private final int loadedCount;
   private final double newListingFraction;
+  private final boolean hasUnseededQueries;
 
   OperationSampler(Model model, Traffic traffic) {
     this.model = model;
-    queries = new QueryGenerator(model.getGenerator(), traffic.hasUniqueQueries());
+    queries =
+        new QueryGenerator(
+            model.getGenerator(), traffic.hasUniqueQueries(), traffic.freshPercent());
     loadedCount = model.getPartition().getLoadedCount();
     newListingFraction = traffic.addsListings() ? NEW_LISTING_FRACTION : 0;
+    hasUnseededQueries = traffic.hasUnseededQueries();
     indexRanks = new Zipf(model.getDataset().indexCount(), 1);
     listingRanks = new Zipf(loadedCount, 0.8);
   }
@@ -45,7 +49,8 @@ final class OperationSampler {
   }
 
   Query sampleQuery(SplittableRandom random) {
-    return queries.sampleQuery(sampleIndex(random), random);
+    return queries.sampleQuery(
+        sampleIndex(random), hasUnseededQueries ? new SplittableRandom() : random);
   }
 
   /** Chooses a write and marks it as pending in the model. */

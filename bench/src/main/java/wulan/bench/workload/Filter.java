@@ -107,10 +107,20 @@ public sealed interface Filter {
 
   /** A scored {@code multi_match} on the title and the description. */
   record Keywords(List<String> words, boolean requiresAll) implements Filter {
+    private static final int TITLE_BOOST = 3;
+
+    /** BM25's {@code k1 + 1}, times the IDF of a word in one document of the largest shard. */
+    private static final double MAX_WORD_SCORE = 2.2 * Math.log(Integer.MAX_VALUE);
+
+    /** Returns an upper bound of the score that holds for any statistics of a shard. */
+    double computeMaxScore() {
+      return words.size() * TITLE_BOOST * MAX_WORD_SCORE;
+    }
+
     @Override
     public void appendJson(StringBuilder json) {
       json.append("{\"multi_match\":{\"query\":\"").append(String.join(" ", words));
-      json.append("\",\"fields\":[\"title^3\",\"description\"]");
+      json.append("\",\"fields\":[\"title^").append(TITLE_BOOST).append("\",\"description\"]");
       json.append(requiresAll ? ",\"operator\":\"and\"}}" : "}}");
     }
 

@@ -17,7 +17,9 @@ public final class ListingGenerator {
   /** The revision of a listing that has never been written. */
   public static final int NO_REVISION = -1;
 
-  private static final int LOADED_UNTIL_SECOND = 1_735_689_600; // 2025-01-01T00:00:00Z
+  /** The latest bump time that the load phase writes: 2025-01-01T00:00:00Z. */
+  static final int LOADED_UNTIL_SECOND = 1_735_689_600;
+
   private static final int LOADED_PERIOD_SECONDS = 90 * 86_400;
 
   private enum Aspect {

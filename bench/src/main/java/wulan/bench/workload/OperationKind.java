@@ -1,6 +1,9 @@
 package wulan.bench.workload;
 
-/** The kinds of operation for which latency is reported. */
+/**
+ * The kinds of operation for which latency is reported. The ordinal of a search seeds its repeating
+ * queries, so a new search goes after the others.
+ */
 public enum OperationKind {
   PRICE,
   BUMP,
@@ -15,6 +18,7 @@ public enum OperationKind {
   GEO_RADIUS,
   LATER_PAGE,
   SELLER_PAGE,
+  FRESH_KEYWORDS,
   GET;
 
   public boolean isWrite() {

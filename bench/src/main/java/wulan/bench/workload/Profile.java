@@ -3,13 +3,18 @@ package wulan.bench.workload;
 import java.util.Arrays;
 import java.util.Locale;
 
-/** A named workload whose size is proportional to the number of data nodes. */
+/**
+ * A named workload. The production profiles have one index of a fixed size, and the size of the
+ * others is proportional to the number of data nodes.
+ */
 public enum Profile {
   MARKET(20_000, 1, false),
   UNIQUE(20_000, 20, true),
   FULL_SHARDS(170_000, 1, false),
   WIDE(850, 1, false),
-  LARGE(17_000, 1, false);
+  LARGE(17_000, 1, false),
+  PRODUCTION(170_000, 50, true),
+  PRODUCTION_SMALL(170_000, 50, true);
 
   private final int listingsPerShard;
   private final int bulkSize;
@@ -32,18 +37,23 @@ public enum Profile {
   }
 
   public int getShardCount(int dataNodeCount) {
-    return this == WIDE ? Math.min(100, 5 * dataNodeCount) : 4;
+    return switch (this) {
+      case MARKET, UNIQUE, FULL_SHARDS, LARGE -> 4;
+      case WIDE -> Math.min(100, 5 * dataNodeCount);
+      case PRODUCTION -> 100;
+      case PRODUCTION_SMALL -> 10;
+    };
   }
 
-  /** Returns the index count that gives each data node the profile's number of primaries. */
   public int getIndexCount(int dataNodeCount, int shardCount) {
-    int primariesPerNode =
+    int primaryCount =
         switch (this) {
-          case MARKET, UNIQUE, LARGE -> 4;
-          case FULL_SHARDS -> 1;
-          case WIDE -> 30;
+          case MARKET, UNIQUE, LARGE -> 4 * dataNodeCount;
+          case FULL_SHARDS -> dataNodeCount;
+          case WIDE -> 30 * dataNodeCount;
+          case PRODUCTION, PRODUCTION_SMALL -> shardCount;
         };
-    return Math.max(1, Math.round((float) primariesPerNode * dataNodeCount / shardCount));
+    return Math.max(1, Math.round((float) primaryCount / shardCount));
   }
 
   public int getListingsPerShard() {
@@ -61,6 +71,20 @@ public enum Profile {
 
   public boolean hasUniqueQueries() {
     return hasUniqueQueries;
+  }
+
+  /** Returns the percentage of keyword searches that have a freshness decay. */
+  public int getFreshPercent() {
+    return isProduction() ? 25 : 0;
+  }
+
+  /** See {@link Traffic#hasUnseededQueries}. */
+  public boolean hasUnseededQueries() {
+    return isProduction();
+  }
+
+  private boolean isProduction() {
+    return this == PRODUCTION || this == PRODUCTION_SMALL;
   }
 
   @Override

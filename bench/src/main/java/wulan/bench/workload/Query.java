@@ -44,7 +44,32 @@ public record Query(OperationKind kind, int index, List<Filter> filters, Sort so
   }
 
   public String formatJson(boolean hasExactTotal) {
-    StringBuilder json = new StringBuilder(512).append("{\"query\":{\"bool\":{");
+    StringBuilder json = new StringBuilder(512).append("{\"query\":");
+    if (sort instanceof Sort.FreshRelevance freshRelevance) {
+      appendBoolQuery(json.append("{\"function_score\":{\"query\":"));
+      freshRelevance.decay().appendJson(json.append(','));
+      json.append("}}");
+    } else {
+      appendBoolQuery(json);
+    }
+    json.append(",\"size\":").append(PAGE_SIZE);
+    if (from > 0) {
+      json.append(",\"from\":").append(from);
+    }
+    sort.appendJson(json);
+    if (hasFacets()) {
+      String separator = ",\"aggs\":{";
+      for (Facet facet : Facet.values()) {
+        facet.appendJson(json.append(separator));
+        separator = ",";
+      }
+      json.append('}');
+    }
+    return json.append(hasExactTotal ? ",\"track_total_hits\":true}" : "}").toString();
+  }
+
+  private void appendBoolQuery(StringBuilder json) {
+    json.append("{\"bool\":{");
     for (Filter filter : filters) {
       if (filter instanceof Filter.Keywords) {
         filter.appendJson(json.append("\"must\":["));
@@ -58,19 +83,6 @@ public record Query(OperationKind kind, int index, List<Filter> filters, Sort so
         separator = ",";
       }
     }
-    json.append("]}},\"size\":").append(PAGE_SIZE);
-    if (from > 0) {
-      json.append(",\"from\":").append(from);
-    }
-    sort.appendJson(json);
-    if (hasFacets()) {
-      separator = ",\"aggs\":{";
-      for (Facet facet : Facet.values()) {
-        facet.appendJson(json.append(separator));
-        separator = ",";
-      }
-      json.append('}');
-    }
-    return json.append(hasExactTotal ? ",\"track_total_hits\":true}" : "}").toString();
+    json.append("]}}");
   }
 }

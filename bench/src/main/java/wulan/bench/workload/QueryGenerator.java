@@ -17,14 +17,22 @@ public final class QueryGenerator {
 
   private final ListingGenerator listings;
   private final boolean hasUniqueQueries;
+  private final int freshPercent;
+
+  /** Creates a generator whose mix has no freshness decay. */
+  public QueryGenerator(ListingGenerator listings, boolean hasUniqueQueries) {
+    this(listings, hasUniqueQueries, 0);
+  }
 
   /**
    * @param hasUniqueQueries whether to draw new parameters and random price bounds for every query,
    *     instead of repeating 100,000 queries of each kind with Zipf frequencies
+   * @param freshPercent the percentage of keyword searches that have a freshness decay
    */
-  public QueryGenerator(ListingGenerator listings, boolean hasUniqueQueries) {
+  public QueryGenerator(ListingGenerator listings, boolean hasUniqueQueries, int freshPercent) {
     this.listings = listings;
     this.hasUniqueQueries = hasUniqueQueries;
+    this.freshPercent = freshPercent;
   }
 
   public Query sampleQuery(int index, SplittableRandom random) {
@@ -36,7 +44,7 @@ public final class QueryGenerator {
           case 8, 9 -> OperationKind.GEO_RADIUS;
           case 10 -> OperationKind.LATER_PAGE;
           case 11 -> OperationKind.SELLER_PAGE;
-          default -> OperationKind.KEYWORDS;
+          default -> sampleKeywordsKind(random);
         };
     return sampleQuery(index, kind, random);
   }
@@ -50,6 +58,13 @@ public final class QueryGenerator {
     return generateQuery(index, kind, new SplittableRandom(querySeed));
   }
 
+  /** Draws no random number if {@code freshPercent} is 0, since that would change later queries. */
+  private OperationKind sampleKeywordsKind(SplittableRandom random) {
+    return freshPercent > 0 && random.nextInt(100) < freshPercent
+        ? OperationKind.FRESH_KEYWORDS
+        : OperationKind.KEYWORDS;
+  }
+
   private Query generateQuery(int index, OperationKind kind, SplittableRandom random) {
     Category category = Catalog.sampleCategory(random);
     City city = Catalog.sampleCity(random);
@@ -58,13 +73,18 @@ public final class QueryGenerator {
     filters.add(new Term(KeywordField.STATUS, Listing.ACTIVE));
     Sort sort = new Sort.Newest();
     switch (kind) {
-      case KEYWORDS -> {
+      case KEYWORDS, FRESH_KEYWORDS -> {
         if (random.nextBoolean()) {
           filters.add(categoryFilter);
         }
         addOptionalFilters(filters, category, city, random);
-        filters.add(generateKeywords(category, random));
-        sort = new Sort.Relevance();
+        Keywords keywords = generateKeywords(category, random);
+        filters.add(keywords);
+        sort =
+            kind == OperationKind.KEYWORDS
+                ? new Sort.Relevance()
+                : new Sort.FreshRelevance(
+                    new FreshnessDecay(System.currentTimeMillis()), keywords.computeMaxScore());
       }
       case BROWSE_BY_DATE, BROWSE_BY_PRICE, LATER_PAGE -> {
         filters.add(categoryFilter);

@@ -6,6 +6,9 @@ package wulan.bench.workload;
  * @param bulkSize the writes in one {@code _bulk} request, or 1 for single-document requests
  * @param hasUniqueQueries whether every query is new instead of drawn from a Zipf distribution
  * @param addsListings whether some writes create new IDs, so that the indices grow during a run
+ * @param freshPercent the percentage of keyword searches that have a freshness decay
+ * @param hasUnseededQueries whether queries are independent of the seed, so that a second run at
+ *     the same rate does not repeat those of the first
  */
 public record Traffic(
     int updateWeight,
@@ -13,12 +16,18 @@ public record Traffic(
     int getWeight,
     int bulkSize,
     boolean hasUniqueQueries,
-    boolean addsListings) {
+    boolean addsListings,
+    int freshPercent,
+    boolean hasUnseededQueries) {
   public Traffic {
     if (updateWeight + searchWeight + getWeight <= 0 || bulkSize < 1) {
       throw new IllegalArgumentException(
           "the sum of the weights and bulkSize must be positive, but were %d:%d:%d and %d"
               .formatted(updateWeight, searchWeight, getWeight, bulkSize));
+    }
+    if (freshPercent < 0 || freshPercent > 100) {
+      throw new IllegalArgumentException(
+          "freshPercent must be from 0 to 100, but was " + freshPercent);
     }
   }
 
@@ -34,11 +43,45 @@ public record Traffic(
         Integer.parseInt(weights[2]),
         bulkSize,
         hasUniqueQueries,
-        true);
+        true,
+        0,
+        false);
   }
 
   public Traffic excludeNewListings() {
-    return new Traffic(updateWeight, searchWeight, getWeight, bulkSize, hasUniqueQueries, false);
+    return new Traffic(
+        updateWeight,
+        searchWeight,
+        getWeight,
+        bulkSize,
+        hasUniqueQueries,
+        false,
+        freshPercent,
+        hasUnseededQueries);
+  }
+
+  public Traffic withFreshPercent(int percent) {
+    return new Traffic(
+        updateWeight,
+        searchWeight,
+        getWeight,
+        bulkSize,
+        hasUniqueQueries,
+        addsListings,
+        percent,
+        hasUnseededQueries);
+  }
+
+  public Traffic withUnseededQueries(boolean isUnseeded) {
+    return new Traffic(
+        updateWeight,
+        searchWeight,
+        getWeight,
+        bulkSize,
+        hasUniqueQueries,
+        addsListings,
+        freshPercent,
+        isUnseeded);
   }
 
   public double getWriteRequestsPerOperation() {

@@ -45,6 +45,14 @@ class MeasurementTest {
     assertThat(measurement.isCorrect()).isFalse();
   }
 
+  @Test
+  void mergesResultThatLacksAKindOfOperation() {
+    JsonNode result = createMeasurement(10, 1).toJson();
+    assertThat(result.withObjectProperty("latencies").remove("fresh_keywords")).isNotNull();
+    assertThat(Measurement.mergeJson(List.of(result)).toJson().at("/latencies/price/count").asInt())
+        .isEqualTo(10);
+  }
+
   private static Measurement createMeasurement(int writeCount, int latencyMillis) {
     Measurement measurement = new Measurement(Duration.ofSeconds(3));
     measurement.setInterval(writeCount, 0, 1);

@@ -2,12 +2,14 @@ package wulan.bench.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import wulan.bench.check.Model;
 import wulan.bench.workload.Dataset;
 import wulan.bench.workload.Partition;
+import wulan.bench.workload.Query;
 import wulan.bench.workload.Traffic;
 
 class OperationSamplerTest {
@@ -24,13 +26,31 @@ class OperationSamplerTest {
     assertThat(countNewIds(TRAFFIC.excludeNewListings(), 10_000)).isZero();
   }
 
-  private static long countNewIds(Traffic traffic, int writeCount) {
+  @Test
+  void repeatsTheQueriesOfASeedUnlessTheyAreUnseeded() {
+    Traffic seeded = Traffic.parseMix("0:1", 1, true);
+    assertThat(sampleQueries(seeded)).isEqualTo(sampleQueries(seeded));
+    Traffic unseeded = seeded.withUnseededQueries(true).excludeNewListings();
+    assertThat(sampleQueries(unseeded)).doesNotContainAnyElementsOf(sampleQueries(unseeded));
+  }
+
+  private static List<Query> sampleQueries(Traffic traffic) {
+    OperationSampler sampler = createSampler(traffic);
+    SplittableRandom random = new SplittableRandom(1);
+    return Stream.generate(() -> sampler.sampleQuery(random)).limit(20).toList();
+  }
+
+  private static OperationSampler createSampler(Traffic traffic) {
     Model model =
         new Model(
             new Dataset(1, "test-", 1, 1, LISTING_COUNT),
             new Partition(LISTING_COUNT, 0, 1),
             Benchmark.DEFAULT_VISIBILITY_BOUND);
-    OperationSampler sampler = new OperationSampler(model, traffic);
+    return new OperationSampler(model, traffic);
+  }
+
+  private static long countNewIds(Traffic traffic, int writeCount) {
+    OperationSampler sampler = createSampler(traffic);
     SplittableRandom random = new SplittableRandom(1);
     return Stream.generate(() -> sampler.beginWrite(random))
         .limit(writeCount)
