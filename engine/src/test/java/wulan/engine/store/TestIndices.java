@@ -46,7 +46,7 @@ public final class TestIndices {
   private TestIndices() {}
 
   /** {@code settings} alternates keys and values. */
-  static IndexMetadata createIndex(String properties, String... settings) {
+  public static IndexMetadata createIndex(String properties, String... settings) {
     SortedMap<String, JsonNode> values = new TreeMap<>();
     for (int index = 0; index < settings.length; index += 2) {
       values.put(settings[index], new TextNode(settings[index + 1]));
@@ -67,7 +67,8 @@ public final class TestIndices {
   }
 
   /** Returns a write, or a delete if {@code source} is null, at wall time {@code seqNo} seconds. */
-  static Operation createOperation(IndexMetadata index, long seqNo, String id, String source) {
+  public static Operation createOperation(
+      IndexMetadata index, long seqNo, String id, String source) {
     return new Operation(
         2,
         seqNo,

@@ -3,6 +3,7 @@ package wulan.engine.index.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +20,16 @@ import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSortField;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.Column;
 import wulan.engine.index.Postings;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.store.TestIndices;
 import wulan.runtime.Nanos;
+import wulan.state.IndexMetadata;
 
 /** A segment's order follows the observed searches, and changes when they do. */
 class SegmentOrderTest {
@@ -54,6 +61,39 @@ class SegmentOrderTest {
     Column column = index.findColumn("c");
     assertThat(IntStream.range(0, DOC_COUNT).mapToObj(column::readValue).toList())
         .isSortedAccordingTo(Comparator.reverseOrder());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "keyword,a,b",
+    "ip,10.0.0.9,10.0.0.10",
+    "boolean,false,true",
+    "integer,-5,3",
+    "float,-2.5,-1.5",
+    "double,-2.5,-1.5",
+    "date,2020-01-01,2021-01-01"
+  })
+  void sortsByAnIndexSortOfAnyType(String type, String lowValue, String highValue)
+      throws IOException {
+    IndexMetadata metadata =
+        TestIndices.createIndex(
+            "{\"key\":{\"type\":\"%s\"}}".formatted(type),
+            "index.sort.field",
+            "key",
+            "index.sort.order",
+            "desc");
+    IndexSchema schema = new IndexSchemas().getSchema(metadata);
+    List<IndexMerger.Input> inputs = new ArrayList<>();
+    for (String source :
+        List.of("{}", "{\"key\":\"" + lowValue + "\"}", "{\"key\":\"" + highValue + "\"}")) {
+      Document document =
+          schema.parseDocument(TestIndices.createOperation(metadata, 0, "id", source)).getLast();
+      inputs.add(
+          new IndexMerger.Input(RandomSegments.indexDocuments(1, _ -> document), null, null));
+    }
+    OrderGoal goal = new OrderGoal(schema.getIndexSort(), Map.of(), _ -> false);
+    assertThat(RandomSegments.mergeSegments(inputs, goal).docMaps())
+        .isDeepEqualTo(new int[][] {{2}, {1}, {0}});
   }
 
   @Test
