@@ -22,7 +22,10 @@ import picocli.CommandLine.ParameterException;
  */
 record OptionDefaults(Function<String, @Nullable String> environment)
     implements IDefaultValueProvider {
-  private static final Pattern VARIABLE = Pattern.compile("\\$\\{([^}]*?)(?::-([^}]*))?}");
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\{([^}$]*?)(?::-([^}$]*))?}");
+
+  /** Matches {@code $NAME}, {@code $(NAME)}, and an unclosed or nested {@link #VARIABLE}. */
+  private static final Pattern UNSUPPORTED_REFERENCE = Pattern.compile("\\$[{(A-Za-z_].*");
 
   OptionDefaults() {
     this(System::getenv);
@@ -44,8 +47,8 @@ record OptionDefaults(Function<String, @Nullable String> environment)
     if (text == null) {
       return null;
     }
-    String value = expandVariables(option.command(), source, text);
-    if (value.isBlank() && !key.equals("zone")) {
+    String value = expandVariables(option.command(), source, text).strip();
+    if (value.isEmpty() && !key.equals("zone")) {
       throw new ParameterException(option.command().commandLine(), source + " is empty");
     }
     // picocli would expand the variables in the result again.
@@ -67,6 +70,15 @@ record OptionDefaults(Function<String, @Nullable String> environment)
   }
 
   private String expandVariables(CommandSpec command, String source, String text) {
+    Matcher unsupported = UNSUPPORTED_REFERENCE.matcher(VARIABLE.matcher(text).replaceAll(""));
+    if (unsupported.find()) {
+      throw new ParameterException(
+          command.commandLine(),
+          source
+              + " has "
+              + unsupported.group()
+              + ", which is not a complete variable reference; write ${NAME} or ${NAME:-DEFAULT}, without nesting");
+    }
     return VARIABLE
         .matcher(text)
         .replaceAll(
@@ -103,7 +115,10 @@ record OptionDefaults(Function<String, @Nullable String> environment)
           exception);
     }
     for (String key : values.keySet()) {
-      if (command.findOption("--" + key) == null) {
+      if (key.equals("config")) {
+        throw new ParameterException(
+            command.commandLine(), path + ": 'config' cannot be set in the file; a node reads only one file");
+      } else if (command.findOption("--" + key) == null) {
         throw new ParameterException(
             command.commandLine(),
             path

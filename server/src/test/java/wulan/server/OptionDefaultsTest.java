@@ -74,6 +74,12 @@ class OptionDefaultsTest {
           security-dir: ${CERTS}/node   | CERTS, which is unset or empty
           data-dir: ${EMPTY}            | EMPTY, which is unset or empty
           zone: ${ZONE}                 | ZONE, which is unset or empty
+          data-dir: $DATA               | has $DATA, which is not a complete
+          name: $(POD_NAME)             | has $(POD_NAME), which is not a complete
+          data-dir: /srv/${DATA         | has ${DATA, which is not a complete
+          zone: ${ZONE:-${REGION:-a}}   | has ${ZONE:-}, which is not a complete
+          data-dir: ${EMPTY:-$HOME}     | has ${EMPTY:-$HOME}, which is not a complete
+          config: other.yml             | 'config' cannot be set in the file
           masters: []                   | 'masters' is empty
           security-dir: ""              | 'security-dir' is empty
           name: a\\n---\\nzone: b       | several YAML documents
@@ -82,6 +88,14 @@ class OptionDefaultsTest {
   void refusesValueThatWouldSelectADefault(String config, String expectedText) {
     assertThatThrownBy(() -> parseOptions(config, Map.of("EMPTY", "")))
         .hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void stripsLineEndingsFromValues() throws IOException {
+    NodeOptions options =
+        parseOptions("cluster-name: >\n  production\n", Map.of("WULAN_DATA_DIR", "/srv/wulan\r"));
+    assertThat(options.clusterName).isEqualTo("production");
+    assertThat(options.dataDirectory).isEqualTo(Path.of("/srv/wulan"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package wulan.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -99,7 +101,7 @@ class SecurityTest {
         "PUT",
         "/listings",
         """
-        {"mappings": {"properties": {"seller": {"type": "keyword"}}},
+        {"mappings": {"properties": {"seller": {"type": "keyword"}, "offers": {"type": "nested"}}},
          "aliases": {"seller-1": {"filter": {"term": {"seller": "own"}}}, "seller-all": {}}}""");
     sendRequest(adminCredential, "PUT", "/listings/_doc/1", "{\"seller\":\"own\"}");
     sendRequest(adminCredential, "PUT", "/listings/_doc/2?refresh", "{\"seller\":\"secret\"}");
@@ -136,8 +138,22 @@ class SecurityTest {
             .asText();
     String allTerms =
         "\"aggs\":{\"sellers\":" + terms.replace("}}", ",\"min_doc_count\":0}}") + "}";
+    String explainedOffers =
+        "{\"nested\":{\"path\":\"offers\",\"query\":{\"match_all\":{}},\"inner_hits\":{\"explain\":true}}}";
+    String wrapper =
+        "{\"wrapper\":{\"query\":\"" + Base64.getEncoder().encodeToString(explainedOffers.getBytes(UTF_8)) + "\"}}";
+    assertThat(sendRequest(key, "POST", "/seller-1/_search", "{\"query\":{\"term\":{\"explain\":\"a\"}}}").status())
+        .as("a field named explain")
+        .isEqualTo(200);
     for (String refused :
         List.of(
+            "POST /seller-1/_search {\"query\":" + explainedOffers + "}",
+            "POST /seller-1/_search {\"query\":" + wrapper + "}",
+            "POST /seller-1/_search {\"post_filter\":{\"bool\":{\"must_not\":" + wrapper + "}}}",
+            "POST /seller-1/_search {\"rescore\":{\"query\":{\"rescore_query\":" + wrapper + "}}}",
+            "POST /seller-1/_search {\"query\":{\"function_score\":{\"functions\":[{\"weight\":2,\"filter\":" + wrapper + "}]}}}",
+            "POST /seller-1/_search {\"aggs\":{\"all\":{\"global\":{},\"aggs\":{\"top\":{\"top_hits\":{\"explain\":true}}}}}}",
+            "POST /seller-1/_search {\"collapse\":{\"field\":\"seller\",\"inner_hits\":{\"name\":\"group\",\"explain\":true}}}",
             "GET /seller-1/_doc/2",
             "GET /seller-1/_source/2",
             "POST /seller-1/_mget {\"ids\":[\"2\"]}",

@@ -4,10 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
-import wulan.api.aggregation.Aggregation;
-import wulan.api.aggregation.AggregationType;
 import wulan.api.document.SourceFilter;
-import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
 import wulan.coordinator.search.ContextId;
 import wulan.coordinator.search.Preference;
@@ -105,7 +102,7 @@ public final class SearchParameters {
         .getAuthorizer()
         .authorizeRequest(
             request.getAuthorizer() != Authorizer.UNRESTRICTED
-                    && revealsUnmatchedDocuments(parsed.body(), json)
+                    && TermDisclosure.revealsUnmatchedDocuments(parsed.body())
                 ? Access.READ
                 : Access.SEARCH,
             pointInTimeId != null ? pointInTimeId.indexExpression() : scope.toIndexExpression());
@@ -157,23 +154,5 @@ public final class SearchParameters {
       throw WulanException.createIllegalArgument(
           "%s must be >= %d, but [%s] was %d".formatted(label, minimum, name, value));
     }
-  }
-
-  /**
-   * Returns whether the response can show terms of documents that an alias's filter excludes: as
-   * buckets without documents, or as the expansions and frequencies in an explanation.
-   */
-  private static boolean revealsUnmatchedDocuments(SearchBody body, JsonNode json) {
-    return listsAllTerms(body.aggregations())
-        || json.findValues("explain").stream().anyMatch(value -> !value.asText().equals("false"));
-  }
-
-  private static boolean listsAllTerms(List<Aggregation> aggregations) {
-    return aggregations.stream()
-        .anyMatch(
-            aggregation ->
-                (aggregation.type() instanceof AggregationType.Terms terms
-                        && terms.minDocCount() == 0)
-                    || listsAllTerms(aggregation.children()));
   }
 }

@@ -37,6 +37,12 @@ class RecordSamplesTest {
       if (version >= FormatVersions.BASE) {
         // A cluster writes this version until its upgrade is finalized.
         assertThat(codec.encodeValue(value, version)).as(columns[0]).isEqualTo(bytes);
+      } else {
+        // A migration writes the value again in the base version.
+        Object migratedValue = codec.decodeValue(codec.encodeValue(value), FormatVersions.BASE);
+        assertThat(RecordSamples.describeValue(migratedValue, _ -> true))
+            .as(columns[0])
+            .isEqualTo(RecordSamples.describeValue(value, _ -> true));
       }
     }
     assertThat(listNames(lines))
