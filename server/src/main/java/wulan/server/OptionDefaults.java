@@ -117,7 +117,8 @@ record OptionDefaults(Function<String, @Nullable String> environment)
     for (String key : values.keySet()) {
       if (key.equals("config")) {
         throw new ParameterException(
-            command.commandLine(), path + ": 'config' cannot be set in the file; a node reads only one file");
+            command.commandLine(),
+            path + ": 'config' cannot be set in the file; a node reads only one file");
       } else if (command.findOption("--" + key) == null) {
         throw new ParameterException(
             command.commandLine(),

@@ -89,6 +89,10 @@ class HttpProtocolTest {
       strings = {
         "DELETE //listings",
         "DELETE //_all",
+        "POST /,/_delete_by_query?q=*",
+        "POST /%2C%2C/_delete_by_query?q=*",
+        "POST /,/_close",
+        "PUT /,/_block/write",
         "DELETE /listings//",
         "DELETE /listings//_doc/1",
         "GET /listings/_doc//1"

@@ -141,8 +141,13 @@ class SecurityTest {
     String explainedOffers =
         "{\"nested\":{\"path\":\"offers\",\"query\":{\"match_all\":{}},\"inner_hits\":{\"explain\":true}}}";
     String wrapper =
-        "{\"wrapper\":{\"query\":\"" + Base64.getEncoder().encodeToString(explainedOffers.getBytes(UTF_8)) + "\"}}";
-    assertThat(sendRequest(key, "POST", "/seller-1/_search", "{\"query\":{\"term\":{\"explain\":\"a\"}}}").status())
+        "{\"wrapper\":{\"query\":\""
+            + Base64.getEncoder().encodeToString(explainedOffers.getBytes(UTF_8))
+            + "\"}}";
+    assertThat(
+            sendRequest(
+                    key, "POST", "/seller-1/_search", "{\"query\":{\"term\":{\"explain\":\"a\"}}}")
+                .status())
         .as("a field named explain")
         .isEqualTo(200);
     for (String refused :
@@ -151,7 +156,9 @@ class SecurityTest {
             "POST /seller-1/_search {\"query\":" + wrapper + "}",
             "POST /seller-1/_search {\"post_filter\":{\"bool\":{\"must_not\":" + wrapper + "}}}",
             "POST /seller-1/_search {\"rescore\":{\"query\":{\"rescore_query\":" + wrapper + "}}}",
-            "POST /seller-1/_search {\"query\":{\"function_score\":{\"functions\":[{\"weight\":2,\"filter\":" + wrapper + "}]}}}",
+            "POST /seller-1/_search {\"query\":{\"function_score\":{\"functions\":[{\"weight\":2,\"filter\":"
+                + wrapper
+                + "}]}}}",
             "POST /seller-1/_search {\"aggs\":{\"all\":{\"global\":{},\"aggs\":{\"top\":{\"top_hits\":{\"explain\":true}}}}}}",
             "POST /seller-1/_search {\"collapse\":{\"field\":\"seller\",\"inner_hits\":{\"name\":\"group\",\"explain\":true}}}",
             "GET /seller-1/_doc/2",

@@ -22,15 +22,18 @@ final class TermDisclosure {
         || requestsExplanation(body.query())
         || requestsExplanation(body.postFilter())
         || (body.rescore() != null
-            && body.rescore().stages().stream().anyMatch(stage -> requestsExplanation(stage.query())))
+            && body.rescore().stages().stream()
+                .anyMatch(stage -> requestsExplanation(stage.query())))
         || (body.collapse() != null
-            && body.collapse().innerHits().values().stream().anyMatch(TermDisclosure::requestsExplanation))
+            && body.collapse().innerHits().values().stream()
+                .anyMatch(TermDisclosure::requestsExplanation))
         || body.aggregations().stream().anyMatch(TermDisclosure::revealsTerms);
   }
 
   private static boolean revealsTerms(Aggregation aggregation) {
     return (aggregation.type() instanceof AggregationType.Terms terms && terms.minDocCount() == 0)
-        || (aggregation.type() instanceof AggregationType.TopHits hits && requestsExplanation(hits.request()))
+        || (aggregation.type() instanceof AggregationType.TopHits hits
+            && requestsExplanation(hits.request()))
         || aggregation.children().stream().anyMatch(TermDisclosure::revealsTerms);
   }
 
@@ -52,13 +55,36 @@ final class TermDisclosure {
           Stream.of(bool.must(), bool.filter(), bool.should(), bool.mustNot())
               .flatMap(List::stream)
               .anyMatch(TermDisclosure::requestsExplanation);
-      case Query.DisMax disMax -> disMax.queries().stream().anyMatch(TermDisclosure::requestsExplanation);
+      case Query.DisMax disMax ->
+          disMax.queries().stream().anyMatch(TermDisclosure::requestsExplanation);
       case Query.Boosting boosting ->
           requestsExplanation(boosting.positive()) || requestsExplanation(boosting.negative());
       case Query.FunctionScore score ->
           requestsExplanation(score.query())
-              || score.functions().stream().anyMatch(function -> requestsExplanation(function.filter()));
-      case Query.MatchAll _, Query.MatchNone _, Query.Slice _, Query.Term _, Query.Terms _, Query.Range _, Query.Exists _, Query.Ids _, Query.Prefix _, Query.Wildcard _, Query.Regexp _, Query.Fuzzy _, Query.Match _, Query.MultiMatch _, Query.QueryString _, Query.SimpleQueryString _, Query.GeoDistance _, Query.GeoPolygon _, Query.GeoBoundingBox _, Query.DistanceFeature _, Query.MoreLikeThis _ -> false;
+              || score.functions().stream()
+                  .anyMatch(function -> requestsExplanation(function.filter()));
+      case Query.MatchAll _,
+          Query.MatchNone _,
+          Query.Slice _,
+          Query.Term _,
+          Query.Terms _,
+          Query.Range _,
+          Query.Exists _,
+          Query.Ids _,
+          Query.Prefix _,
+          Query.Wildcard _,
+          Query.Regexp _,
+          Query.Fuzzy _,
+          Query.Match _,
+          Query.MultiMatch _,
+          Query.QueryString _,
+          Query.SimpleQueryString _,
+          Query.GeoDistance _,
+          Query.GeoPolygon _,
+          Query.GeoBoundingBox _,
+          Query.DistanceFeature _,
+          Query.MoreLikeThis _ ->
+          false;
     };
   }
 }
