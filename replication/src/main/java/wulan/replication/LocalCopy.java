@@ -280,6 +280,11 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
       return target instanceof FileCopyTarget
           ? CopyStats.Phase.COPYING_FILES
           : CopyStats.Phase.CATCHING_UP;
+    } else if (failures.isUnopenable()
+        || (lifecycle.getState() instanceof Closed(var files)
+            && files != null
+            && !files.commitReadable())) {
+      return CopyStats.Phase.CORRUPT;
     } else if (assignment == null || retention.isRetained(routing)) {
       return CopyStats.Phase.RETAINED;
     } else if (failures.isFailing() || (getStore() != null && log.isDamaged())) {

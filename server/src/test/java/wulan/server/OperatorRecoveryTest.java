@@ -74,19 +74,7 @@ class OperatorRecoveryTest {
     cluster.sendOk("POST", "/listings/_flush", null);
     cluster.stopNode(1);
     cluster.stopNode(2);
-    try (Stream<Path> files = Files.walk(cluster.getDataDirectory(1).resolve("shards"))) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        Files.write(file, new byte[(int) Files.size(file)]);
-      }
-    }
-    cluster.startNode(1);
-    fetchHealth("wait_for_nodes=2", 1);
-    TestCluster.waitUntil(
-        () ->
-            cluster
-                .sendOk("POST", "/_cluster/allocation/explain", PRIMARY)
-                .findValuesAsText("state")
-                .contains("failed"));
+    startWithCorruptStore(1);
 
     TestCluster.Response refusal = cluster.sendRequest("DELETE", "/_nodes/node-2", null);
 
@@ -95,6 +83,32 @@ class OperatorRecoveryTest {
     cluster.startNode(2);
     cluster.waitForGreen();
     assertThat(countListings()).isEqualTo(10);
+  }
+
+  @Test
+  void corruptFilesAreNotPromotedInPlaceOfAStaleCopy() throws Exception {
+    cluster.sendOk("POST", "/listings/_flush", null);
+    leaveOnlyStaleCopy();
+    startWithCorruptStore(2);
+
+    assertThat(acceptDataLoss("node-2")).isEqualTo(1);
+
+    TestCluster.waitUntil(() -> acceptDataLoss("node-1") == 0);
+    cluster.waitForGreen();
+    assertThat(countListings()).isEqualTo(10);
+  }
+
+  @Test
+  void corruptFilesAreReplacedByAnEmptyCopyOnRequest() throws Exception {
+    cluster.sendOk("POST", "/listings/_flush", null);
+    leaveOnlyStaleCopy();
+    startWithCorruptStore(2);
+
+    assertThat(acceptDataLoss("node-2", "--empty")).isZero();
+
+    cluster.sendOk("PUT", "/listings/_doc/0", "{}");
+    cluster.waitForGreen();
+    assertThat(countListings()).isEqualTo(1);
   }
 
   @Test
@@ -182,6 +196,22 @@ class OperatorRecoveryTest {
     cluster.stopNode(2);
     cluster.startNode(1);
     assertThat(fetchHealth("wait_for_nodes=2", 1).path("status").asText()).isEqualTo("red");
+  }
+
+  /** Zeroes the store of a stopped node, starts it, and waits until it has failed to open that. */
+  private void startWithCorruptStore(int nodeIndex) throws Exception {
+    try (Stream<Path> files = Files.walk(cluster.getDataDirectory(nodeIndex).resolve("shards"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+    }
+    cluster.startNode(nodeIndex);
+    TestCluster.waitUntil(
+        () ->
+            cluster
+                .sendOk("POST", "/_cluster/allocation/explain", PRIMARY)
+                .findValuesAsText("state")
+                .contains("corrupt"));
   }
 
   private void writeListings(int count) {

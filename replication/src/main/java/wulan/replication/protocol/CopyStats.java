@@ -41,7 +41,10 @@ public record CopyStats(
     FAILED,
     /** The files are kept, but are not assigned or hold operations that the primary lacks. */
     @TypeId(6)
-    RETAINED
+    RETAINED,
+    /** The files are kept, but are too corrupt to be opened. */
+    @TypeId(7)
+    CORRUPT
   }
 
   /**

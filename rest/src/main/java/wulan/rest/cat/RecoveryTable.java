@@ -32,7 +32,7 @@ record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row
         case OPENING -> "init";
         case COPYING_FILES -> "index";
         case CATCHING_UP -> "translog";
-        case FAILED, RETAINED -> "failed";
+        case FAILED, RETAINED, CORRUPT -> "failed";
         case PRIMARY, REPLICA -> "done";
       };
     }

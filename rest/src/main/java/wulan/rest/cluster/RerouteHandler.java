@@ -125,6 +125,15 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
           503,
           "node_not_available_exception",
           subject + "has not reported its files yet; try again");
+    } else if (files != null && files.phase() == CopyStats.Phase.CORRUPT) {
+      // As the primary, the node would delete these files, and the other copies would follow it.
+      return empty
+          ? null
+          : WulanException.createIllegalArgument(
+              subject
+                  + "cannot open its corrupt files of the shard; choose another node from"
+                  + " [store_copies] in _cluster/allocation/explain, or give up all documents of"
+                  + " the shard with [allocate_empty_primary] (--empty)");
     } else if (empty && hasOperations) {
       return WulanException.createIllegalArgument(
           subject

@@ -31,7 +31,8 @@ final class AcceptDataLossCommand implements Callable<Integer> {
 
   @Option(
       names = "--empty",
-      description = "Starts an empty primary on a node that has no files of the shard.")
+      description =
+          "Starts an empty primary on a node whose files of the shard are absent or corrupt.")
   private boolean empty;
 
   @Override
