@@ -39,3 +39,8 @@ The guess was that the model would be too large; it was the final comparison.
 
 On 100 shards of 300 listings, Wulan Search 0.1.0 and OpenSearch 3.5 scaled the scores of about 1,340 hits by
 the model's factors, to within a relative error of 2e-7.
+
+That comparison divides the scores of two searches, with and without the decay. Directly after one run on 0.1.0
+it was off by 2%, probably because a shard's statistics changed between the two. In 120 further comparisons the
+error stayed below 2e-7, and the scores without the decay changed once. The generator therefore compares no
+scores across searches.

@@ -119,8 +119,9 @@ final class WorkloadOptions {
                 mix,
                 Objects.requireNonNullElse(bulkSize, profile.getBulkSize()),
                 profile.hasUniqueQueries())
-            .withFreshPercent(Objects.requireNonNullElse(freshPercent, profile.getFreshPercent()))
-            .withUnseededQueries(profile.hasUnseededQueries());
+            .withQueryOptions(
+                Objects.requireNonNullElse(freshPercent, profile.getFreshPercent()),
+                profile.hasUnseededQueries());
     return hasConstantSize ? traffic.excludeNewListings() : traffic;
   }
 

@@ -60,7 +60,7 @@ public record Traffic(
         hasUnseededQueries);
   }
 
-  public Traffic withFreshPercent(int percent) {
+  public Traffic withQueryOptions(int newFreshPercent, boolean isUnseeded) {
     return new Traffic(
         updateWeight,
         searchWeight,
@@ -68,19 +68,7 @@ public record Traffic(
         bulkSize,
         hasUniqueQueries,
         addsListings,
-        percent,
-        hasUnseededQueries);
-  }
-
-  public Traffic withUnseededQueries(boolean isUnseeded) {
-    return new Traffic(
-        updateWeight,
-        searchWeight,
-        getWeight,
-        bulkSize,
-        hasUniqueQueries,
-        addsListings,
-        freshPercent,
+        newFreshPercent,
         isUnseeded);
   }
 

@@ -30,7 +30,7 @@ class OperationSamplerTest {
   void repeatsTheQueriesOfASeedUnlessTheyAreUnseeded() {
     Traffic seeded = Traffic.parseMix("0:1", 1, true);
     assertThat(sampleQueries(seeded)).isEqualTo(sampleQueries(seeded));
-    Traffic unseeded = seeded.withUnseededQueries(true).excludeNewListings();
+    Traffic unseeded = seeded.withQueryOptions(0, true).excludeNewListings();
     assertThat(sampleQueries(unseeded)).doesNotContainAnyElementsOf(sampleQueries(unseeded));
   }
 
