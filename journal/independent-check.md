@@ -101,3 +101,10 @@ wall-clock jump beyond `index.gc_deletes` expires tombstones early.
 - **A test's own probes bypass the load's request limit** (7d9a98d). Accepted: a probe was never sent.
 - **Tests that allow no failed request first wait for a warm cluster** (d5bb5f8). Accepted: on 2 cores the cold cluster
   answered 429 before any fault. The rate, faults and assertion are unchanged.
+
+## Power loss on the new store
+
+At 721b743, three machines of 2 cores each ran a node with both roles, and a fourth ran `bin/check-history` for 270 s at 200
+operations/s, with 20 KB of padding so that updates travel as patches. Power was cut eight times on one machine and four times
+on all three, which dropped their unsynced writes, and one machine was partitioned once. The 121,176 requests showed no violation,
+and the cluster became green without an operator. The author of the format changes ran this, so it is not an independent check.

@@ -29,9 +29,12 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
    * Returns the budgets of this process. In a container, the JVM reports its limit as the total.
    */
   public static NodeMemory measureProcess() {
-    return divideMemory(
-        Runtime.getRuntime().maxMemory(),
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    return divideMemory(Runtime.getRuntime().maxMemory(), measureTotalBytes());
+  }
+
+  /** Returns the memory of the machine, or the limit of the container. */
+  public static long measureTotalBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /**

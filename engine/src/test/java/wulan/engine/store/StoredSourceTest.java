@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.document.IndexSchemas;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
@@ -57,14 +56,18 @@ class StoredSourceTest {
         .isLessThan(operations.stream().mapToLong(write -> write.source().length).sum() / 2);
   }
 
-  /** The first source fails while it is parsed, and the second while it is analyzed. */
+  /**
+   * A value that the mapping refuses is skipped, so the first source keeps its title. The second
+   * fails while it is analyzed, and is indexed without any field.
+   */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "{\"title\":\"motor\",\"price\":\"cheap\"}",
-        "{\"title\":\"motor\",\"tags\":\"good bad\"}"
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{\"title\":\"motor\",\"price\":\"cheap\"} | 5",
+        "{\"title\":\"motor\",\"tags\":\"good bad\"} | 3"
       })
-  void keepsACommittedSourceThatCannotBeIndexedAndIndexesTheOthers(String source)
+  void keepsACommittedSourceThatCannotBeIndexedAndIndexesTheOthers(String source, int expectedCount)
       throws IOException {
     openStore(
         """
@@ -88,7 +91,7 @@ class StoredSourceTest {
     writeSource("{\"title\":\"motor\"}");
 
     for (int round = 0; round < 2; round++) {
-      assertThat(countMatches("title", "motor")).isEqualTo(3);
+      assertThat(countMatches("title", "motor")).isEqualTo(expectedCount);
       assertThat(countMatches("_id", "id1")).isEqualTo(1);
       assertSourcesStored();
       store.commitStore(new byte[0]);

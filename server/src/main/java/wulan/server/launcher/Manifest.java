@@ -9,9 +9,12 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeMemory;
+import wulan.runtime.Units;
 
 /** The content of {@code cluster.json}. */
 public record Manifest(List<NodeProcess> nodes) {
@@ -134,6 +137,9 @@ public record Manifest(List<NodeProcess> nodes) {
     if (options.insecure) {
       command.add("--insecure");
     }
+    if (roles.contains("data") && !options.nodeOptions.contains("--block-cache-size")) {
+      command.addAll(List.of("--block-cache-size", computeBlockCacheBytes(options) + "b"));
+    }
     command.addAll(splitWords(options.nodeOptions));
     return new NodeProcess(
         name,
@@ -144,6 +150,14 @@ public record Manifest(List<NodeProcess> nodes) {
         directory.resolve("node.log").toString(),
         pidFile,
         command);
+  }
+
+  /** Each node would otherwise size its block cache as if it had the machine to itself. */
+  private static long computeBlockCacheBytes(ClusterOptions options) {
+    long heapBytes = Units.parseBytes("--heap", options.heapSize.toLowerCase(Locale.ROOT) + "b");
+    long dataNodeBytes = NodeMemory.measureTotalBytes() - options.masterCount * heapBytes;
+    return NodeMemory.divideMemory(heapBytes, dataNodeBytes / Math.max(1, options.dataNodeCount))
+        .blockCacheBytes();
   }
 
   private static List<String> createJavaCommand(ClusterOptions options, String pidFile) {
