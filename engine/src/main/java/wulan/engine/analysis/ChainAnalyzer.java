@@ -1,11 +1,15 @@
 package wulan.engine.analysis;
 
+import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
@@ -27,6 +31,9 @@ final class ChainAnalyzer extends Analyzer {
   /** The types whose output would change if their input had placeholders for removed tokens. */
   private static final Set<String> SEQUENCE_TYPES =
       Set.of("shingle", "unique", "fingerprint", "limit");
+
+  /** The length of text whose filtered form is small enough to hold without a check. */
+  private static final int GROWTH_CHUNK_LENGTH = 1024;
 
   private final List<Stage<Reader>> charFilters;
   private final String tokenizerName;
@@ -59,6 +66,29 @@ final class ChainAnalyzer extends Analyzer {
 
   ChainAnalyzer withTokenFilters(List<Stage<TokenStream>> newTokenFilters) {
     return new ChainAnalyzer(charFilters, tokenizerName, tokenizerFactory, newTokenFilters);
+  }
+
+  /** Filters chunks of {@code text}, because {@code pattern_replace} buffers its whole output. */
+  void estimateCharFilterGrowth(String text, LongConsumer growthConsumer) {
+    // The one filter that is not normalizing, html_strip, only shortens a text.
+    if (text.length() <= GROWTH_CHUNK_LENGTH
+        || charFilters.stream().noneMatch(Stage::normalizing)) {
+      return;
+    }
+    for (int start = 0; start < text.length(); start += GROWTH_CHUNK_LENGTH) {
+      String chunk = text.substring(start, Math.min(text.length(), start + GROWTH_CHUNK_LENGTH));
+      long filteredLength;
+      try (Reader filtered = applyStages(charFilters, new StringReader(chunk), true)) {
+        filteredLength = filtered.transferTo(Writer.nullWriter());
+      } catch (IOException
+          | IllegalArgumentException
+          | IndexOutOfBoundsException
+          | StackOverflowError _) {
+        // The analysis of the whole text reports the failure.
+        return;
+      }
+      growthConsumer.accept(Math.max(0, filteredLength - chunk.length()));
+    }
   }
 
   boolean hasShingles() {

@@ -1,5 +1,6 @@
 package wulan.engine.analysis;
 
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 
@@ -16,4 +17,14 @@ public record NamedAnalyzer(
     Analyzer analyzer,
     Predicate<String> knownIndexable,
     int expansionFactor,
-    int positionIncrementGap) {}
+    int positionIncrementGap) {
+  /**
+   * Reports in steps about how many characters the character filters add to {@code text}, without
+   * holding them. {@code growthConsumer} can throw to stop the estimate.
+   */
+  public void estimateCharFilterGrowth(String text, LongConsumer growthConsumer) {
+    if (analyzer instanceof ChainAnalyzer chain) {
+      chain.estimateCharFilterGrowth(text, growthConsumer);
+    }
+  }
+}

@@ -122,6 +122,16 @@ final class IndexingCost {
     return true;
   }
 
+  /**
+   * Adds the characters that character filters add to {@code text}; one token can hold them all.
+   */
+  void addCharFilterGrowth(SchemaField field, String text) {
+    field
+        .getIndexAnalyzer()
+        .estimateCharFilterGrowth(
+            text, characterCount -> addEntry(characterCount * CHARACTER_BYTES));
+  }
+
   void addToken(SchemaField field, BytesRef term) {
     double distinctTermCount = measuring ? countDistinctTerm(field, term) : 1;
     // A repeated term is not stored again, but its length bounds the time spent on hashing.

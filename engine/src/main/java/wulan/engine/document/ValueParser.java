@@ -132,11 +132,14 @@ final class ValueParser {
   }
 
   private void checkTokens(String text, SchemaField field, IndexingCost tokenCost) {
-    positionCount +=
-        field.getPositionIncrementGap()
-            + (tokenCost.tryAddText(field, text)
-                ? text.length()
-                : TokenChecker.checkTokens(field, text, term -> tokenCost.addToken(field, term)));
+    positionCount += field.getPositionIncrementGap();
+    if (tokenCost.tryAddText(field, text)) {
+      positionCount += text.length();
+    } else {
+      tokenCost.addCharFilterGrowth(field, text);
+      positionCount +=
+          TokenChecker.checkTokens(field, text, term -> tokenCost.addToken(field, term));
+    }
     if (positionCount > IndexWriter.MAX_POSITION) {
       throw WulanException.createIllegalArgument(
           "the text of a document can have at most "
@@ -159,6 +162,9 @@ final class ValueParser {
         && text.length() <= IndexWriter.MAX_TERM_LENGTH / UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR) {
       countValue(field, text.length());
     } else {
+      if (cost != null && field.normalized) {
+        cost.addCharFilterGrowth(field, text);
+      }
       BytesRef term = field.toTerm(text);
       TokenChecker.checkTermLength(field, term);
       countValue(field, term.length);
