@@ -21,6 +21,9 @@ final class CopySelector {
   /** The local node needs no network messages, so its shards count more. */
   private static final double LOCAL_WEIGHT = 3;
 
+  /** Half of the halving load or of the halving delay. */
+  private static final double MAX_STICKY_CONGESTION = 0.5;
+
   private CopySelector() {}
 
   /**
@@ -40,6 +43,18 @@ final class CopySelector {
         candidates,
         firstIndex,
         peer -> (1 + computeJitter(seed, peer)) * (sticky ? 1 : computeWeight(peer, nowNanos)));
+  }
+
+  /** Returns whether avoiding a candidate matters more than using the same copies for each page. */
+  static boolean isCongested(List<List<SearchPeer>> candidates, long nowNanos) {
+    for (List<SearchPeer> peers : candidates) {
+      for (SearchPeer peer : peers) {
+        if (computeCongestion(peer, nowNanos) >= MAX_STICKY_CONGESTION) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**

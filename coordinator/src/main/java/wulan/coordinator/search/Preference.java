@@ -3,8 +3,13 @@ package wulan.coordinator.search;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
+import wulan.api.search.SearchBody;
+import wulan.api.search.SortKey;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.TypeId;
 import wulan.state.NodeInfo;
 
@@ -38,7 +43,10 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
     @TypeId(8)
     REPLICA_FIRST,
     @TypeId(9)
-    REPLICA
+    REPLICA,
+    /** As {@link #STICKY}, but only while no candidate is congested. No client can request it. */
+    @TypeId(10)
+    BY_QUERY
   }
 
   /** Parses the parameter; an unknown value that starts with an underscore is a 400. */
@@ -76,6 +84,26 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
     return new Preference(List.of(), rule, List.of(text.substring(nameLength).split(",")));
   }
 
+  /**
+   * Returns the preference for a search of {@code body}. Copies drop deleted documents at different
+   * times, so their scores differ slightly. The pages of one query therefore go to the same copies,
+   * through any coordinating node, unless the client has chosen otherwise.
+   */
+  Preference adaptToSearch(SearchBody body) {
+    List<SortKey> sort = body.hits().sort();
+    if (rule != Rule.NONE
+        || body.hits().size() == 0
+        || body.query() instanceof Query.MatchAll
+        || !(sort.isEmpty() || sort.stream().anyMatch(SortKey.Score.class::isInstance))) {
+      return this;
+    }
+    // The hash code of a record with an enum differs between processes, but its bytes do not.
+    byte[] query =
+        RecordCodec.getCodec(Query.class).encodeValue(body.query(), FormatVersions.getLatest());
+    return new Preference(
+        shardNumbers, Rule.BY_QUERY, List.of(Integer.toString(Arrays.hashCode(query))));
+  }
+
   /** Returns whether copies that {@link #matchesNode} refuses are excluded, not only tried last. */
   boolean isExclusive() {
     return rule == Rule.ONLY_NODES
@@ -86,7 +114,7 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
 
   boolean matchesNode(NodeInfo node, boolean local, boolean primary) {
     return switch (rule) {
-      case NONE, STICKY -> true;
+      case NONE, STICKY, BY_QUERY -> true;
       case PREFER_NODES, ONLY_NODES ->
           Wildcards.matchesAny(arguments, node.name())
               || arguments.contains(node.getId().toString())

@@ -183,7 +183,10 @@ final class ScatterRound {
     }
     if (!sendableStates.isEmpty()) {
       Preference preference = targets.preference();
-      boolean sticky = preference.rule() == Preference.Rule.STICKY;
+      boolean sticky =
+          preference.rule() == Preference.Rule.STICKY
+              || (preference.rule() == Preference.Rule.BY_QUERY
+                  && !CopySelector.isCongested(candidates, nowNanos));
       long seed =
           sticky ? preference.arguments().hashCode() : lane.scheduler().getRandom().nextLong();
       CopySelector.selectCover(candidates, seed, sticky, nowNanos)

@@ -210,7 +210,7 @@ public final class SearchCoordinator {
   private SearchTargets resolveTargets(ClusterState state, SearchRequest request, boolean scroll) {
     SearchTargets targets = SearchTargets.resolveTargets(state, request.scope(), filterParser);
     targets.checkResultWindow(request.body().hits(), scroll);
-    return targets;
+    return targets.withPreference(targets.preference().adaptToSearch(request.body()));
   }
 
   private void callHomeNode(

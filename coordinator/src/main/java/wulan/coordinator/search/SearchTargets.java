@@ -89,6 +89,10 @@ record SearchTargets(
     return new SearchTargets(indices, newShards, preference, contextId, contextPeers);
   }
 
+  SearchTargets withPreference(Preference newPreference) {
+    return new SearchTargets(indices, shards, newPreference, contextId, contextPeers);
+  }
+
   SearchTargets withContext(long newContextId, Map<Integer, SearchPeer> peersByOrdinal) {
     return new SearchTargets(indices, shards, Preference.NONE, newContextId, peersByOrdinal);
   }

@@ -376,6 +376,19 @@ class SearchCoordinatorTest {
   }
 
   @Test
+  void sendsEveryPageOfAScoredQueryToTheSameCopies() {
+    int from = 0;
+    for (Node node : cluster.nodes) {
+      HitsRequest page = new HitsRequest(from++, 1, List.of(), false, FetchOptions.DEFAULT);
+      node.searchShards(
+          SearchRequest.createRequest(
+              List.of(), SearchBody.createBody(new Query.Term("title", "sepeda", false), page)));
+    }
+    assertThat(cluster.nodes)
+        .allSatisfy(node -> assertThat(node.searchCount).isIn(0, cluster.nodes.size()));
+  }
+
+  @Test
   void restrictsShardsAndNodesByPreference() {
     SearchResponse response =
         cluster
