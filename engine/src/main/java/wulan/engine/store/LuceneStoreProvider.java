@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.file.BlockCache;
+import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.transfer.CommitReceiver;
@@ -83,6 +84,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     cache = new BlockCache(maintenance.getLimits().blockCacheBytes());
     this.directory = Files.createDirectories(directory).toRealPath();
     this.schemas = schemas;
+    Compression.loadLibrary(this.directory);
     StoreDirectory.syncDirectory(requireNonNull(this.directory.getParent()));
     for (Path path : listDirectory()) {
       if (ShardDirectory.isDeleted(path)) {

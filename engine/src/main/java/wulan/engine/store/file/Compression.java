@@ -4,7 +4,12 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictDecompress;
+import com.github.luben.zstd.util.Native;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
 
@@ -19,6 +24,30 @@ public final class Compression {
       ThreadLocal.withInitial(() -> new ZstdDecompressCtx().setMagicless(true));
 
   private Compression() {}
+
+  /**
+   * Loads the native library, which is extracted to a file for that, and deletes the file. The
+   * first use would load it too, but from {@code java.io.tmpdir} only. If that directory is
+   * read-only, full or mounted {@code noexec}, a committed write would then terminate the process.
+   */
+  public static void loadLibrary(Path dataDirectory) throws IOException {
+    List<String> failures = new ArrayList<>();
+    // Shared memory is for a node whose only disk is full.
+    for (Path directory :
+        List.of(
+            Path.of(System.getProperty("java.io.tmpdir")), dataDirectory, Path.of("/dev/shm"))) {
+      try {
+        Native.load(directory.toFile());
+        return;
+      } catch (LinkageError failure) {
+        failures.add(directory + ": " + failure.getMessage());
+      }
+    }
+    throw new IOException(
+        "cannot load the Zstandard library; set java.io.tmpdir to a directory that is writable, "
+            + "has free space and is not mounted noexec: "
+            + failures);
+  }
 
   /** Returns a context for one thread at a time. */
   public static ZstdCompressCtx createCompressor(int level) {
