@@ -13,11 +13,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import wulan.api.document.SourceFilter;
-import wulan.runtime.WulanException;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SourceProcessor;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueSelector;
+import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
 
 /** An update or a filter gives the same bytes with only its selected values as with all values. */

@@ -9,8 +9,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.JsonCursor;
@@ -161,8 +163,23 @@ public record PartialSource(byte[] json, List<OmittedValue> omittedValues) {
   /** Like {@link #restoreValues}, with the values that are present in {@code previous}. */
   public PartialSource restoreValuesFrom(ValueSelector selector, PartialSource previous)
       throws IOException {
+    Set<Integer> lengths = new HashSet<>();
+    selectValues(selector).stream()
+        .forEach(index -> lengths.add(omittedValues.get(index).digest().length()));
+    if (lengths.isEmpty()) {
+      return this;
+    }
+    Map<ValueDigest, Integer> offsets = new HashMap<>();
+    previous.collectOffsets(0, lengths, offsets);
     return restoreValues(
-        selector, index -> previous.findValue(omittedValues.get(index).digest(), 0));
+        selector,
+        index -> {
+          ValueDigest digest = omittedValues.get(index).digest();
+          Integer offset = offsets.get(digest);
+          return offset == null
+              ? null
+              : Arrays.copyOfRange(previous.json, offset, offset + digest.length());
+        });
   }
 
   /** Returns the indexes of the omitted values that {@code selector} selects. */
@@ -205,22 +222,19 @@ public record PartialSource(byte[] json, List<OmittedValue> omittedValues) {
     }
   }
 
-  /** Returns the value {@code digest} among the members, at any depth, of an object. */
-  private byte @Nullable [] findValue(ValueDigest digest, int objectOffset) {
+  /** Adds the members, at any depth of an object, whose values have one of the {@code lengths}. */
+  private void collectOffsets(
+      int objectOffset, Set<Integer> lengths, Map<ValueDigest, Integer> offsets) {
     for (JsonCursor cursor = new JsonCursor(json, objectOffset); cursor.advanceToken(); ) {
       int start = cursor.getValueStart();
       int length = cursor.getValueEnd() - start;
-      if (length == digest.length()
-          && digest.equals(ValueDigest.computeDigest(json, start, length))) {
-        return Arrays.copyOfRange(json, start, start + length);
+      if (lengths.contains(length)) {
+        offsets.put(ValueDigest.computeDigest(json, start, length), start);
       }
-      byte[] value =
-          length > digest.length() && cursor.isObjectValue() ? findValue(digest, start) : null;
-      if (value != null) {
-        return value;
+      if (cursor.isObjectValue()) {
+        collectOffsets(start, lengths, offsets);
       }
     }
-    return null;
   }
 
   /**
