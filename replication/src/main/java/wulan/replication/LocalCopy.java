@@ -280,10 +280,7 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
       return target instanceof FileCopyTarget
           ? CopyStats.Phase.COPYING_FILES
           : CopyStats.Phase.CATCHING_UP;
-    } else if (failures.isUnopenable()
-        || (lifecycle.getState() instanceof Closed(var files)
-            && files != null
-            && !files.commitReadable())) {
+    } else if (failures.isUnopenable() || hasCorruptCommit()) {
       return CopyStats.Phase.CORRUPT;
     } else if (assignment == null || retention.isRetained(routing)) {
       return CopyStats.Phase.RETAINED;
@@ -322,7 +319,7 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
     if (index == null && state.isIndexDeleted(shardId.index())) {
       lifecycle.deleteStore(true, this::removeIfUnassigned);
     } else if (index != null && copy != null && !failures.needsReplacement(copy)) {
-      if (failures.isAbandonedByOperator(routing, copy)) {
+      if (failures.isAbandonedByOperator(routing, copy, hasCorruptCommit())) {
         deleteStore("they are corrupt, and an operator has accepted their loss");
       } else if (!failures.mustStayClosed(state, routing, copy)) {
         // No request waits for a copy that is still recovering, so it opens at low priority.
@@ -413,7 +410,6 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
       lifecycle.recordInSync();
     }
     if (primary == null && isAssignedPrimary()) {
-      failures.recordPrimaryRole(copy);
       primary =
           new Primary(
               context,
@@ -469,6 +465,12 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
       return Status.DAMAGED;
     }
     return routing.findActivePrimary(context.clusterView.getState()) == null ? Status.INTACT : null;
+  }
+
+  private boolean hasCorruptCommit() {
+    return lifecycle.getState() instanceof Closed(var files)
+        && files != null
+        && !files.commitReadable();
   }
 
   private boolean isVerified(ShardCopy copy) {

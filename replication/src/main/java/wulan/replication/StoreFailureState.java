@@ -20,8 +20,8 @@ final class StoreFailureState {
   /** The allocation under which the store last failed, or 0. */
   private long failedAllocationId;
 
-  /** The allocation under which this process last was the primary, or 0. */
-  private long servedAllocationId;
+  /** While {@link #unopenable}, the allocation under which that was first found. */
+  private long unopenableAllocationId;
 
   private boolean failing;
 
@@ -58,10 +58,12 @@ final class StoreFailureState {
     corrupt |= StoreFailures.isCorruption(failure);
     logCorrupt |= failure.hasType(ShardLog.CORRUPT_LOG);
     failedAllocationId = allocationId;
+    unopenableAllocationId = unopenableAllocationId == 0 ? allocationId : unopenableAllocationId;
     delayRetry(nowNanos);
   }
 
   void setUnopenable(boolean filesCorrupt) {
+    unopenableAllocationId = unopenable ? unopenableAllocationId : 0;
     unopenable = filesCorrupt;
   }
 
@@ -83,10 +85,6 @@ final class StoreFailureState {
   /** Records that the copy has recovered, so that its next failure is retried quickly. */
   void resetRetryDelay() {
     retryDelayNanos = MIN_RETRY_NANOS;
-  }
-
-  void recordPrimaryRole(ShardCopy copy) {
-    servedAllocationId = copy.allocationId();
   }
 
   void delayRetry(long nowNanos) {
@@ -119,13 +117,15 @@ final class StoreFailureState {
   }
 
   /**
-   * Returns whether an operator has made this copy the primary although its store cannot be opened.
-   * The new history is empty until this process has been its primary.
+   * Returns whether an operator has made this copy the primary although its files were already
+   * reported as corrupt, which is a request to start empty. If only the promotion finds the
+   * corruption, the operator has asked for these files, and must choose again.
+   *
+   * @param commitCorrupt whether the files, while unassigned, had no readable commit
    */
-  boolean isAbandonedByOperator(ShardRouting routing, ShardCopy copy) {
-    return unopenable
+  boolean isAbandonedByOperator(ShardRouting routing, ShardCopy copy, boolean commitCorrupt) {
+    return (commitCorrupt || (unopenable && unopenableAllocationId != copy.allocationId()))
         && routing.historyId() == routing.primaryTerm()
-        && servedAllocationId != copy.allocationId()
         && copy.allocationId() == routing.primaryAllocationId()
         && copy.isInSyncSince(bootId);
   }

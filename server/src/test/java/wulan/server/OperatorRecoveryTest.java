@@ -87,7 +87,6 @@ class OperatorRecoveryTest {
 
   @Test
   void corruptFilesAreNotPromotedInPlaceOfAStaleCopy() throws Exception {
-    cluster.sendOk("POST", "/listings/_flush", null);
     leaveOnlyStaleCopy();
     startWithCorruptStore(2);
 
@@ -100,7 +99,6 @@ class OperatorRecoveryTest {
 
   @Test
   void corruptFilesAreReplacedByAnEmptyCopyOnRequest() throws Exception {
-    cluster.sendOk("POST", "/listings/_flush", null);
     leaveOnlyStaleCopy();
     startWithCorruptStore(2);
 
@@ -109,6 +107,25 @@ class OperatorRecoveryTest {
     cluster.sendOk("PUT", "/listings/_doc/0", "{}");
     cluster.waitForGreen();
     assertThat(countListings()).isEqualTo(1);
+  }
+
+  /** Unassigned files are not opened, so only their promotion finds a corrupt segment. */
+  @Test
+  void promotionThatFindsCorruptFilesDeletesNothing() throws Exception {
+    leaveOnlyStaleCopy();
+    TestCluster.waitUntil(() -> acceptDataLoss("node-1") == 0);
+    writeListings(1);
+    cluster.sendOk("PUT", "/listings/_settings", "{\"number_of_replicas\":0}");
+    zeroStoreFiles(2, "segment");
+    cluster.startNode(2);
+    TestCluster.waitUntil(() -> fetchHealth("", 0).has("retained_files"));
+
+    assertThat(acceptDataLoss("node-2")).isZero();
+
+    waitForCorruptCopy();
+    TestCluster.waitUntil(() -> acceptDataLoss("node-1") == 0);
+    cluster.waitForGreen();
+    assertThat(countListings()).isEqualTo(11);
   }
 
   @Test
@@ -193,6 +210,7 @@ class OperatorRecoveryTest {
   private void leaveOnlyStaleCopy() throws IOException {
     cluster.stopNode(1);
     writeListings(5);
+    cluster.sendOk("POST", "/listings/_flush", null);
     cluster.stopNode(2);
     cluster.startNode(1);
     assertThat(fetchHealth("wait_for_nodes=2", 1).path("status").asText()).isEqualTo("red");
@@ -200,12 +218,22 @@ class OperatorRecoveryTest {
 
   /** Zeroes the store of a stopped node, starts it, and waits until it has failed to open that. */
   private void startWithCorruptStore(int nodeIndex) throws Exception {
+    zeroStoreFiles(nodeIndex, "");
+    cluster.startNode(nodeIndex);
+    waitForCorruptCopy();
+  }
+
+  private void zeroStoreFiles(int nodeIndex, String namePrefix) throws IOException {
     try (Stream<Path> files = Files.walk(cluster.getDataDirectory(nodeIndex).resolve("shards"))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        Files.write(file, new byte[(int) Files.size(file)]);
+        if (file.getFileName().toString().startsWith(namePrefix)) {
+          Files.write(file, new byte[(int) Files.size(file)]);
+        }
       }
     }
-    cluster.startNode(nodeIndex);
+  }
+
+  private void waitForCorruptCopy() throws Exception {
     TestCluster.waitUntil(
         () ->
             cluster

@@ -179,6 +179,7 @@ final class CheckedCluster {
         ShardRouting routing = index.shards().get(number);
         ShardCopy primary = routing.findActivePrimary(state);
         if (primary != null
+            && !cluster.listProcesses().isEmpty()
             && routing.retainedFiles().stream().anyMatch(RetainedFiles::awaitsOperator)) {
           checkCondition(
               routing.getHistoryStartTerm() > 0,
@@ -195,22 +196,30 @@ final class CheckedCluster {
     simulation.scheduleEvent(DISCARD_INTERVAL_NANOS, this::discardRetainedFiles);
   }
 
-  /** Acts as the operator for the shards that have lost every in-sync copy. */
+  /**
+   * Acts as the operator for the shards that have lost every in-sync copy. It chooses a second time
+   * if the promotion finds the chosen files corrupt, and then gives them up.
+   */
   private void acceptDataLoss() {
     simulation.tryRunUntil(
         () -> checker.getDamage().getLostShards().isEmpty(), OPERATOR_DELAY_NANOS);
     for (ShardId shardId : List.copyOf(checker.getDamage().getLostShards())) {
-      ShardRouting routing = checker.getLatestState().getShard(shardId);
-      if (routing != null && routing.findActivePrimary(checker.getLatestState()) == null) {
+      NodeProcess target = cluster.drawElement(cluster.listDataNodes()).getProcess();
+      for (int attempt = 0; attempt < 2 && lacksPrimary(shardId); attempt++) {
         checker.abandonHistory(shardId);
-        NodeProcess target = cluster.drawElement(cluster.listDataNodes()).getProcess();
         admin.submitRequest(
             target,
             AcceptDataLossRequest.createRequest(
                 checker.getLatestState(), shardId, target.getIdentity().id()),
             _ -> {});
+        simulation.runFor(FAILOVER_TIMEOUT_NANOS);
       }
     }
+  }
+
+  private boolean lacksPrimary(ShardId shardId) {
+    ShardRouting routing = checker.getLatestState().getShard(shardId);
+    return routing != null && routing.findActivePrimary(checker.getLatestState()) == null;
   }
 
   /**
