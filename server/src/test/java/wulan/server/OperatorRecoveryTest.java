@@ -123,6 +123,9 @@ class OperatorRecoveryTest {
     assertThat(acceptDataLoss("node-2")).isZero();
 
     waitForCorruptCopy();
+    // The timeout spans several attempts to open the store, none of which may start it empty.
+    assertThat(cluster.sendRequest("PUT", "/listings/_doc/a?timeout=4s", "{}").status())
+        .isEqualTo(503);
     TestCluster.waitUntil(() -> acceptDataLoss("node-1") == 0);
     cluster.waitForGreen();
     assertThat(countListings()).isEqualTo(11);
