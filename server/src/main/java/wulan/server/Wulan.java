@@ -22,7 +22,7 @@ import wulan.server.launcher.ClusterCommand;
 @Command(
     name = "wulan",
     description = "A sharded search cluster that speaks the OpenSearch REST API.",
-    version = "Wulan Search 0.1.0",
+    version = "Wulan Search 0.2.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,
