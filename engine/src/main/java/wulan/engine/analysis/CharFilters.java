@@ -40,13 +40,18 @@ final class CharFilters {
           triggerCharacters.set(match.charAt(0));
         }
         NormalizeCharMap mappings = builder.build();
-        yield reader -> new MappingCharFilter(mappings, reader);
+        yield reader ->
+            ExpansionLimits.limitOutput(reader, input -> new MappingCharFilter(mappings, input));
       }
       case "pattern_replace" -> {
         triggerCharacters.set(0, Character.MAX_VALUE + 1);
         Pattern pattern = options.getPattern(null);
         String replacement = options.getString("replacement", "");
-        yield reader -> new PatternReplaceCharFilter(pattern, replacement, reader);
+        yield reader ->
+            new PatternReplaceCharFilter(
+                pattern,
+                replacement,
+                ExpansionLimits.limitReplacements(reader, pattern, replacement));
       }
       default -> throw options.createError("unknown type [" + type + "]");
     };
