@@ -71,12 +71,15 @@ final class NodeMembership implements MasterComponent {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** A successor counts even if it is offline too, provided that it joined after the mark. */
+  /**
+   * A successor counts even if it is offline too. Only one node at an address is online at a time,
+   * so one that was marked offline later has joined after {@code node}, also with an older disk.
+   */
   private static boolean isReplaced(NodeInfo node, List<NodeInfo> nodesAtAddress) {
     return !node.online()
         && nodesAtAddress.stream()
             .filter(other -> !other.getId().equals(node.getId()))
-            .anyMatch(other -> other.online() || other.registeredVersion() >= node.statusVersion());
+            .anyMatch(other -> other.online() || other.registeredVersion() >= node.statusVersion() || other.statusVersion() > node.statusVersion());
   }
 
   void recordHeartbeat(NodeId nodeId) {
