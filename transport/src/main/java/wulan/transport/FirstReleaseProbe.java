@@ -15,13 +15,21 @@ public final class FirstReleaseProbe {
   private static final int FIRST_PROTOCOL_VERSION = 1;
   private static final int TIMEOUT_MILLIS = 500;
 
+  /** A later release that restarts, or a proxy that resets a connection, can pass one round. */
+  private static final int ROUND_COUNT = 4;
+
   private FirstReleaseProbe() {}
 
-  /** Returns false if {@code address} cannot be reached. Blocks for at most two seconds. */
+  /** Returns false if {@code address} cannot be reached. Blocks for a few seconds at most. */
   public static boolean isFirstRelease(NodeAddress address) {
     try {
-      return !acceptsProtocol(address, Preamble.PROTOCOL_VERSION)
-          && acceptsProtocol(address, FIRST_PROTOCOL_VERSION);
+      for (int round = 0; round < ROUND_COUNT; round++) {
+        if (acceptsProtocol(address, Preamble.PROTOCOL_VERSION)
+            || !acceptsProtocol(address, FIRST_PROTOCOL_VERSION)) {
+          return false;
+        }
+      }
+      return true;
     } catch (IOException _) {
       return false;
     }

@@ -79,7 +79,11 @@ final class NodeMembership implements MasterComponent {
     return !node.online()
         && nodesAtAddress.stream()
             .filter(other -> !other.getId().equals(node.getId()))
-            .anyMatch(other -> other.online() || other.registeredVersion() >= node.statusVersion() || other.statusVersion() > node.statusVersion());
+            .anyMatch(
+                other ->
+                    other.online()
+                        || other.registeredVersion() >= node.statusVersion()
+                        || other.statusVersion() > node.statusVersion());
   }
 
   void recordHeartbeat(NodeId nodeId) {

@@ -18,7 +18,15 @@ class ReplacedNodesTest {
 
   private static StateChange putOfflineNode(long id, long registeredVersion, long offlineVersion) {
     return new StateChange.PutNode(
-        new NodeInfo(new NodeIdentity(new NodeId(id), id, ADDRESS), "data-0", ADDRESS, "", false, true, true, false)
+        new NodeInfo(
+                new NodeIdentity(new NodeId(id), id, ADDRESS),
+                "data-0",
+                ADDRESS,
+                "",
+                false,
+                true,
+                true,
+                false)
             .withRegistration(false, registeredVersion, List.of())
             .withStatus(false, offlineVersion));
   }
