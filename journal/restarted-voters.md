@@ -81,3 +81,9 @@ small fsyncs a commit are cheap beside the data nodes' own.
 A model of the protocol found one more hole, which `WitnessQuorumTest` reproduces. A voter that was repaired from an old
 disk has also lost the marks that it held for the others, and a second old disk then looked current. The repaired voter now
 stores the other voters' sequence numbers as their marks before it is admitted.
+
+One stall remains, which seed 18730 of 30,000 found at 6c09c5d, and which the rule of 0.1.0 allows too. Three nodes had both roles.
+One was wrongly marked offline for 4 ms, which left a second voter with the third node as its only witness, and the third node then lost
+power before the set had grown again. The first record after a change must be marked on the previous set, so nothing committed while that
+node stayed away. Keeping offline nodes in a small set would avoid this, but a voter could then not restart while another is down.
+Shrinking the set only after some seconds offline is the next thing to try.
