@@ -61,3 +61,12 @@ each. The cells are CPU seconds per 1,000 operations. The host was short of CPU 
 | `wide` | 1.17, 0.80, 0.71 | 1.27, 0.80, 0.78 |
 
 Each median lies within the other build's range. In the quietest pair the new build used 4 to 10% more. No run had a wrong answer.
+
+The same comparison with 8b614e5, with a 55 s warm-up and 20 s of load, ran on a noisier host. It shows no difference that three runs can resolve.
+
+| profile | 0d7e006 | 8b614e5 |
+|---|---|---|
+| `market` | 1.18, 0.84, 1.19 | 0.79, 1.31, 0.98 |
+| `unique` | 1.30, 0.80, 1.20 | 0.80, 1.39, 1.09 |
+| `full-shards` | 1.09, 0.97, 1.12 | 0.86, 1.17, 0.89 |
+| `wide` | 0.98, 0.81, 0.86 | 0.90, 1.29, 0.96 |

@@ -87,3 +87,6 @@ One was wrongly marked offline for 4 ms, which left a second voter with the thir
 power before the set had grown again. The first record after a change must be marked on the previous set, so nothing committed while that
 node stayed away. Keeping offline nodes in a small set would avoid this, but a voter could then not restart while another is down.
 Shrinking the set only after some seconds offline is the next thing to try.
+
+Seed 28545 has the same shape. One of the three nodes restarted while the check had powered another off, and a restarted voter with
+two witnesses needs both. The restart came 1.6 s after the faults had ended, probably from a pending graceful stop; we did not confirm that.
