@@ -17,7 +17,9 @@ import wulan.engine.store.segment.StoredValue;
 import wulan.engine.store.segment.TailSegment;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueReference;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
+import wulan.replication.source.OmittedValue;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueDigest;
 import wulan.replication.source.ValueSelector;
@@ -28,9 +30,19 @@ import wulan.runtime.CorruptDataException;
  * contains, and keeps the references of those that it omits.
  *
  * @param segments the store's current list, which changes when {@code appender} starts a file
+ * @param skipsCorruptValues whether an operation is applied although the previous version of its
+ *     document is corrupt; see {@link IndexedSourceReader}
  */
 record OperationApplier(
     Supplier<SegmentList> segments, ValueAppender appender, boolean skipsCorruptValues) {
+  /**
+   * What an operation keeps of the previous version of its document.
+   *
+   * @param source the operation's source, which omits only {@code values}; null for a delete
+   * @param values the large values of the previous version
+   */
+  private record Base(@Nullable PartialSource source, List<StoredValue> values) {}
+
   /** Returns {@code operations} without those that the next one of their ID does not depend on. */
   static List<Operation> coalesceOperations(List<Operation> operations) {
     Map<String, Operation> successors = HashMap.newHashMap(operations.size());
@@ -49,24 +61,54 @@ record OperationApplier(
   long applyOperation(Operation operation, TailSegment tail, IndexSchema schema)
       throws IOException {
     SegmentList.Location previous = segments.get().findRecord(operation.id());
-    List<StoredValue> previousValues =
-        previous == null || segments.get().getValues().getFiles().isEmpty()
-            ? List.of()
-            : previous.readRecord(false).getValues();
+    Base base;
+    try {
+      base = readBase(operation, previous);
+    } catch (CorruptRecordException exception) {
+      if (!skipsCorruptValues) {
+        throw exception;
+      }
+      base = createLostBase(operation);
+    }
     StoredRecord record;
-    if (operation.isDelete()) {
+    if (base.source() == null) {
       record = StoredRecord.createTombstone(operation);
       tail.addTombstone(record);
     } else {
-      PartialSource source = resolvePatch(operation, previous, previousValues);
-      record = StoredRecord.storeSource(operation, source, previousValues, appender);
+      record = StoredRecord.storeSource(operation, base.source(), base.values(), appender);
       tail.addWrite(
           record, new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));
     }
     if (previous != null) {
       previous.segment().deleteRecord(previous.record());
     }
-    return countDroppedBytes(previousValues, record.getValues());
+    return countDroppedBytes(base.values(), record.getValues());
+  }
+
+  private Base readBase(Operation operation, SegmentList.@Nullable Location previous)
+      throws IOException {
+    List<StoredValue> values =
+        previous == null || segments.get().getValues().getFiles().isEmpty()
+            ? List.of()
+            : previous.readRecord(false).getValues();
+    return new Base(
+        operation.isDelete() ? null : resolvePatch(operation, previous, values), values);
+  }
+
+  /**
+   * Replaces each value that {@code operation} omits by one whose reads fail, because the record
+   * that had or referenced it is corrupt.
+   */
+  private Base createLostBase(Operation operation) throws IOException {
+    if (operation.isDelete()) {
+      return new Base(null, List.of());
+    }
+    List<StoredValue> values = new ArrayList<>();
+    for (OmittedValue omitted : operation.getPartialSource().omittedValues()) {
+      values.add(
+          new StoredValue(omitted, appender.appendLostValue(operation.id()), operation.seqNo()));
+    }
+    return new Base(operation.getPartialSource(), values);
   }
 
   private static boolean omitsAllValuesOf(Operation operation, Operation successor) {

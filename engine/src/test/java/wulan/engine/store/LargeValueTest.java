@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
@@ -225,6 +226,46 @@ class LargeValueTest {
 
     assertThat(store.getDocument("id1", false).seqNo()).isEqualTo(ID_COUNT);
     assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
+  }
+
+  @Test
+  void aLastCopyReplaysOperationsOnRecordsWithCorruptHeaders() throws IOException {
+    store.applyOperations(INDEX, List.of(history.addOperation("id74")));
+    store.commitStore(new byte[0]);
+    store.close();
+    for (String id : List.of("id71", "id72", "id73", "id74")) {
+      corruptHeader(id);
+    }
+    List<Operation> operations =
+        List.of(
+            history.addOperation("id71", "price"),
+            history.addOperation("id72"),
+            history.addOperation("id73", "description", "photo", "details"),
+            history.addOperation("id74", "price"));
+    reopenStore();
+    assertThatThrownBy(() -> store.applyOperations(INDEX, operations))
+        .isInstanceOf(CorruptDataException.class);
+
+    reopenStore();
+    store.applyOperations(INDEX, operations);
+
+    assertThat(store.getDocument("id71", false).seqNo()).isEqualTo(operations.getFirst().seqNo());
+    assertThat(isCorrupt("id71")).isTrue();
+    store.applyOperations(INDEX, List.of(history.addOperation("id71")));
+    store.refreshReader();
+    verifyStore();
+    store.commitStore(new byte[0]);
+    reopenStore();
+    verifyStore();
+  }
+
+  /** Flips a bit in the ID of each record of {@code id}, which has no routing value. */
+  private void corruptHeader(String id) throws IOException {
+    for (Path file : listFiles("segment")) {
+      String content = Files.readString(file, ISO_8859_1);
+      String field = (char) id.length() + id + "\0";
+      Files.writeString(file, content.replace(field, field.replace('i', 'h')), ISO_8859_1);
+    }
   }
 
   private boolean isCorrupt(String id) {

@@ -1,6 +1,7 @@
 package wulan.engine.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
@@ -9,6 +10,7 @@ import static wulan.engine.store.TestIndices.SHARD_ID;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +24,7 @@ import wulan.replication.ShardStore.OperationReader;
 import wulan.replication.ShardStore.PinnedCommit;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
+import wulan.runtime.CorruptDataException;
 
 /** Opens, serves and converts a store that release 0.1.0 wrote. */
 class MigrationTest {
@@ -158,6 +161,36 @@ class MigrationTest {
     assertThat(store.convertSegment()).isTrue();
 
     assertThat(store.findFault()).isNull();
+    verifyStore();
+  }
+
+  @Test
+  void aLastCopyReplaysPatchesOfACorruptSourceAndLosesOnlyItsValues() throws IOException {
+    List<Operation> patches = new ArrayList<>();
+    while (patches.isEmpty() || !patches.getLast().isPatch()) {
+      patches.add(history.addOperation("id" + patches.size(), "price"));
+    }
+    String id = patches.getLast().id();
+    String source = new String(history.getWholeOperation(history.getLastSeqNo()).source(), UTF_8);
+    int photoOffset = source.indexOf("\"photo\" : ");
+    corruptSegment(source.substring(photoOffset, photoOffset + 40));
+    openStore();
+    assertThatThrownBy(() -> store.applyOperations(INDEX, patches))
+        .isInstanceOf(CorruptDataException.class);
+
+    openStore();
+    store.applyOperations(INDEX, patches);
+    store.applyOperations(INDEX, List.of(history.addOperation(id, "price")));
+
+    assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
+    TestIndices.waitUntil(() -> !store.convertSegment());
+    store.commitStore(new byte[0]);
+    openStore();
+    assertThat(store.getDocument(id, false).seqNo()).isEqualTo(history.getLastSeqNo());
+    assertThatThrownBy(() -> store.getDocument(id, true))
+        .isInstanceOf(CorruptRecordException.class)
+        .hasMessageContaining("document [" + id + "]");
+    store.applyOperations(INDEX, List.of(history.addOperation(id)));
     verifyStore();
   }
 

@@ -6,12 +6,16 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.SegmentReader;
 import wulan.engine.index.format.StoredIndex;
+import wulan.engine.store.MetaFields;
 import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.ReferenceCount;
@@ -152,7 +156,28 @@ public final class DiskSegment extends Segment {
 
   @Override
   public int findRecord(String id) throws IOException {
-    return tables.findRecord(id, record -> readRecord(record, false).getHeader().id().equals(id));
+    return tables.findRecord(id, record -> hasId(record, id));
+  }
+
+  /**
+   * Returns whether {@code record}, whose hash is that of {@code id}, has that ID. If its header is
+   * corrupt, the index decides for a write and the hash for a tombstone, so that a logged operation
+   * can still replace the record.
+   */
+  private boolean hasId(int record, String id) throws IOException {
+    try {
+      return readRecord(record, false).getHeader().id().equals(id);
+    } catch (CorruptRecordException exception) {
+      int doc = getDoc(record);
+      if (doc == NONE) {
+        return true;
+      } else if (index == null) {
+        throw exception;
+      }
+      PostingsEnum postings =
+          new SegmentReader(index, null, getDocCount()).postings(new Term(MetaFields.ID, id));
+      return postings != null && postings.advance(doc) == doc;
+    }
   }
 
   @Override

@@ -63,12 +63,7 @@ public final class ValueAppender implements Closeable {
   }
 
   public ValueReference appendValue(byte[] bytes, int offset, int length) throws IOException {
-    OpenFile target = openFile;
-    if (target == null || target.length >= target.maxLength) {
-      sealFile();
-      target = new OpenFile(nextOrigin.getAndIncrement());
-      openFile = target;
-    }
+    OpenFile target = prepareFile();
     byte[] frame =
         Compression.compressBytes(
             COMPRESSOR.get(), bytes, offset, length, ValueFile.CHECKSUM_LENGTH);
@@ -77,6 +72,31 @@ public final class ValueAppender implements Closeable {
     ByteBuffer.wrap(frame).putInt(ValueFile.computeChecksum(reference.id(), frame));
     target.appendBytes(frame);
     return reference;
+  }
+
+  /**
+   * Appends a frame that fails its checksum, in place of a lost value of the document {@code
+   * documentId}. It is then treated like any other corrupt value.
+   */
+  public ValueReference appendLostValue(String documentId) throws IOException {
+    OpenFile target = prepareFile();
+    byte[] frame = new byte[ValueFile.CHECKSUM_LENGTH];
+    ValueReference reference =
+        ValueReference.createReference(target.origin, target.length, frame.length);
+    ByteBuffer.wrap(frame).putInt(~ValueFile.computeChecksum(reference.id(), frame));
+    target.appendBytes(frame);
+    target.file.markCorrupt(reference, documentId, "it was lost with a corrupt record");
+    return reference;
+  }
+
+  private OpenFile prepareFile() throws IOException {
+    OpenFile target = openFile;
+    if (target == null || target.length >= target.maxLength) {
+      sealFile();
+      target = new OpenFile(nextOrigin.getAndIncrement());
+      openFile = target;
+    }
+    return target;
   }
 
   /** Returns the file that receives the next value, or null. */

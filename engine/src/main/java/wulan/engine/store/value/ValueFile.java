@@ -121,12 +121,16 @@ public final class ValueFile {
       }
       return frame;
     } catch (CorruptDataException exception) {
-      String description =
-          "a value of document [%s] is corrupt: %s".formatted(documentId, exception.getMessage());
-      corruptIds.add(reference.id());
-      damage = description;
-      throw new CorruptRecordException(description);
+      throw new CorruptRecordException(markCorrupt(reference, documentId, exception.getMessage()));
     }
+  }
+
+  /** Records that a value of the document {@code documentId} is corrupt. Returns the damage. */
+  String markCorrupt(ValueReference reference, String documentId, @Nullable String cause) {
+    String description = "a value of document [%s] is corrupt: %s".formatted(documentId, cause);
+    corruptIds.add(reference.id());
+    damage = description;
+    return description;
   }
 
   private long findOffset(ValueReference reference) throws IOException {
