@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 
@@ -11,19 +12,20 @@ import wulan.api.write.WriteItem;
 final class DocumentVersions {
   private DocumentVersions() {}
 
-  /** Returns why a write with {@code condition} is a version conflict, or null if it is none. */
-  static @Nullable String findConflict(
-      WriteItem.Condition condition, @Nullable StoredDocument latest) {
+  /** Returns why the write of {@code item} is a version conflict, or null if it is none. */
+  static @Nullable String findConflict(WriteItem item, @Nullable StoredDocument latest) {
+    WriteItem.Condition condition = item.condition();
     String conflict =
         switch (condition) {
           case WriteItem.Unconditional _ -> null;
           case WriteItem.IfSeqNo required -> findSeqNoConflict(required, latest);
           case WriteItem.ExternalVersion external -> findExternalConflict(external, latest);
+          case WriteItem.Copied copied -> findCopyConflict(item, copied, latest);
         };
     boolean overflows =
         latest != null
             && latest.version() == Long.MAX_VALUE
-            && !(condition instanceof WriteItem.ExternalVersion);
+            && findExternalVersion(condition) == null;
     return conflict == null && overflows
         ? "current version [" + Long.MAX_VALUE + "] cannot be incremented"
         : conflict;
@@ -31,7 +33,8 @@ final class DocumentVersions {
 
   /** Returns the {@code _version} after a write that has no conflict. */
   static long computeVersion(WriteItem.Condition condition, @Nullable StoredDocument latest) {
-    if (condition instanceof WriteItem.ExternalVersion(long externalVersion, _, long version)) {
+    if (findExternalVersion(condition)
+        instanceof WriteItem.ExternalVersion(long externalVersion, _, long version)) {
       if (latest == null || version > latest.version()) {
         return version;
       }
@@ -47,10 +50,39 @@ final class DocumentVersions {
   /** Returns the external version after a write that has no conflict. */
   static long computeExternalVersion(
       WriteItem.Condition condition, @Nullable StoredDocument latest) {
-    if (condition instanceof WriteItem.ExternalVersion(long version, _, _)) {
+    if (findExternalVersion(condition) instanceof WriteItem.ExternalVersion(long version, _, _)) {
       return version;
     }
     return latest == null ? Operation.NO_EXTERNAL_VERSION : latest.externalVersion();
+  }
+
+  private static WriteItem.@Nullable ExternalVersion findExternalVersion(
+      WriteItem.Condition condition) {
+    return switch (condition) {
+      case WriteItem.ExternalVersion external -> external;
+      case WriteItem.Copied copied when copied.externalVersion() >= 0 ->
+          new WriteItem.ExternalVersion(copied.externalVersion(), true, copied.version());
+      default -> null;
+    };
+  }
+
+  private static @Nullable String findCopyConflict(
+      WriteItem item, WriteItem.Copied copied, @Nullable StoredDocument latest) {
+    if (latest == null || copied.mode() == WriteItem.CopyMode.OVERWRITE) {
+      return null;
+    }
+    boolean deletes = item.action() instanceof WriteItem.Delete;
+    boolean related =
+        latest.externalVersion() >= 0 && Objects.equals(item.routing(), latest.routing());
+    if (!latest.deleted()
+        && (copied.mode() == WriteItem.CopyMode.KEEP_LIVE || (deletes && !related))) {
+      return "document already exists (current version [" + latest.version() + "])";
+    }
+    return copied.externalVersion() < 0
+        ? null
+        : findExternalConflict(
+            new WriteItem.ExternalVersion(copied.externalVersion(), !deletes, copied.version()),
+            latest);
   }
 
   private static @Nullable String findSeqNoConflict(

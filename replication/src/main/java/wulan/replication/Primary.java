@@ -31,6 +31,7 @@ final class Primary {
   final ReplicationGroup group;
   final WritePipeline writes;
   final RecoverySource recoveries;
+  final ShardScanner scanner;
 
   private final ReplicationContext context;
   private final StoreDriver store;
@@ -46,6 +47,7 @@ final class Primary {
     this.store = store;
     this.writes = new WritePipeline(context, group, store);
     this.recoveries = new RecoverySource(context, group, store);
+    this.scanner = new ShardScanner(context, group, store);
   }
 
   void applyRouting(ClusterState state, ShardRouting routing) {

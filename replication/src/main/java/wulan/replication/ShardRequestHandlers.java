@@ -17,6 +17,8 @@ import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.MaintenanceResponse;
+import wulan.replication.protocol.ScanRequest;
+import wulan.replication.protocol.ScanResponse;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
@@ -51,6 +53,7 @@ final class ShardRequestHandlers {
   void registerHandlers(Rpc dataRpc) {
     dataRpc.registerHandler(WriteRequest.class, this::handleWrite);
     dataRpc.registerHandler(GetRequest.class, this::handleGet);
+    dataRpc.registerHandler(ScanRequest.class, this::handleScan);
     dataRpc.registerHandler(MaintenanceRequest.class, this::handleMaintenance);
     dataRpc.registerHandler(CopyStatsRequest.class, this::handleStats);
     context.network.registerHandler(StreamMessage.class, this::handleStreamMessage);
@@ -170,6 +173,15 @@ final class ShardRequestHandlers {
             budget
                 .closeAfterReply(context.dataLane, sender.address(), reply)
                 .onSuccess(new GetResponse(outcomes)));
+  }
+
+  private void handleScan(NodeIdentity sender, ScanRequest request, Callback<ScanResponse> reply) {
+    long deadlineNanos = computeDeadline(request.timeoutNanos());
+    awaitPrimary(
+        request.shardId(),
+        request.stateVersion(),
+        deadlineNanos,
+        reply.onResult(primary -> primary.scanner.scanShard(request, deadlineNanos, reply)));
   }
 
   private void handleMaintenance(

@@ -68,6 +68,9 @@ public interface ShardStore extends Closeable {
     /** Returns the sequence number that the store had applied when the reader was opened. */
     long getLastSeqNo();
 
+    /** Returns the sequence number above which the store had dropped no tombstone, or -1. */
+    long getDroppedSeqNo();
+
     /**
      * Returns the next operations in ascending order of sequence number, or an empty list after the
      * last one. The list ends with the operation that makes it reach {@code maxBytes}.
@@ -136,6 +139,12 @@ public interface ShardStore extends Closeable {
    *     tombstone is part of every commit.
    */
   OperationReader openOperations(long afterSeqNo) throws IOException;
+
+  /**
+   * Like {@link #openOperations}, for a copy into another index: the writes have their whole
+   * sources, and dropped tombstones are no reason to refuse.
+   */
+  OperationReader openScan(long afterSeqNo, boolean tombstonesOnly) throws IOException;
 
   /**
    * Prevents the merges that start from now on from dropping a tombstone above {@code afterSeqNo},

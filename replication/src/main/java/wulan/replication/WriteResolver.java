@@ -447,7 +447,7 @@ final class WriteResolver {
   }
 
   private void checkCondition(WriteItem item, @Nullable StoredDocument latest) {
-    String conflict = DocumentVersions.findConflict(item.condition(), latest);
+    String conflict = DocumentVersions.findConflict(item, latest);
     if (conflict != null) {
       throw createConflict(item, conflict);
     }

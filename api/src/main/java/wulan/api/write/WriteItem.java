@@ -80,4 +80,27 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
           externalVersion < 0 ? documentVersion : externalVersion, allowEqual, documentVersion);
     }
   }
+
+  /**
+   * Carries the versions of a document or a tombstone from another index. Without an external
+   * version, which is then negative, the write is versioned like an unconditional one.
+   */
+  @TypeId(4)
+  public record Copied(long version, long externalVersion, CopyMode mode) implements Condition {}
+
+  /** Which version in the destination makes a {@link Copied} write a conflict. */
+  public enum CopyMode {
+    /** None. */
+    @TypeId(0)
+    OVERWRITE,
+    /**
+     * A higher external version. A tombstone must be newer, and deletes only a document that has an
+     * external version and the same routing.
+     */
+    @TypeId(1)
+    KEEP_NEWER,
+    /** Like {@link #KEEP_NEWER}, and any live document. */
+    @TypeId(2)
+    KEEP_LIVE
+  }
 }

@@ -11,6 +11,8 @@ import wulan.api.document.WriteOutcome;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.ScanRequest;
+import wulan.replication.protocol.ScanResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
@@ -20,6 +22,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterView;
+import wulan.state.IndexMetadata;
 import wulan.state.MasterClient;
 
 /**
@@ -121,6 +124,18 @@ public final class DocumentCoordinator {
           admitted.onResult(
               _ -> new ReadDispatch(context, deadlineNanos, admitted).startReads(reads)));
     }
+  }
+
+  /** Reads up to {@code maxCount} operations from the primary of a shard. */
+  public void scanShard(
+      IndexMetadata index,
+      int shardNumber,
+      ScanRequest.Selection selection,
+      int maxCount,
+      Callback<ScanResponse> callback) {
+    long deadlineNanos = context.scheduler().getNanos() + WriteOptions.DEFAULT.timeoutNanos();
+    new ScanDispatch(context, deadlineNanos, selection, maxCount, callback)
+        .startScan(index, shardNumber);
   }
 
   /** Refreshes the shards of {@code reads}, skipping those that cannot be resolved. */

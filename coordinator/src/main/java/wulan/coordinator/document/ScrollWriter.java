@@ -37,6 +37,7 @@ public final class ScrollWriter {
    *
    * @param maxDocumentCount stop after this many successful writes
    * @param documentsPerSecond the throttle, or infinity
+   * @param tombstoneCopier runs after the last hit, unless {@code maxDocumentCount} ended the job
    */
   public record Job(
       SearchRequest search,
@@ -45,7 +46,8 @@ public final class ScrollWriter {
       long keepAliveNanos,
       long maxDocumentCount,
       boolean proceedOnConflict,
-      double documentsPerSecond) {}
+      double documentsPerSecond,
+      @Nullable TombstoneCopier tombstoneCopier) {}
 
   /**
    * What was done.
@@ -136,7 +138,7 @@ public final class ScrollWriter {
       return;
     }
     if (pendingWrites.isEmpty()) {
-      finishJob(null);
+      copyTombstones();
     } else {
       continueJob();
     }
@@ -154,7 +156,7 @@ public final class ScrollWriter {
       batchCount++;
       writeBatch(batch, 0, scheduler.getNanos() + computeThrottleNanos(batch.size()));
     } else if (scrollId == null) {
-      finishJob(null);
+      copyTombstones();
     } else {
       searchCoordinator.continueScroll(
           scrollId,
@@ -208,6 +210,23 @@ public final class ScrollWriter {
             }));
   }
 
+  private void copyTombstones() {
+    TombstoneCopier copier = job.tombstoneCopier();
+    if (copier == null) {
+      finishJob(null);
+      return;
+    }
+    Consumer<@Nullable Failure> finish =
+        failure -> {
+          deletedCount += copier.getDeletedCount();
+          totalCount += copier.getDeletedCount();
+          finishJob(failure);
+        };
+    copier.copyTombstones(
+        Callback.createCallback(
+            _ -> finish.accept(null), failure -> finish.accept(failure.getFailure())));
+  }
+
   private void countOutcome(WriteOutcome outcome) {
     switch (outcome.result()) {
       case WriteResult.Success success -> {
@@ -233,6 +252,9 @@ public final class ScrollWriter {
   /** Ends the job before its next batch. */
   public void cancelJob() {
     cancelled = true;
+    if (job.tombstoneCopier() != null) {
+      job.tombstoneCopier().cancelCopy();
+    }
   }
 
   /** Returns what has been done so far. */

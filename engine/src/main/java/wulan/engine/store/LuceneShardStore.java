@@ -182,7 +182,12 @@ final class LuceneShardStore implements ShardStore {
               : "the operations after seqNo %d are incomplete: tombstones up to %d may be dropped"
                   .formatted(afterSeqNo, checkpoint.droppedSeqNo()));
     }
-    return new StoreOperationReader(checkpoint, afterSeqNo);
+    return new StoreOperationReader(checkpoint, afterSeqNo, afterSeqNo, false);
+  }
+
+  @Override
+  public OperationReader openScan(long afterSeqNo, boolean tombstonesOnly) throws IOException {
+    return new StoreOperationReader(state.createCheckpoint(), afterSeqNo, -1, tombstonesOnly);
   }
 
   @Override

@@ -16,7 +16,7 @@ import wulan.replication.source.ValueSelector;
 /**
  * The live records of a checkpoint above one sequence number. Segments and their records ascend by
  * sequence number, so they are a suffix. A write omits the values that its document has had since
- * that sequence number or earlier.
+ * {@code knownValuesSeqNo} or earlier.
  */
 final class StoreOperationReader implements ShardStore.OperationReader {
   /** About what an operation takes beside its ID and source. */
@@ -24,6 +24,8 @@ final class StoreOperationReader implements ShardStore.OperationReader {
 
   private final Checkpoint checkpoint;
   private final long afterSeqNo;
+  private final long knownValuesSeqNo;
+  private final boolean tombstonesOnly;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** The view that is being read, and all later ones. */
@@ -33,15 +35,23 @@ final class StoreOperationReader implements ShardStore.OperationReader {
   private int nextRecord;
 
   /** Takes ownership of {@code checkpoint}. */
-  StoreOperationReader(Checkpoint checkpoint, long afterSeqNo) {
+  StoreOperationReader(
+      Checkpoint checkpoint, long afterSeqNo, long knownValuesSeqNo, boolean tombstonesOnly) {
     this.checkpoint = checkpoint;
     this.afterSeqNo = afterSeqNo;
+    this.knownValuesSeqNo = knownValuesSeqNo;
+    this.tombstonesOnly = tombstonesOnly;
     remainingViews = checkpoint.views();
   }
 
   @Override
   public long getLastSeqNo() {
     return checkpoint.seqNo();
+  }
+
+  @Override
+  public long getDroppedSeqNo() {
+    return checkpoint.droppedSeqNo();
   }
 
   @Override
@@ -88,7 +98,9 @@ final class StoreOperationReader implements ShardStore.OperationReader {
       return null;
     }
     int record = nextRecord++;
-    if (!view.isRecordLive(record)) {
+    if (tombstonesOnly
+        ? view.segment().getDoc(record) != Segment.NONE
+        : !view.isRecordLive(record)) {
       return null;
     }
     StoredRecord stored = scanner.readRecord(record, true);
@@ -103,7 +115,7 @@ final class StoreOperationReader implements ShardStore.OperationReader {
             .restoreValues(
                 ValueSelector.ALL,
                 index ->
-                    stored.getValues().get(index).seqNo() > afterSeqNo
+                    stored.getValues().get(index).seqNo() > knownValuesSeqNo
                         ? stored.readValue(values, index)
                         : null));
   }

@@ -194,10 +194,17 @@ public final class MemoryStore implements ShardStore {
           "the tombstone at seqNo %d, above %d, has been dropped"
               .formatted(droppedSeqNo, afterSeqNo));
     }
+    return openScan(afterSeqNo, false);
+  }
+
+  @Override
+  public OperationReader openScan(long afterSeqNo, boolean tombstonesOnly) {
     long lastSeqNo = appliedSeqNo;
+    long lastDroppedSeqNo = droppedSeqNo;
     Deque<Operation> remaining =
         documents.values().stream()
             .filter(operation -> operation.seqNo() > afterSeqNo)
+            .filter(operation -> operation.isDelete() || !tombstonesOnly)
             .sorted(Comparator.comparingLong(Operation::seqNo))
             .collect(Collectors.toCollection(ArrayDeque::new));
     openReaderCount++;
@@ -205,6 +212,11 @@ public final class MemoryStore implements ShardStore {
       @Override
       public long getLastSeqNo() {
         return lastSeqNo;
+      }
+
+      @Override
+      public long getDroppedSeqNo() {
+        return lastDroppedSeqNo;
       }
 
       @Override

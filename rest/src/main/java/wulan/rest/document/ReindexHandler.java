@@ -5,13 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Stream;
+import wulan.api.document.CopyTarget;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
-import wulan.api.write.WriteItem;
-import wulan.coordinator.document.HitConverter;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
 import wulan.rest.http.Access;
@@ -28,47 +27,25 @@ import wulan.state.IndexResolver;
 
 /** Serves {@code _reindex} within this cluster. */
 record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestHandler {
-  /**
-   * The {@code dest} object. {@code routing} is {@code keep}, {@code discard} or {@code =value}.
-   */
-  private record Destination(
-      String index, boolean createOnly, String versionType, String routing, boolean requireAlias)
-      implements HitConverter {
-    @Override
-    public DocumentWrite convertHit(Hit hit) {
-      HitContent content = requireNonNull(hit.content());
-      byte[] source = requireNonNull(content.source());
-      String newRouting =
-          routing.equals("keep")
-              ? content.routing()
-              : routing.equals("discard") ? null : routing.substring(1);
-      WriteItem.Condition condition =
-          versionType.equals("internal")
-              ? WriteItem.Condition.NONE
-              : WriteItem.ExternalVersion.createForCopy(
-                  content.version(), content.externalVersion(), versionType.equals("external_gte"));
-      return new DocumentWrite(
-          index,
-          content.id(),
-          newRouting,
-          createOnly ? new WriteItem.Create(source) : new WriteItem.Index(source),
-          condition,
-          requireAlias);
-    }
-  }
-
   @Override
   public Action prepareAction(RestRequest request) {
     JsonOptions body = new JsonOptions("reindex", request.getJsonBody());
     SearchRequest search = parseSource(new JsonOptions("source", body.getNode("source")));
-    Destination destination =
+    CopyTarget destination =
         parseDestination(
             new JsonOptions("dest", body.getNode("dest")),
             request.getBoolean("require_alias", false));
     request.getAuthorizer().authorizeRequest(Access.READ, search.scope().toIndexExpression());
     request.getAuthorizer().authorizeRequest(Access.WRITE, destination.index());
     Action job =
-        jobs.prepareJob(request, body, search, () -> destination, "reindex", destination.index());
+        jobs.prepareJob(
+            request,
+            body,
+            search,
+            () -> hit -> convertHit(destination, hit),
+            destination,
+            "reindex",
+            destination.index());
     return callback -> {
       ClusterState state = clusterView.getState();
       IndexResolver.DocumentTarget target =
@@ -112,12 +89,12 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
     return search;
   }
 
-  private static Destination parseDestination(JsonOptions dest, boolean requireAlias) {
-    Destination destination =
-        new Destination(
+  private static CopyTarget parseDestination(JsonOptions dest, boolean requireAlias) {
+    CopyTarget destination =
+        new CopyTarget(
             dest.getString("index"),
             dest.getChoice("op_type", "index", "create").equals("create"),
-            dest.getChoice("version_type", "internal", "external", "external_gt", "external_gte"),
+            parseVersionType(dest),
             dest.getString("routing", "keep"),
             requireAlias);
     dest.checkFullyRead();
@@ -125,10 +102,34 @@ record ReindexHandler(ScrollJobs jobs, ClusterView clusterView) implements RestH
       throw WulanException.createValidationError(
           "routing must be unset, [keep], [discard] or [=<some new value>]");
     }
-    if (destination.createOnly() && !destination.versionType().equals("internal")) {
+    if (destination.createOnly()
+        && (destination.versionType() == CopyTarget.VersionType.EXTERNAL
+            || destination.versionType() == CopyTarget.VersionType.EXTERNAL_GTE)) {
       throw WulanException.createValidationError(
           "create operations only support internal versioning. use index instead");
     }
     return destination;
+  }
+
+  private static CopyTarget.VersionType parseVersionType(JsonOptions dest) {
+    if (dest.findNode("version_type") == null) {
+      return CopyTarget.VersionType.UNSET;
+    }
+    return switch (dest.getChoice(
+        "version_type", "internal", "external", "external_gt", "external_gte")) {
+      case "internal" -> CopyTarget.VersionType.INTERNAL;
+      case "external_gte" -> CopyTarget.VersionType.EXTERNAL_GTE;
+      default -> CopyTarget.VersionType.EXTERNAL;
+    };
+  }
+
+  private static DocumentWrite convertHit(CopyTarget destination, Hit hit) {
+    HitContent content = requireNonNull(hit.content());
+    return destination.createDocumentWrite(
+        content.id(),
+        content.routing(),
+        content.version(),
+        content.externalVersion(),
+        requireNonNull(content.source()));
   }
 }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.CopyTarget;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
 import wulan.api.search.HitsRequest;
@@ -15,6 +16,7 @@ import wulan.api.search.SearchBody;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.HitConverter;
 import wulan.coordinator.document.ScrollWriter;
+import wulan.coordinator.document.TombstoneCopier;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
@@ -46,6 +48,7 @@ record ScrollJobs(
       JsonOptions body,
       SearchRequest search,
       Supplier<HitConverter> converters,
+      @Nullable CopyTarget copyTarget,
       String action,
       String target) {
     boolean waits = request.getBoolean("wait_for_completion", true);
@@ -68,6 +71,17 @@ record ScrollJobs(
     long maxDocumentCount = parseMaxDocumentCount(request, body, sliceCount);
     body.checkFullyRead();
     double rate = parseRate(request.getString("requests_per_second", "-1"));
+    TombstoneCopier tombstoneCopier =
+        copyTarget == null
+            ? null
+            : new TombstoneCopier(
+                scheduler,
+                searchCoordinator,
+                documentCoordinator,
+                copyTarget,
+                WriteParameters.parseOptions(request),
+                search,
+                sliceCount);
     List<ScrollWriter.Job> slices = new ArrayList<>();
     for (int i = 0; i < sliceCount; i++) {
       slices.add(
@@ -78,7 +92,8 @@ record ScrollJobs(
               Math.max(0, request.getNanos("scroll", Nanos.ofSeconds(300))),
               maxDocumentCount / sliceCount,
               conflicts.equals("proceed"),
-              rate / sliceCount));
+              rate / sliceCount,
+              tombstoneCopier));
     }
     JobReport.Format format =
         new JobReport.Format(

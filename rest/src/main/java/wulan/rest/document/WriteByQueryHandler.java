@@ -46,6 +46,7 @@ record WriteByQueryHandler(ScrollJobs jobs, boolean deletes) implements RestHand
         body,
         search,
         this::createRewriter,
+        null,
         deletes ? "delete/byquery" : "update/byquery",
         request.getRequiredString("index"));
   }
