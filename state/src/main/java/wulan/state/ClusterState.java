@@ -14,6 +14,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
+import wulan.state.backup.BackupState;
 
 /**
  * One immutable version of the cluster state. Versions share their unchanged parts.
@@ -42,6 +43,7 @@ public record ClusterState(
     String initialName,
     StateLineage lineage,
     PVector<IndexUuid> deletedIndices,
+    BackupState backups,
     int formatVersion) {
   public static final String DEFAULT_NAME = "wulan";
   public static final ClusterState EMPTY =
@@ -64,6 +66,7 @@ public record ClusterState(
           "",
           StateLineage.EMPTY,
           TreePVector.empty(),
+          BackupState.EMPTY,
           FormatVersions.BASE);
 
   /** Returns the name that a node needs to join. */

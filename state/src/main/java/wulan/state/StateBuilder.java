@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
@@ -18,6 +19,8 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.BackupState;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 
@@ -50,6 +53,7 @@ public final class StateBuilder {
   private String initialName;
   private StateLineage lineage;
   private PVector<IndexUuid> deletedIndices;
+  private BackupState backups;
   private int formatVersion;
   private boolean checkingFormat;
 
@@ -70,6 +74,7 @@ public final class StateBuilder {
     initialName = baseState.initialName();
     lineage = baseState.lineage();
     deletedIndices = baseState.deletedIndices();
+    backups = baseState.backups();
     formatVersion = baseState.formatVersion();
   }
 
@@ -119,6 +124,7 @@ public final class StateBuilder {
               credential == null ? credentials.minus(name) : credentials.plus(name, credential);
       case StateChange.PutTemplate(String key, Template template) ->
           templates = template == null ? templates.minus(key) : templates.plus(key, template);
+      case StateChange.ChangeBackups(BackupChange step) -> backups = backups.applyChange(step);
       case StateChange.RemoveNode(NodeId nodeId) -> nodes = nodes.minus(nodeId);
       case StateChange.PutIndex(IndexMetadata metadata) -> putIndex(metadata);
       case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
@@ -153,6 +159,17 @@ public final class StateBuilder {
     changes.add(change);
   }
 
+  /**
+   * Applies the changes of a request, unless it has taken effect. So a retry cannot undo a change
+   * that was made after the first attempt.
+   */
+  public void applyOnce(long requestId, Supplier<List<StateChange>> computeChanges) {
+    if (!recentRequestIds.contains(requestId)) {
+      computeChanges.get().forEach(this::applyChange);
+      applyChange(new StateChange.RecordRequest(requestId));
+    }
+  }
+
   /** Takes from {@code snapshot} the parts that no change sets. */
   void restoreHistory(StateSnapshot snapshot) {
     lineage = snapshot.lineage();
@@ -180,6 +197,7 @@ public final class StateBuilder {
         initialName,
         lineage,
         deletedIndices,
+        backups,
         formatVersion);
   }
 

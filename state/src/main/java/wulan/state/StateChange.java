@@ -8,6 +8,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.state.backup.BackupChange;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 
@@ -87,6 +88,11 @@ public sealed interface StateChange {
   /** Creates or replaces the template of {@code key}, or deletes it if {@code template} is null. */
   @TypeId(3209)
   record PutTemplate(String key, @Nullable Template template) implements StateChange {}
+
+  /** Changes the repositories, snapshot policies, or running snapshots and restores. */
+  @TypeId(28)
+  @Since(2)
+  record ChangeBackups(BackupChange change) implements StateChange {}
 
   /** Finalizes an upgrade. A node whose release lacks {@code version} stops at this change. */
   @TypeId(2)

@@ -13,6 +13,7 @@ import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.UnsupportedFormatException;
+import wulan.state.backup.BackupChange;
 import wulan.state.mapping.Mapping;
 
 /** A whole cluster state in a form that can be encoded. Each distinct mapping is stored once. */
@@ -33,7 +34,8 @@ public record StateSnapshot(
     @Since(2) String initialName,
     @Since(value = 2, defaultValue = "EMPTY") StateLineage lineage,
     @Since(2) List<IndexUuid> deletedIndices,
-    @Since(value = 2, defaultValue = "2") int formatVersion) {
+    @Since(value = 2, defaultValue = "2") int formatVersion,
+    @Since(2) List<BackupChange> backups) {
   private static final Codec<StateSnapshot> CODEC = RecordCodec.getCodec(StateSnapshot.class);
 
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
@@ -71,7 +73,8 @@ public record StateSnapshot(
         state.initialName(),
         state.lineage(),
         state.deletedIndices(),
-        state.formatVersion());
+        state.formatVersion(),
+        state.backups().listChanges());
   }
 
   public static StateSnapshot decodeSnapshot(byte[] bytes) throws UnsupportedFormatException {
@@ -100,6 +103,7 @@ public record StateSnapshot(
           List.copyOf(index.shards()),
           index.createdVersion());
     }
+    backups.forEach(change -> builder.applyChange(new StateChange.ChangeBackups(change)));
     builder.applyChange(new StateChange.SetFormatVersion(formatVersion));
     builder.restoreHistory(this);
     return builder.buildState(term, version, hash);

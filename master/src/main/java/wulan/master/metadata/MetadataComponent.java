@@ -5,10 +5,8 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
-import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
@@ -18,14 +16,12 @@ import wulan.state.ClusterState;
 import wulan.state.CreateIndexRequest;
 import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
-import wulan.state.IndexNames;
 import wulan.state.IndexResolver;
 import wulan.state.IndexSettings;
 import wulan.state.IndexState;
 import wulan.state.IndexTemplates;
 import wulan.state.IndexValidator;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
 import wulan.state.PutMappingRequest;
 import wulan.state.Setting;
 import wulan.state.Settings;
@@ -51,7 +47,7 @@ public final class MetadataComponent implements MasterComponent {
     ClusterState state = builder.getState();
     switch (request) {
       case CreateIndexRequest create ->
-          applyOnce(builder, create.uuid().value(), () -> createIndex(state, create));
+          builder.applyOnce(create.uuid().value(), () -> createIndex(state, create));
       case PutMappingRequest put -> putMapping(state, put).forEach(builder::applyChange);
       case MetadataRequest.DeleteDanglingIndex(IndexUuid uuid) -> {
         if (state.getIndex(uuid) != null) {
@@ -63,22 +59,19 @@ public final class MetadataComponent implements MasterComponent {
       case MetadataRequest.DeleteIndices delete ->
           deleteIndices(state, delete).forEach(builder::applyChange);
       case MetadataRequest.UpdateIndexSettings update ->
-          applyOnce(builder, update.requestId(), () -> updateIndexSettings(state, update));
+          builder.applyOnce(update.requestId(), () -> updateIndexSettings(state, update));
       case MetadataRequest.UpdateClusterSettings update ->
-          applyOnce(builder, update.requestId(), () -> updateClusterSettings(state, update));
+          builder.applyOnce(update.requestId(), () -> updateClusterSettings(state, update));
       case MetadataRequest.UpdateAliases update ->
-          applyOnce(
-              builder,
+          builder.applyOnce(
               update.requestId(),
               () -> AliasUpdate.computeChanges(state, update.actions(), validator));
       case MetadataRequest.PutTemplate put ->
-          applyOnce(
-              builder,
-              put.requestId(),
-              () -> TemplateUpdate.putTemplate(state, put, this::buildMetadata));
+          builder.applyOnce(
+              put.requestId(), () -> TemplateUpdate.putTemplate(state, put, this::buildMetadata));
       case MetadataRequest.DeleteTemplates delete ->
-          applyOnce(
-              builder, delete.requestId(), () -> TemplateUpdate.deleteTemplates(state, delete));
+          builder.applyOnce(
+              delete.requestId(), () -> TemplateUpdate.deleteTemplates(state, delete));
       default -> {
         return false;
       }
@@ -89,42 +82,15 @@ public final class MetadataComponent implements MasterComponent {
   @Override
   public void reconcileState(StateBuilder builder) {}
 
-  /** Keeps a retry from undoing a change that was made after the first attempt took effect. */
-  private static void applyOnce(
-      StateBuilder builder, long requestId, Supplier<List<StateChange>> computeChanges) {
-    if (!builder.getState().recentRequestIds().contains(requestId)) {
-      computeChanges.get().forEach(builder::applyChange);
-      builder.applyChange(new StateChange.RecordRequest(requestId));
-    }
-  }
-
   private List<StateChange> createIndex(ClusterState state, CreateIndexRequest request) {
-    String name = request.name();
-    IndexNames.validateIndexName(name);
-    IndexState existing = state.getIndex(name);
-    if (existing != null) {
-      IndexUuid uuid = existing.metadata().uuid();
-      if (uuid.equals(request.uuid())) {
-        return List.of();
-      }
-      throw new Failure(
-              400,
-              "resource_already_exists_exception",
-              "index [" + name + "/" + uuid + "] already exists")
-          .withDetail("index", name)
-          .withDetail("index_uuid", uuid.toString())
-          .toException();
+    IndexState existing = state.getIndex(request.name());
+    if (existing != null && existing.metadata().uuid().equals(request.uuid())) {
+      return List.of();
     }
-    if (state.aliasIndices().containsKey(name)) {
-      throw IndexNames.createInvalidIndexName(name, "already exists as alias");
-    }
-    IndexMetadata metadata = buildMetadata(IndexTemplates.applyTemplates(state, request));
-    checkShardLimit(state, metadata.getCopyCount());
-    StateChange change = new StateChange.PutIndex(metadata);
+    IndexCreation.checkName(state, request.name());
     StateBuilder trial = new StateBuilder(state);
-    trial.applyChange(change);
-    AliasUpdate.validateAliases(trial.getState(), metadata.aliases().keySet());
-    return List.of(change);
+    IndexCreation.addIndex(trial, buildMetadata(IndexTemplates.applyTemplates(state, request)));
+    return trial.getChanges();
   }
 
   /** Returns the index that {@code request} defines, or throws a 400. */
@@ -197,7 +163,7 @@ public final class MetadataComponent implements MasterComponent {
         changes.add(new StateChange.PutIndex(updated));
       }
     }
-    checkShardLimit(state, addedCopyCount);
+    IndexCreation.checkShardLimit(state, addedCopyCount);
     return changes;
   }
 
@@ -209,22 +175,6 @@ public final class MetadataComponent implements MasterComponent {
         new StateChange.PutSettings(
             state.persistentSettings().applyChanges(request.persistentChanges()),
             state.transientSettings().applyChanges(request.transientChanges())));
-  }
-
-  private static void checkShardLimit(ClusterState state, long addedCopyCount) {
-    long dataNodeCount = state.nodes().values().stream().filter(NodeInfo::dataNode).count();
-    long limit = Math.max(1, dataNodeCount) * ClusterSettings.MAX_SHARDS_PER_NODE.getValue(state);
-    long copyCount =
-        state.indices().values().stream().mapToLong(index -> index.metadata().getCopyCount()).sum();
-    if (addedCopyCount > 0 && copyCount + addedCopyCount > limit) {
-      throw new WulanException(
-          400,
-          "validation_exception",
-          ("Validation Failed: 1: this action would add [%s] total shards, but this cluster"
-                  + " currently has [%s]/[%s] maximum shards open; see [%s];")
-              .formatted(
-                  addedCopyCount, copyCount, limit, ClusterSettings.MAX_SHARDS_PER_NODE.key()));
-    }
   }
 
   private static IndexMetadata requireMetadata(ClusterState state, IndexUuid uuid) {

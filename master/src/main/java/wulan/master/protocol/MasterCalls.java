@@ -19,6 +19,7 @@ import wulan.state.PutMappingRequest;
 import wulan.state.RecordShutdownRequest;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.admin.MoveCopyRequest;
+import wulan.state.backup.BackupRequest;
 import wulan.state.shard.ShardRequest;
 
 /** The calls that only the elected master serves, on the state lane. */
@@ -29,6 +30,7 @@ public final class MasterCalls {
   /** The requests that a {@link Submit} can hold. A sealed type stands for its subtypes. */
   public static final List<Class<? extends MasterRequest>> REQUEST_TYPES =
       List.of(
+          BackupRequest.class,
           CreateIndexRequest.class,
           FinalizeUpgradeRequest.class,
           ForgetNodeRequest.class,

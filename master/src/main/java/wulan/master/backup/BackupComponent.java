@@ -1,0 +1,409 @@
+package wulan.master.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.master.ChangeCursor;
+import wulan.master.MasterComponent;
+import wulan.master.MasterContext;
+import wulan.master.metadata.IndexCreation;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+import wulan.state.IndexBlock;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+import wulan.state.IndexState;
+import wulan.state.IndexValidator;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.admin.MetadataRequest;
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRequest.EndSnapshot;
+import wulan.state.backup.BackupRequest.PutPolicy;
+import wulan.state.backup.BackupRequest.PutRepository;
+import wulan.state.backup.BackupRequest.RecordRegistration;
+import wulan.state.backup.BackupRequest.ReportOutcome;
+import wulan.state.backup.BackupRequest.StartRestore;
+import wulan.state.backup.BackupRequest.StartScheduledSnapshot;
+import wulan.state.backup.BackupRequest.StartSnapshot;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.BackupState;
+import wulan.state.backup.ShardOutcome;
+import wulan.state.backup.SnapshotPolicy;
+import wulan.state.backup.SnapshotSpec;
+
+/**
+ * Keeps the {@link BackupState}. It reads and writes no repository: the data nodes and the master's
+ * node do that, and report here.
+ */
+public final class BackupComponent implements MasterComponent {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupComponent.class);
+
+  /** Bounds the cluster state, and the work of each node for each applied version. */
+  private static final int MAX_RUN_COUNT = 64;
+
+  /**
+   * The first term of a restored shard exceeds the snapshot's by this. So a compare-and-set token
+   * that the source index issued after the snapshot matches no write to the restored one.
+   */
+  private static final long RESTORE_TERM_INCREMENT = 1_000_000;
+
+  private final MasterContext context;
+  private final IndexValidator validator;
+  private final ChangeCursor changeCursor = new ChangeCursor();
+
+  public BackupComponent(MasterContext context, IndexValidator validator) {
+    this.context = context;
+    this.validator = validator;
+  }
+
+  @Override
+  public void checkRequest(ClusterState state, MasterRequest request) {
+    if (request instanceof MetadataRequest.DeleteIndices(List<IndexUuid> indices)) {
+      indices.forEach(index -> checkNotInSnapshot(state, index));
+    }
+  }
+
+  @Override
+  public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    if (!(request instanceof BackupRequest backupRequest)) {
+      return false;
+    }
+    ClusterState state = builder.getState();
+    switch (backupRequest) {
+      case PutRepository put ->
+          builder.applyOnce(put.requestId(), () -> wrapChange(putRepository(state.backups(), put)));
+      case PutPolicy put ->
+          builder.applyOnce(put.requestId(), () -> wrapChange(putPolicy(state.backups(), put)));
+      case StartSnapshot(long runId, String name, SnapshotSpec spec) ->
+          builder.applyOnce(runId, () -> startSnapshot(state, runId, name, spec, null));
+      case StartScheduledSnapshot start -> startScheduledSnapshot(builder, start);
+      case RecordRegistration(long runId, long sequence, var parents) -> {
+        if (state.backups().runs().get(runId) instanceof BackupRun.Snapshot run
+            && run.sequence() == 0) {
+          applyChange(builder, new BackupChange.PutRun(run.withRegistration(sequence, parents)));
+        }
+      }
+      case EndSnapshot end -> endSnapshot(builder, end);
+      case ReportOutcome report ->
+          report.shardIds().forEach(shardId -> recordOutcome(builder, sender, report, shardId));
+      case StartRestore start ->
+          builder.applyOnce(start.run().id(), () -> startRestore(state, start));
+    }
+    return true;
+  }
+
+  @Override
+  public void reconcileState(StateBuilder builder) {
+    List<StateChange> changes = changeCursor.readChanges(builder);
+    for (BackupRun run : builder.getState().backups().runs().values()) {
+      for (StateChange change : changes) {
+        if (change instanceof StateChange.RemoveIndex(IndexUuid index)) {
+          failDeletedIndex(builder, run, index);
+        } else if (change instanceof StateChange.PutShard put && run instanceof BackupRun.Restore) {
+          failOverriddenShard(builder, run, put);
+        }
+      }
+      if (run instanceof BackupRun.Restore && isRestoreOver(builder.getState(), run)) {
+        applyChange(builder, new BackupChange.EndRun(run.id(), null));
+      }
+    }
+  }
+
+  private static BackupChange putRepository(BackupState backups, PutRepository put) {
+    String name = put.name();
+    if (!Objects.equals(put.definition(), backups.repositories().get(name))) {
+      for (BackupRun run : backups.runs().values()) {
+        if (run.repository().equals(name)
+            && (run instanceof BackupRun.Snapshot || !backups.isFinished(run))) {
+          throw BackupFailures.createConflict(
+              name, run.snapshotName(), "is running, so the repository cannot be changed");
+        }
+      }
+    }
+    for (SnapshotPolicy policy : backups.policies().values()) {
+      if (put.definition() == null && policy.spec().repository().equals(name)) {
+        throw WulanException.createIllegalArgument(
+            "policy [%s] uses repository [%s]; delete the policy first"
+                .formatted(policy.name(), name));
+      }
+    }
+    return new BackupChange.PutRepository(name, put.definition());
+  }
+
+  private BackupChange putPolicy(BackupState backups, PutPolicy put) {
+    SnapshotPolicy policy = put.policy();
+    boolean exists = backups.policies().containsKey(put.name());
+    if (put.createOnly() && exists) {
+      throw new WulanException(
+          409, "version_conflict_engine_exception", "policy [" + put.name() + "] already exists");
+    } else if (policy == null) {
+      return new BackupChange.PutPolicy(put.name(), null);
+    }
+    backups.getRepository(policy.spec().repository()).checkWritable();
+    return new BackupChange.PutPolicy(put.name(), policy.withLastStart(getWallMillis(), null));
+  }
+
+  private void startScheduledSnapshot(StateBuilder builder, StartScheduledSnapshot start) {
+    ClusterState state = builder.getState();
+    SnapshotPolicy policy = state.backups().policies().get(start.policyName());
+    if (policy == null || policy.lastStartMillis() != start.lastStartMillis()) {
+      return;
+    }
+    String failure = policy.lastFailure();
+    try {
+      startSnapshot(state, start.runId(), start.snapshotName(), policy.spec(), policy.name())
+          .forEach(builder::applyChange);
+    } catch (WulanException refusal) {
+      failure = refusal.getFailure().reason();
+      LOG.warn("policy [{}] cannot start its snapshot: {}", policy.name(), failure);
+    }
+    applyChange(
+        builder,
+        new BackupChange.PutPolicy(policy.name(), policy.withLastStart(getWallMillis(), failure)));
+  }
+
+  /** A scheduled snapshot waits for missing primaries, so that a failover does not skip it. */
+  private List<StateChange> startSnapshot(
+      ClusterState state, long runId, String name, SnapshotSpec spec, @Nullable String policyName) {
+    state.backups().getRepository(spec.repository()).checkWritable();
+    checkRunCount(state, spec.repository(), name);
+    for (BackupRun.Snapshot other : state.backups().listRuns(BackupRun.Snapshot.class)) {
+      if (other.repository().equals(spec.repository()) && other.snapshotName().equals(name)) {
+        throw BackupFailures.createDuplicateName(spec.repository(), name);
+      }
+    }
+    SortedMap<IndexUuid, BackupRun.SourceIndex> indices = new TreeMap<>();
+    IndexOptions options = new IndexOptions(spec.ignoreUnavailable(), true, true, true, true);
+    for (IndexState index : IndexResolver.resolveIndices(state, spec.indices(), options)) {
+      IndexMetadata metadata = index.metadata();
+      indices.put(
+          metadata.uuid(),
+          new BackupRun.SourceIndex(metadata.name(), metadata.shardCount(), metadata.aliases()));
+    }
+    BackupRun run =
+        new BackupRun.Snapshot(
+            runId,
+            name,
+            spec,
+            policyName,
+            getWallMillis(),
+            state.version() + 1,
+            indices,
+            0,
+            new TreeMap<>());
+    List<StateChange> changes = new ArrayList<>(wrapChange(new BackupChange.PutRun(run)));
+    for (ShardId shardId : policyName == null ? run.listShardIds() : List.<ShardId>of()) {
+      if (requireNonNull(state.getShard(shardId)).findActivePrimary(state) != null) {
+        continue;
+      } else if (!spec.partial()) {
+        throw BackupFailures.createSnapshotFailure(
+            spec.repository(),
+            name,
+            "shard [%s][%d] has no primary; wait for it, or set partial=true"
+                .formatted(requireNonNull(indices.get(shardId.index())).name(), shardId.number()));
+      }
+      ShardOutcome outcome = ShardOutcome.createFailure("the shard has no primary");
+      changes.addAll(wrapChange(new BackupChange.PutOutcome(runId, shardId, outcome)));
+    }
+    return changes;
+  }
+
+  private static void endSnapshot(StateBuilder builder, EndSnapshot end) {
+    BackupState backups = builder.getState().backups();
+    if (!(backups.runs().get(end.runId()) instanceof BackupRun.Snapshot run)) {
+      return;
+    }
+    applyChange(builder, new BackupChange.EndRun(run.id(), end.failure()));
+    SnapshotPolicy policy =
+        run.policyName() == null ? null : backups.policies().get(run.policyName());
+    if (policy != null) {
+      String failure =
+          end.failure() != null
+              ? end.failure().reason()
+              : backups.getOutcomes(run.id()).values().stream()
+                  .filter(ShardOutcome::isFailed)
+                  .map(outcome -> "[" + run.snapshotName() + "] is partial: " + outcome.failure())
+                  .findFirst()
+                  .orElse(null);
+      applyChange(
+          builder,
+          new BackupChange.PutPolicy(
+              policy.name(), policy.withLastStart(policy.lastStartMillis(), failure)));
+    }
+  }
+
+  private List<StateChange> startRestore(ClusterState state, StartRestore start) {
+    BackupRun.Restore run = start.run();
+    state.backups().getRepository(run.repository());
+    checkRunCount(state, run.repository(), run.snapshotName());
+    StateBuilder trial = new StateBuilder(state);
+    applyChange(trial, new BackupChange.PutRun(run));
+    for (IndexMetadata metadata : start.indices()) {
+      IndexState existing = state.getIndex(metadata.name());
+      if (existing != null && !IndexBlock.CLOSED.isSet(existing.metadata())) {
+        throw BackupFailures.createRestoreFailure(
+            run.repository(),
+            run.snapshotName(),
+            ("cannot restore index [%s] because an open index with the same name already exists;"
+                    + " close or delete it, or set rename_pattern and rename_replacement")
+                .formatted(metadata.name()));
+      } else if (existing != null) {
+        IndexBlock.READ_ONLY.checkNotSet(existing.metadata());
+        checkNotInSnapshot(state, existing.metadata().uuid());
+        trial.applyChange(new StateChange.RemoveIndex(existing.metadata().uuid()));
+      }
+    }
+    for (IndexMetadata metadata : start.indices()) {
+      IndexCreation.addRestoredIndex(trial, metadata, start.settingChanges(), validator);
+      List<ShardOutcome> shards = requireNonNull(run.indices().get(metadata.uuid())).shards();
+      for (ShardId shardId : run.listShardIds(metadata.uuid())) {
+        ShardOutcome stored = shards.get(shardId.number());
+        if (stored.isFailed()) {
+          applyChange(trial, new BackupChange.PutOutcome(run.id(), shardId, stored));
+        }
+      }
+    }
+    restoreGlobalState(trial, start);
+    return trial.getChanges();
+  }
+
+  /** The cluster keeps its name, which its nodes need to join. */
+  private static void restoreGlobalState(StateBuilder builder, StartRestore start) {
+    ClusterState state = builder.getState();
+    if (start.clusterSettings() != null) {
+      SortedMap<String, JsonNode> values = new TreeMap<>(start.clusterSettings().values());
+      values.compute(
+          ClusterSettings.CLUSTER_NAME.key(),
+          (key, _) -> state.persistentSettings().values().get(key));
+      builder.applyChange(
+          new StateChange.PutSettings(new Settings(values), state.transientSettings()));
+    }
+    start
+        .templates()
+        .forEach(
+            template ->
+                builder.applyChange(new StateChange.PutTemplate(template.getKey(), template)));
+  }
+
+  private static void recordOutcome(
+      StateBuilder builder, NodeIdentity sender, ReportOutcome report, ShardId shardId) {
+    ClusterState state = builder.getState();
+    BackupRun run = state.backups().runs().get(report.runId());
+    if (run == null || state.backups().getOutcomes(run.id()).containsKey(shardId)) {
+      return;
+    }
+    ShardOutcome outcome = report.outcome();
+    if (run instanceof BackupRun.Restore && !outcome.isFailed()) {
+      ShardRouting routing = state.getShard(shardId);
+      ShardCopy copy = routing == null ? null : routing.findAllocation(report.allocationId());
+      NodeInfo node = state.findProcess(sender);
+      if (routing == null
+          || routing.primaryTerm() > 0
+          || copy == null
+          || node == null
+          || !node.online()) {
+        return;
+      }
+      ShardCopy restored = copy.markInSync(sender.bootId());
+      builder.applyChange(
+          new StateChange.PutShard(
+              shardId,
+              routing
+                  .withCopies(
+                      routing.copies().stream()
+                          .map(other -> other == copy ? restored : other)
+                          .toList())
+                  .withPrimary(outcome.lastTerm() + RESTORE_TERM_INCREMENT, copy.allocationId())));
+    }
+    applyChange(builder, new BackupChange.PutOutcome(run.id(), shardId, outcome));
+  }
+
+  /** A snapshot lacks the final mapping of a deleted index, so its uploaded shards fail too. */
+  private static void failDeletedIndex(StateBuilder builder, BackupRun run, IndexUuid index) {
+    ShardOutcome outcome = ShardOutcome.createFailure("the index was deleted");
+    for (ShardId shardId : run.listShardIds(index)) {
+      applyChange(builder, new BackupChange.PutOutcome(run.id(), shardId, outcome));
+    }
+  }
+
+  /** Only an operator gives a primary to a shard of a restore that has no outcome. */
+  private static void failOverriddenShard(
+      StateBuilder builder, BackupRun run, StateChange.PutShard put) {
+    if (put.routing().primaryTerm() > 0
+        && run.indices().containsKey(put.shardId().index())
+        && !builder.getState().backups().getOutcomes(run.id()).containsKey(put.shardId())) {
+      ShardOutcome outcome =
+          ShardOutcome.createFailure("an operator accepted the loss of its data");
+      applyChange(builder, new BackupChange.PutOutcome(run.id(), put.shardId(), outcome));
+    }
+  }
+
+  private static boolean isRestoreOver(ClusterState state, BackupRun run) {
+    BackupState backups = state.backups();
+    if (!backups.isFinished(run)) {
+      return false;
+    }
+    for (ShardId shardId : backups.getOutcomes(run.id()).keySet()) {
+      ShardRouting routing = state.getShard(shardId);
+      if (routing != null && backups.findAwaitedRestore(shardId, routing) != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void checkNotInSnapshot(ClusterState state, IndexUuid uuid) {
+    for (BackupRun.Snapshot run : state.backups().listRuns(BackupRun.Snapshot.class)) {
+      BackupRun.SourceIndex index = run.indices().get(uuid);
+      if (index != null && !run.spec().partial() && state.getIndex(uuid) != null) {
+        throw new WulanException(
+            400,
+            "snapshot_in_progress_exception",
+            "cannot delete index [%s] while snapshot [%s:%s] reads it; wait for the snapshot, or delete it"
+                .formatted(index.name(), run.repository(), run.snapshotName()));
+      }
+    }
+  }
+
+  private static void checkRunCount(ClusterState state, String repository, String snapshotName) {
+    if (state.backups().runs().size() >= MAX_RUN_COUNT) {
+      throw BackupFailures.createConflict(
+          repository,
+          snapshotName,
+          "cannot start while " + MAX_RUN_COUNT + " snapshots and restores run");
+    }
+  }
+
+  private long getWallMillis() {
+    return context.getScheduler().getWallMillis();
+  }
+
+  private static void applyChange(StateBuilder builder, BackupChange change) {
+    builder.applyChange(new StateChange.ChangeBackups(change));
+  }
+
+  private static List<StateChange> wrapChange(BackupChange change) {
+    return List.of(new StateChange.ChangeBackups(change));
+  }
+}

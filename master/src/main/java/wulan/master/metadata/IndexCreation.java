@@ -1,0 +1,80 @@
+package wulan.master.metadata;
+
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexNames;
+import wulan.state.IndexState;
+import wulan.state.IndexValidator;
+import wulan.state.NodeInfo;
+import wulan.state.Settings;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+
+/** The conditions under which the cluster state takes a new index. */
+public final class IndexCreation {
+  private IndexCreation() {}
+
+  /**
+   * Adds an index of a snapshot with {@code settingChanges}, or throws a 400. Its definition is
+   * validated only if it changes, so that no rule of a later release refuses a stored index.
+   */
+  public static void addRestoredIndex(
+      StateBuilder builder,
+      IndexMetadata stored,
+      Settings settingChanges,
+      IndexValidator validator) {
+    IndexMetadata metadata = stored;
+    if (!settingChanges.values().isEmpty()) {
+      metadata = IndexSettingsUpdate.applyChanges(stored, settingChanges, false);
+      validator.validateIndex(metadata);
+    }
+    checkName(builder.getState(), metadata.name());
+    addIndex(builder, metadata);
+  }
+
+  /** Throws a 400 unless a new index can have {@code name}. */
+  static void checkName(ClusterState state, String name) {
+    IndexNames.validateIndexName(name);
+    IndexState existing = state.getIndex(name);
+    if (existing != null) {
+      IndexUuid uuid = existing.metadata().uuid();
+      throw new Failure(
+              400,
+              "resource_already_exists_exception",
+              "index [" + name + "/" + uuid + "] already exists")
+          .withDetail("index", name)
+          .withDetail("index_uuid", uuid.toString())
+          .toException();
+    }
+    if (state.aliasIndices().containsKey(name)) {
+      throw IndexNames.createInvalidIndexName(name, "already exists as alias");
+    }
+  }
+
+  /** Adds an index to {@code trial}, which the caller discards if this throws. */
+  static void addIndex(StateBuilder trial, IndexMetadata metadata) {
+    checkShardLimit(trial.getState(), metadata.getCopyCount());
+    trial.applyChange(new StateChange.PutIndex(metadata));
+    AliasUpdate.validateAliases(trial.getState(), metadata.aliases().keySet());
+  }
+
+  static void checkShardLimit(ClusterState state, long addedCopyCount) {
+    long dataNodeCount = state.nodes().values().stream().filter(NodeInfo::dataNode).count();
+    long limit = Math.max(1, dataNodeCount) * ClusterSettings.MAX_SHARDS_PER_NODE.getValue(state);
+    long copyCount =
+        state.indices().values().stream().mapToLong(index -> index.metadata().getCopyCount()).sum();
+    if (addedCopyCount > 0 && copyCount + addedCopyCount > limit) {
+      throw new WulanException(
+          400,
+          "validation_exception",
+          ("Validation Failed: 1: this action would add [%s] total shards, but this cluster"
+                  + " currently has [%s]/[%s] maximum shards open; see [%s];")
+              .formatted(
+                  addedCopyCount, copyCount, limit, ClusterSettings.MAX_SHARDS_PER_NODE.key()));
+    }
+  }
+}

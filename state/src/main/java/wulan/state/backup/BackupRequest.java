@@ -1,0 +1,68 @@
+package wulan.state.backup;
+
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
+import wulan.state.IndexMetadata;
+import wulan.state.MasterRequest;
+import wulan.state.Settings;
+import wulan.state.Template;
+
+/** A change of the {@link BackupState} that the master is asked for. Each can be repeated. */
+public sealed interface BackupRequest extends MasterRequest {
+  /** Registers a repository, or unregisters it if {@code definition} is null. */
+  @TypeId(28801)
+  record PutRepository(long requestId, String name, @Nullable RepositoryDefinition definition)
+      implements BackupRequest {}
+
+  /** Creates or replaces a policy, or deletes it if {@code policy} is null. */
+  @TypeId(28802)
+  record PutPolicy(long requestId, String name, @Nullable SnapshotPolicy policy, boolean createOnly)
+      implements BackupRequest {}
+
+  @TypeId(28803)
+  record StartSnapshot(long runId, String snapshotName, SnapshotSpec spec)
+      implements BackupRequest {}
+
+  /** Starts the next snapshot of a policy whose last start is still {@code lastStartMillis}. */
+  @TypeId(28804)
+  record StartScheduledSnapshot(
+      long runId, String snapshotName, String policyName, long lastStartMillis)
+      implements BackupRequest {}
+
+  /** Records that the repository has registered a snapshot, so that its shards can be uploaded. */
+  @TypeId(28805)
+  record RecordRegistration(long runId, long sequence, SortedMap<IndexUuid, String> parents)
+      implements BackupRequest {}
+
+  /** Ends a snapshot, which its repository has recorded unless there is a {@code failure}. */
+  @TypeId(28806)
+  record EndSnapshot(long runId, @Nullable Failure failure) implements BackupRequest {}
+
+  /**
+   * Records how the transfers of {@code shardIds} have ended. A restored copy on the sender becomes
+   * the primary if it still has {@code allocationId}, which other outcomes leave 0.
+   */
+  @TypeId(28807)
+  record ReportOutcome(long runId, List<ShardId> shardIds, long allocationId, ShardOutcome outcome)
+      implements BackupRequest {}
+
+  /**
+   * Creates the indices of a restore, and replaces closed ones of the same names.
+   *
+   * @param settingChanges as for {@link Settings#applyChanges}, for each index
+   * @param clusterSettings the persistent settings to restore, or null
+   */
+  @TypeId(28808)
+  record StartRestore(
+      BackupRun.Restore run,
+      List<IndexMetadata> indices,
+      Settings settingChanges,
+      @Nullable Settings clusterSettings,
+      List<Template> templates)
+      implements BackupRequest {}
+}

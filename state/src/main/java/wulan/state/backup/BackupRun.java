@@ -1,0 +1,118 @@
+package wulan.state.backup;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
+import wulan.state.Alias;
+
+/** A snapshot or a restore that has started. Each of its shards gets one {@link ShardOutcome}. */
+public sealed interface BackupRun {
+  long id();
+
+  String repository();
+
+  String snapshotName();
+
+  long startMillis();
+
+  /** Returns the indices whose shards are transferred. */
+  SortedMap<IndexUuid, ? extends RunIndex> indices();
+
+  default int countShards() {
+    return indices().values().stream().mapToInt(RunIndex::getShardCount).sum();
+  }
+
+  default List<ShardId> listShardIds() {
+    return indices().keySet().stream().flatMap(uuid -> listShardIds(uuid).stream()).toList();
+  }
+
+  /** Returns the shards of {@code index}, or none if it is not part of this run. */
+  default List<ShardId> listShardIds(IndexUuid index) {
+    RunIndex member = indices().get(index);
+    return IntStream.range(0, member == null ? 0 : member.getShardCount())
+        .mapToObj(number -> new ShardId(index, number))
+        .toList();
+  }
+
+  /** An index of a run. */
+  interface RunIndex {
+    String name();
+
+    int getShardCount();
+  }
+
+  /**
+   * A snapshot that is being taken.
+   *
+   * @param policyName the policy that scheduled it, or null
+   * @param startVersion the state version that first had it
+   * @param sequence its number in the repository, or 0 until it is registered there. No shard is
+   *     uploaded before that
+   * @param parents for each index, the content name of the snapshot whose blobs it can reuse
+   */
+  @TypeId(1)
+  record Snapshot(
+      long id,
+      String snapshotName,
+      SnapshotSpec spec,
+      @Nullable String policyName,
+      long startMillis,
+      long startVersion,
+      SortedMap<IndexUuid, SourceIndex> indices,
+      long sequence,
+      SortedMap<IndexUuid, String> parents)
+      implements BackupRun {
+    @Override
+    public String repository() {
+      return spec.repository();
+    }
+
+    public Snapshot withRegistration(long newSequence, SortedMap<IndexUuid, String> newParents) {
+      return new Snapshot(
+          id,
+          snapshotName,
+          spec,
+          policyName,
+          startMillis,
+          startVersion,
+          indices,
+          newSequence,
+          newParents);
+    }
+  }
+
+  /**
+   * An index of a snapshot, with the aliases that it had at the start. An alias that moves later
+   * can point to an index whose shards were uploaded before they had the alias's writes.
+   */
+  record SourceIndex(String name, int shardCount, SortedMap<String, Alias> aliases)
+      implements RunIndex {
+    @Override
+    public int getShardCount() {
+      return shardCount;
+    }
+  }
+
+  /** A restore into new indices. It stays in the state while one of their shards has no store. */
+  @TypeId(2)
+  record Restore(
+      long id,
+      String repository,
+      String snapshotName,
+      long startMillis,
+      SortedMap<IndexUuid, RestoredIndex> indices)
+      implements BackupRun {}
+
+  /** A new index, and what the snapshot holds of each shard of the index {@code source}. */
+  record RestoredIndex(String name, IndexUuid source, List<ShardOutcome> shards)
+      implements RunIndex {
+    @Override
+    public int getShardCount() {
+      return shards.size();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package wulan.state.backup;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.PVector;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePVector;
+import wulan.runtime.ShardId;
+import wulan.state.ShardRouting;
+import wulan.state.backup.BackupChange.EndRun;
+
+/**
+ * The part of the cluster state that describes repositories, policies, and running snapshots and
+ * restores. The finished snapshots are listed only in their repositories.
+ *
+ * @param outcomes the finished shards of each run
+ * @param endedRuns the latest ends, oldest first, for the requests that wait for them
+ */
+public record BackupState(
+    PSortedMap<String, RepositoryDefinition> repositories,
+    PSortedMap<String, SnapshotPolicy> policies,
+    PSortedMap<Long, BackupRun> runs,
+    PSortedMap<Long, PSortedMap<ShardId, ShardOutcome>> outcomes,
+    PVector<EndRun> endedRuns) {
+  public static final BackupState EMPTY =
+      new BackupState(
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePVector.empty());
+
+  private static final int MAX_ENDED_RUN_COUNT = 64;
+
+  public BackupState applyChange(BackupChange change) {
+    return switch (change) {
+      case BackupChange.PutRepository(String name, RepositoryDefinition definition) ->
+          new BackupState(
+              replaceEntry(repositories, name, definition), policies, runs, outcomes, endedRuns);
+      case BackupChange.PutPolicy(String name, SnapshotPolicy policy) ->
+          new BackupState(
+              repositories, replaceEntry(policies, name, policy), runs, outcomes, endedRuns);
+      case BackupChange.PutRun(BackupRun run) ->
+          new BackupState(repositories, policies, runs.plus(run.id(), run), outcomes, endedRuns);
+      case BackupChange.PutOutcome(long runId, ShardId shardId, ShardOutcome outcome) ->
+          new BackupState(
+              repositories,
+              policies,
+              runs,
+              outcomes.plus(runId, getOutcomes(runId).plus(shardId, outcome)),
+              endedRuns);
+      case EndRun end ->
+          new BackupState(
+              repositories,
+              policies,
+              runs.minus(end.runId()),
+              outcomes.minus(end.runId()),
+              (endedRuns.size() < MAX_ENDED_RUN_COUNT ? endedRuns : endedRuns.minus(0)).plus(end));
+    };
+  }
+
+  /** Returns the changes that lead from {@link #EMPTY} to this state. */
+  public List<BackupChange> listChanges() {
+    List<BackupChange> changes = new ArrayList<>(endedRuns);
+    repositories.forEach((name, value) -> changes.add(new BackupChange.PutRepository(name, value)));
+    policies.forEach((name, policy) -> changes.add(new BackupChange.PutPolicy(name, policy)));
+    for (BackupRun run : runs.values()) {
+      changes.add(new BackupChange.PutRun(run));
+      getOutcomes(run.id())
+          .forEach(
+              (shardId, outcome) ->
+                  changes.add(new BackupChange.PutOutcome(run.id(), shardId, outcome)));
+    }
+    return changes;
+  }
+
+  /** Returns the repository {@code name}, or throws a 404. */
+  public RepositoryDefinition getRepository(String name) {
+    RepositoryDefinition definition = repositories.get(name);
+    if (definition == null) {
+      throw BackupFailures.createMissingRepository(name);
+    }
+    return definition;
+  }
+
+  public PSortedMap<ShardId, ShardOutcome> getOutcomes(long runId) {
+    return outcomes.getOrDefault(runId, TreePMap.empty());
+  }
+
+  /** Returns whether every shard of {@code run} has an outcome. */
+  public boolean isFinished(BackupRun run) {
+    return getOutcomes(run.id()).size() == run.countShards();
+  }
+
+  public <R extends BackupRun> List<R> listRuns(Class<R> type) {
+    return runs.values().stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  public @Nullable EndRun findEnd(long runId) {
+    return endedRuns.stream().filter(end -> end.runId() == runId).findAny().orElse(null);
+  }
+
+  /**
+   * Returns the restore that must supply the first store of a shard, or null. Such a shard gets no
+   * primary, and its copies open no store. A shard that a partial snapshot lacks starts empty.
+   */
+  public BackupRun.@Nullable Restore findAwaitedRestore(ShardId shardId, ShardRouting routing) {
+    if (routing.primaryTerm() == 0) {
+      for (BackupRun.Restore restore : listRuns(BackupRun.Restore.class)) {
+        BackupRun.RestoredIndex index = restore.indices().get(shardId.index());
+        if (index != null && !index.shards().get(shardId.number()).isFailed()) {
+          return restore;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static <V> PSortedMap<String, V> replaceEntry(
+      PSortedMap<String, V> map, String key, @Nullable V value) {
+    return value == null ? map.minus(key) : map.plus(key, value);
+  }
+}
