@@ -1,9 +1,9 @@
 package wulan.replication;
 
 import java.util.function.Consumer;
-import wulan.replication.RecoveryMessages.Chunk;
 import wulan.replication.RecoveryMessages.FileList;
 import wulan.replication.ShardStore.PinnedCommit;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.ShardId;
@@ -18,7 +18,7 @@ final class FileCopySource implements RecoverySource.Transfer {
 
   /**
    * @param beforeCommit runs after the admission, before the store is committed and pinned
-   * @param onUnreadableFile receives the name of a file that could not be read
+   * @param onUnreadableFile receives the name of a file that is unreadable or fails a checksum
    */
   FileCopySource(
       ReplicationContext context,
@@ -44,7 +44,7 @@ final class FileCopySource implements RecoverySource.Transfer {
         () -> true, reply.onResult(commit -> reply.onSuccess(new FileList(commit.listFiles()))));
   }
 
-  void readChunk(RecoveryMessages.ReadChunk request, Callback<Chunk> reply) {
+  void readChunk(RecoveryMessages.ReadChunk request, Callback<ByteChunk> reply) {
     context.throttle.awaitSendPermit(
         request.length(),
         () ->
@@ -72,10 +72,10 @@ final class FileCopySource implements RecoverySource.Transfer {
 
   /** A failed read does not fail the primary. The store decides that when it verifies the file. */
   private void readFile(
-      PinnedCommit commit, RecoveryMessages.ReadChunk request, Callback<Chunk> reply) {
+      PinnedCommit commit, RecoveryMessages.ReadChunk request, Callback<ByteChunk> reply) {
     context.copyExecutor.submitTask(
         StoreFailures.classifyFailures(
-            () -> new Chunk(commit.readFile(request.name(), request.offset(), request.length()))),
+            () -> commit.readFile(request.name(), request.offset(), request.length())),
         pin.trackTask(
             Callback.createCallback(
                 reply::onSuccess,

@@ -9,10 +9,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.ShardStore.StoreFile;
 import wulan.replication.ShardStoreProvider.FileReceiver;
 import wulan.replication.ShardStoreProvider.StoreSummary;
 import wulan.replication.log.ShardLog;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Cancellable;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
@@ -26,16 +26,14 @@ import wulan.runtime.WulanException;
  * the old store may be discarded. Data loop only.
  */
 final class FileCopyTarget extends RecoveryTarget {
-  static final int CHUNK_BYTES = 256 << 10;
-
   /** Chunks are requested ahead, so that the source's reads overlap the local writes. */
-  private static final int WINDOW_CHUNKS = 8;
+  private static final int WINDOW_CHUNKS = 3;
 
   private static final class Transfer {
     final StoreFile file;
     final long offset;
     final int length;
-    byte @Nullable [] bytes;
+    @Nullable ByteChunk chunk;
 
     Transfer(StoreFile file, long offset, int length) {
       this.file = file;
@@ -86,7 +84,7 @@ final class FileCopyTarget extends RecoveryTarget {
     }
     if (transfers.isEmpty()) {
       installCommit(requireNonNull(receiver));
-    } else if (transfers.getFirst().bytes != null) {
+    } else if (transfers.getFirst().chunk != null) {
       writeChunk(requireNonNull(receiver), transfers.removeFirst());
       requestChunks();
     }
@@ -165,7 +163,8 @@ final class FileCopyTarget extends RecoveryTarget {
   private void requestChunks() {
     while (transfers.size() < WINDOW_CHUNKS && !remainders.isEmpty()) {
       Remainder rest = remainders.removeFirst();
-      int length = (int) Math.min(CHUNK_BYTES, rest.file.length() - rest.offset);
+      int length =
+          (int) Math.min(context.throttle.getChunkBytes(), rest.file.length() - rest.offset);
       if (rest.offset + length < rest.file.length()) {
         remainders.addFirst(new Remainder(rest.file, rest.offset + length));
       }
@@ -180,40 +179,38 @@ final class FileCopyTarget extends RecoveryTarget {
         new RecoveryMessages.ReadChunk(
             header, transfer.file.name(), transfer.offset, transfer.length),
         chunk -> {
-          transfer.bytes = chunk.bytes();
+          transfer.chunk = chunk;
           advanceRecovery();
         });
   }
 
   private void writeChunk(FileReceiver target, Transfer transfer) {
-    byte[] bytes = requireNonNull(transfer.bytes);
+    ByteChunk chunk = requireNonNull(transfer.chunk);
     runOnDisk(
         () -> {
           try {
-            target.writeChunk(transfer.file, transfer.offset, bytes);
+            target.writeChunk(transfer.file, transfer.offset, chunk.bytes());
             return true;
           } catch (CorruptDataException _) {
             return false;
+          } finally {
+            chunk.releaseBuffer();
           }
         },
         intact -> {
           if (intact) {
-            copiedBytes += bytes.length;
-            context.fileCopies.addReservedBytes(-bytes.length);
+            copiedBytes += transfer.length;
+            context.fileCopies.addReservedBytes(-transfer.length);
           } else {
-            reportCorruptFile(transfer.file);
+            // The source has verified the bytes, so the next attempt resumes at this chunk.
+            abortRecovery(
+                new WulanException(
+                    500,
+                    StoreFailures.CORRUPT_STORE,
+                    "the chunk at offset %d of %s was corrupted in transit"
+                        .formatted(transfer.offset, transfer.file)));
           }
         });
-  }
-
-  private void reportCorruptFile(StoreFile file) {
-    context
-        .recoveryLane
-        .network()
-        .sendMessage(source.address(), new RecoveryMessages.VerifyFile(header, file.name()));
-    abortRecovery(
-        new WulanException(
-            500, StoreFailures.CORRUPT_STORE, "the received bytes fail the checksum of " + file));
   }
 
   /** The old log is durably discarded first, so that it is never replayed onto the new files. */

@@ -3,6 +3,7 @@ package wulan.replication;
 import java.util.List;
 import wulan.replication.StreamMessage.Header;
 import wulan.replication.log.TermHistory;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
@@ -56,17 +57,11 @@ final class RecoveryMessages {
   record ListFiles(Header header) implements Request<FileList> {}
 
   @TypeId(602)
-  record FileList(List<ShardStore.StoreFile> files) implements Message {}
+  record FileList(List<StoreFile> files) implements Message {}
 
   @TypeId(604)
-  record ReadChunk(Header header, String name, long offset, int length) implements Request<Chunk> {}
-
-  @TypeId(601)
-  record Chunk(byte[] bytes) implements Message {}
-
-  /** Tells the source that the file {@code name} failed its checksum at the target. */
-  @TypeId(605)
-  record VerifyFile(Header header, String name) implements Message {}
+  record ReadChunk(Header header, String name, long offset, int length)
+      implements Request<ByteChunk> {}
 
   /** Asks the primary of {@code primaryTerm} which operations the in-sync copies contain. */
   @TypeId(6475)

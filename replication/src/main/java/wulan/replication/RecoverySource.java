@@ -7,12 +7,12 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.RecoveryMessages.ChangeBatch;
 import wulan.replication.RecoveryMessages.ChangeRange;
-import wulan.replication.RecoveryMessages.Chunk;
 import wulan.replication.RecoveryMessages.CommittedHistory;
 import wulan.replication.RecoveryMessages.FileList;
 import wulan.replication.StreamMessage.Header;
 import wulan.replication.log.ShardLog;
 import wulan.replication.protocol.ShardFailures;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Callback;
 import wulan.runtime.Unit;
 
@@ -153,7 +153,7 @@ final class RecoverySource {
     requireTransfer(request.header(), FileCopySource.class).listFiles(reply);
   }
 
-  void readChunk(RecoveryMessages.ReadChunk request, Callback<Chunk> reply) {
+  void readChunk(RecoveryMessages.ReadChunk request, Callback<ByteChunk> reply) {
     requireTransfer(request.header(), FileCopySource.class).readChunk(request, reply);
   }
 
@@ -170,7 +170,7 @@ final class RecoverySource {
   }
 
   /** Finds out whether a file that a transfer could not deliver is corrupt on this node. */
-  void verifyFile(String name) {
+  private void verifyFile(String name) {
     if (verifyingFiles.add(name)) {
       store.runTask(
           context.copyExecutor,

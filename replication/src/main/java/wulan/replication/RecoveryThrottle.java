@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterSettings;
@@ -19,6 +20,7 @@ final class RecoveryThrottle {
   private static final long MAX_WINDOW_NANOS = Nanos.ofSeconds(2);
   private static final int TARGET_SAMPLE_COUNT = 100;
   private static final int MAX_SAMPLE_COUNT = 1024;
+  private static final int CHUNKS_PER_SECOND = 25;
 
   /**
    * Copying pauses for {@link #PAUSE_MILLIS} of each period, to measure searches without it. The
@@ -70,6 +72,21 @@ final class RecoveryThrottle {
       case "fixed" -> ceiling;
       default -> Math.min(controller.getBytesPerSecond(), ceiling == 0 ? Long.MAX_VALUE : ceiling);
     };
+  }
+
+  /**
+   * Returns the length, in whole blocks, of the chunks that suit the current limit. They are as
+   * large as possible without making a slow transfer a series of bursts.
+   */
+  int getChunkBytes() {
+    long bytesPerSecond = getBytesPerSecond();
+    return bytesPerSecond == 0
+        ? ByteChunk.MAX_BYTES
+        : StoreFile.BLOCK_BYTES
+            * Math.clamp(
+                bytesPerSecond / CHUNKS_PER_SECOND / StoreFile.BLOCK_BYTES,
+                1,
+                ByteChunk.MAX_BYTES / StoreFile.BLOCK_BYTES);
   }
 
   long getSentBytes() {

@@ -79,7 +79,6 @@ final class ShardRequestHandlers {
         (_, request, reply) ->
             reply.onSuccess(
                 requireSource(request.shardId(), request.primaryTerm()).describeHistory()));
-    lane.network().registerHandler(RecoveryMessages.VerifyFile.class, this::handleVerifyFile);
   }
 
   private void handleStreamMessage(NodeIdentity sender, StreamMessage message) {
@@ -283,14 +282,6 @@ final class ShardRequestHandlers {
                   _ -> done.accept(copy.createStats(null))));
         },
         stats -> reply.onSuccess(new CopyStatsResponse(stats)));
-  }
-
-  private void handleVerifyFile(NodeIdentity sender, RecoveryMessages.VerifyFile request) {
-    LocalCopy copy = copies.findCopy(request.header().shardId());
-    Primary primary = copy == null ? null : copy.getPrimary();
-    if (primary != null) {
-      primary.recoveries.verifyFile(request.name());
-    }
   }
 
   private RecoverySource requireSource(StreamMessage.Header header) {

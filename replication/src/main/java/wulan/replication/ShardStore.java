@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.source.ValueSelector;
+import wulan.runtime.ByteChunk;
 import wulan.state.IndexMetadata;
 
 /**
@@ -32,15 +33,17 @@ public interface ShardStore extends Closeable {
    */
   record Commit(long seqNo, byte[] metadata) {}
 
-  /** An immutable file of a commit. Files that are equal in all components have equal content. */
-  record StoreFile(String name, long length, long checksum) {}
-
   /** A commit whose files are kept until it is closed. */
   interface PinnedCommit extends Closeable {
 
     List<StoreFile> listFiles();
 
-    byte[] readFile(String name, long offset, int length) throws IOException;
+    /**
+     * Returns up to {@code maxLength} verified bytes of a file, which the caller owns. The range
+     * starts at a block of {@link StoreFile}, and ends with a block or with the file. After a
+     * failure, {@link #verifyFile} finds out whether the store is corrupt. Thread-safe.
+     */
+    ByteChunk readFile(String name, long offset, int maxLength) throws IOException;
   }
 
   /** Live top-level documents, deleted documents not yet merged away, and bytes on disk. */

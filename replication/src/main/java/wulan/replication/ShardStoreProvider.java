@@ -2,6 +2,7 @@ package wulan.replication;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
@@ -11,16 +12,21 @@ import wulan.state.IndexMetadata;
 public interface ShardStoreProvider {
   /** Receives the files of another copy's commit. The shard's store is closed meanwhile. */
   interface FileReceiver extends Closeable {
-    /** Returns how many leading bytes of {@code file} are present, from this or an earlier copy. */
-    long getReceivedLength(ShardStore.StoreFile file) throws IOException;
+    /**
+     * Returns how many leading bytes of {@code file} are present and intact, from this or an
+     * earlier copy. They are whole blocks, or the whole file.
+     */
+    long getReceivedLength(StoreFile file) throws IOException;
 
     /**
-     * Appends to {@code file}. A completed file is verified and fsynced; a corrupt one is dropped.
+     * Verifies {@code blocks}, from index 0 to the limit, and durably appends them to {@code file}.
+     * They end with a block or with the file. If one is corrupt, it writes nothing and throws
+     * {@link wulan.runtime.CorruptDataException}.
      */
-    void writeChunk(ShardStore.StoreFile file, long offset, byte[] chunk) throws IOException;
+    void writeChunk(StoreFile file, long offset, ByteBuffer blocks) throws IOException;
 
     /** Atomically and durably makes the commit that consists of {@code files} the shard's store. */
-    void installCommit(List<ShardStore.StoreFile> files) throws IOException;
+    void installCommit(List<StoreFile> files) throws IOException;
   }
 
   /** The last commit of a closed store, and the bytes that its files occupy. */
@@ -47,8 +53,7 @@ public interface ShardStoreProvider {
    * Deletes what file receivers have stored but not installed, except for {@code retainedFiles}.
    * The shard has no open receiver, but its store can be open.
    */
-  void deleteReceivedFiles(ShardId shardId, List<ShardStore.StoreFile> retainedFiles)
-      throws IOException;
+  void deleteReceivedFiles(ShardId shardId, List<StoreFile> retainedFiles) throws IOException;
 
   /** Durably deletes the files of a closed store. */
   void deleteStore(ShardId shardId) throws IOException;

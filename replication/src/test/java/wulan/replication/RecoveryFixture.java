@@ -19,6 +19,7 @@ import wulan.replication.protocol.CopyStatsResponse;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.testing.StoreModel;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
@@ -58,7 +59,9 @@ final class RecoveryFixture {
                     case Rpc.Reply reply -> reply.result();
                     default -> null;
                   };
-              if (body != null && body.getClass().getEnclosingClass() == RecoveryMessages.class) {
+              if (body instanceof ByteChunk
+                  || (body != null
+                      && body.getClass().getEnclosingClass() == RecoveryMessages.class)) {
                 messages.add(body);
               }
               return true;
@@ -70,9 +73,7 @@ final class RecoveryFixture {
   }
 
   long countFileBytes() {
-    return listMessages(RecoveryMessages.Chunk.class).stream()
-        .mapToLong(chunk -> chunk.bytes().length)
-        .sum();
+    return listMessages(ByteChunk.class).stream().mapToLong(ByteChunk::getLength).sum();
   }
 
   List<Operation> listCatchUpOperations() {

@@ -24,6 +24,7 @@ import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
@@ -153,19 +154,22 @@ final class RecoveryTest {
   void fileCopyRestartsAfterCorruptChunkAndLostSource() {
     fixture.rollOverWal();
     AtomicInteger chunkCount = new AtomicInteger();
+    AtomicInteger sentBytes = new AtomicInteger();
+    new RecoveryFixture(fixture).putClusterSetting("indices.recovery.max_bytes_per_sec", "4mb");
     fixture
         .simulation
         .getNetwork()
         .addFilter(
             (_, _, message) -> {
               if (message instanceof Rpc.Reply reply
-                  && reply.result() instanceof RecoveryMessages.Chunk(byte[] bytes)) {
-                bytes[0] ^= (byte) (chunkCount.incrementAndGet() == 2 ? 1 : 0);
+                  && reply.result() instanceof ByteChunk(ByteBuffer bytes)) {
+                bytes.put(0, (byte) (bytes.get(0) ^ (chunkCount.incrementAndGet() == 2 ? 1 : 0)));
+                sentBytes.addAndGet(bytes.limit());
               }
               return true;
             });
     fixture.addCopy(third, null);
-    fixture.waitUntil(() -> chunkCount.get() * FileCopyTarget.CHUNK_BYTES > 2304 << 10);
+    fixture.waitUntil(() -> chunkCount.get() > 5 && sentBytes.get() > 1 << 20);
     assertThat(fixture.isActive(third)).isFalse();
 
     first.crashNode();
@@ -190,7 +194,7 @@ final class RecoveryTest {
     CopyStats.Recovery recovery = fixture.getStats(third).recovery();
     assertThat(recovery.elapsedNanos())
         .isGreaterThan(
-            Nanos.ofSeconds(recovery.totalBytes() - FileCopyTarget.CHUNK_BYTES) / (256 << 10));
+            Nanos.ofSeconds(recovery.totalBytes() - StoreFile.BLOCK_BYTES) / (256 << 10));
   }
 
   /** Scenario 38. */

@@ -52,7 +52,7 @@ final class RecoveryThrottleTest {
 
   private void copyChunk() {
     throttle.awaitReceivePermit(
-        FileCopyTarget.CHUNK_BYTES,
+        256 << 10,
         () -> {
           lastPermitNanos = scheduler.getNanos();
           scheduler.scheduleTask(Nanos.ofMillis(1), this::copyChunk);

@@ -1,5 +1,7 @@
 package wulan.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.BootRecord;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
@@ -44,6 +47,7 @@ final class Connection extends ByteToMessageDecoder {
   private @Nullable NodeAddress address;
   private @Nullable NodeIdentity peer;
   private @Nullable Channel channel;
+  private @Nullable ChunkFrame incomingChunk;
   private boolean flushScheduled;
   private boolean closed;
 
@@ -80,6 +84,12 @@ final class Connection extends ByteToMessageDecoder {
           address,
           getQueuedBytes());
       close();
+      return;
+    }
+    if (channel != null && message instanceof Rpc.Reply(long callId, ByteChunk chunk, _)) {
+      flushMessages();
+      network.countSentBytes(ChunkFrame.HEADER_BYTES + chunk.getLength());
+      ChunkFrame.writeFrame(channel, callId, chunk);
       return;
     }
     BinaryWriter sharedWriter = network.sharedWriter;
@@ -119,8 +129,15 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
-    while (input.readableBytes() >= Integer.BYTES) {
+    while (readChunk(input) && input.readableBytes() >= Integer.BYTES) {
       int length = input.getInt(input.readerIndex());
+      if (length < 0 && peer != null) {
+        if (input.readableBytes() < ChunkFrame.HEADER_BYTES) {
+          return;
+        }
+        incomingChunk = new ChunkFrame(input);
+        continue;
+      }
       if (length < 0 || length > (peer == null ? MAX_IDENTITY_BYTES : MAX_MESSAGE_BYTES)) {
         input.skipBytes(input.readableBytes());
         throw new CorruptedFrameException("a message claims a length of " + length + " bytes");
@@ -151,6 +168,16 @@ final class Connection extends ByteToMessageDecoder {
           peer == null ? "; check that both nodes have a --security-dir of the same CA" : "");
     }
     close();
+  }
+
+  /** Continues the incoming chunk, if there is one. Returns false if it needs more bytes. */
+  private boolean readChunk(ByteBuf input) {
+    Rpc.Reply reply = incomingChunk == null ? null : incomingChunk.readReply(input);
+    if (reply != null) {
+      incomingChunk = null;
+      network.scheduler.runTask(() -> network.dispatchMessage(requireNonNull(peer), reply));
+    }
+    return incomingChunk == null;
   }
 
   private void handleIdentity(NodeIdentity identity) {

@@ -13,18 +13,23 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
+import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
@@ -43,6 +48,15 @@ class TransportTest {
 
   private final List<LoopScheduler> schedulers = new ArrayList<>();
   private final List<Throwable> defects = new CopyOnWriteArrayList<>();
+
+  @TypeId(6482)
+  record ReadBytes(int length) implements Request<ByteChunk> {
+    byte[] createBytes() {
+      byte[] bytes = new byte[length];
+      new Random(length).nextBytes(bytes);
+      return bytes;
+    }
+  }
 
   private record Node(NodeAddress address, Lane lane, LoopScheduler control, LoopScheduler data) {}
 
@@ -87,12 +101,25 @@ class TransportTest {
               assertThat(data.getLoop().inEventLoop()).isTrue();
               reply.onSuccess(request);
             });
+    lane.rpc()
+        .registerHandler(
+            ReadBytes.class,
+            (_, request, reply) -> {
+              ByteChunk chunk = ByteChunk.allocateChunk(request.length());
+              chunk.bytes().put(0, request.createBytes());
+              reply.onSuccess(chunk);
+            });
     transport.bindAddress(address).syncUninterruptibly();
     return new Node(address, lane, control, data);
   }
 
   private static CompletableFuture<Echo> sendEcho(Node source, NodeAddress destination, Echo echo) {
-    CompletableFuture<Echo> result = new CompletableFuture<>();
+    return callNode(source, destination, echo);
+  }
+
+  private static <R extends Message> CompletableFuture<R> callNode(
+      Node source, NodeAddress destination, Request<R> request) {
+    CompletableFuture<R> result = new CompletableFuture<>();
     source.data.executeTask(
         () ->
             source
@@ -100,10 +127,28 @@ class TransportTest {
                 .rpc()
                 .callNode(
                     destination,
-                    echo,
+                    request,
                     TIMEOUT_NANOS,
                     Callback.createCallback(result::complete, result::completeExceptionally)));
     return result;
+  }
+
+  @Test
+  void carriesPipelinedChunksOfAnyLength() throws IOException {
+    Node source = startNode(findFreeAddress(), Lane.Kind.RECOVERY);
+    Node target = startNode(findFreeAddress(), Lane.Kind.RECOVERY);
+    List<ReadBytes> requests =
+        Stream.of(ByteChunk.MAX_BYTES, 0, 1, 3, ByteChunk.MAX_BYTES - 1, 70_000, 0)
+            .map(ReadBytes::new)
+            .toList();
+
+    List<CompletableFuture<ByteChunk>> replies =
+        requests.stream().map(request -> callNode(target, source.address, request)).toList();
+
+    for (int i = 0; i < requests.size(); i++) {
+      assertThat(replies.get(i).join().bytes())
+          .isEqualTo(ByteBuffer.wrap(requests.get(i).createBytes()));
+    }
   }
 
   @Test

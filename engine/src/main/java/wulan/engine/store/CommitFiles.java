@@ -13,17 +13,19 @@ import java.util.zip.CRC32;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.FileFormat;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
-import wulan.engine.store.transfer.CopyIo;
+import wulan.engine.store.transfer.VerifiedFiles;
 import wulan.engine.store.value.ValueFileEntry;
 import wulan.replication.ShardStore.Commit;
 import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.ShardStore.StoreFile;
+import wulan.replication.StoreFile;
 import wulan.replication.StoreRefusedException;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
@@ -120,13 +122,24 @@ final class CommitFiles {
     return new Commit(manifest.seqNo(), manifest.metadata());
   }
 
-  synchronized PinnedCommit pinLastCommit() throws IOException {
-    List<StoreFile> storeFiles = new ArrayList<>();
-    for (String name : lastFileNames) {
-      storeFiles.add(describeFile(name));
+  PinnedCommit pinLastCommit() throws IOException {
+    Manifest manifest;
+    List<String> names;
+    synchronized (this) {
+      manifest = lastManifest;
+      names = lastFileNames;
+      names.forEach(files::retainFile);
     }
-    lastFileNames.forEach(files::retainFile);
-    return new Pin(List.copyOf(storeFiles));
+    try {
+      List<StoreFile> storeFiles = new ArrayList<>();
+      for (String name : names) {
+        storeFiles.add(describeFile(manifest, name, _ -> {}));
+      }
+      return new Pin(List.copyOf(storeFiles));
+    } catch (IOException | RuntimeException exception) {
+      names.forEach(files::releaseFile);
+      throw exception;
+    }
   }
 
   List<String> getLastFileNames() {
@@ -134,16 +147,19 @@ final class CommitFiles {
   }
 
   /** Describes a file of the last commit; of a value file, the committed prefix. */
-  StoreFile describeFile(String name) throws IOException {
-    for (ValueFileEntry entry : lastManifest.valueFiles()) {
+  StoreFile describeFile(String name, IOConsumer<Integer> throttle) throws IOException {
+    return describeFile(lastManifest, name, throttle);
+  }
+
+  private StoreFile describeFile(Manifest manifest, String name, IOConsumer<Integer> throttle)
+      throws IOException {
+    for (ValueFileEntry entry : manifest.valueFiles()) {
       if (entry.name().equals(name)) {
-        return new StoreFile(name, entry.length(), entry.checksum());
+        return VerifiedFiles.describeFile(directory, name, entry.length(), throttle);
       }
     }
     try (ReadableFile file = new ReadableFile(directory, name)) {
-      long length = file.readLength();
-      byte[] checksum = file.readBytes(Math.max(0, length - Long.BYTES), Long.BYTES);
-      return new StoreFile(name, length, ByteBuffer.wrap(checksum).getLong());
+      return VerifiedFiles.describeFile(directory, name, file.readLength(), throttle);
     }
   }
 
@@ -209,14 +225,13 @@ final class CommitFiles {
     }
 
     @Override
-    public byte[] readFile(String name, long offset, int length) throws IOException {
+    public ByteChunk readFile(String name, long offset, int maxLength) throws IOException {
       StoreFile file =
           storeFiles.stream()
               .filter(candidate -> candidate.name().equals(name))
               .findAny()
               .orElseThrow(() -> new NoSuchFileException(name));
-      return CopyIo.DEFAULT.readRange(
-          directory.getPath().resolve(name), offset, Math.clamp(file.length() - offset, 0, length));
+      return VerifiedFiles.readBlocks(directory.getPath().resolve(name), file, offset, maxLength);
     }
 
     @Override

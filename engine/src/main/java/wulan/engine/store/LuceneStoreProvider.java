@@ -27,10 +27,10 @@ import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.transfer.CommitReceiver;
-import wulan.engine.store.transfer.CopyIo;
 import wulan.engine.store.transfer.ShardDirectory;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStoreProvider;
+import wulan.replication.StoreFile;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
@@ -206,7 +206,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   }
 
   @Override
-  public void deleteReceivedFiles(ShardId shardId, List<ShardStore.StoreFile> retainedFiles)
+  public void deleteReceivedFiles(ShardId shardId, List<StoreFile> retainedFiles)
       throws IOException {
     CommitReceiver.deleteReceivedFiles(resolveShard(shardId), retainedFiles);
   }
@@ -214,7 +214,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public FileReceiver openFileReceiver(ShardId shardId) throws IOException {
     corruptShards.remove(shardId);
-    return new CommitReceiver(resolveClosedShard(shardId), CopyIo.DEFAULT);
+    return new CommitReceiver(resolveClosedShard(shardId));
   }
 
   @Override

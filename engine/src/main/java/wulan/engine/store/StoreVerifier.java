@@ -12,10 +12,10 @@ import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
-import wulan.engine.store.transfer.CopyIo;
-import wulan.engine.store.transfer.FileVerifier;
+import wulan.engine.store.transfer.VerifiedFiles;
 import wulan.engine.store.value.ValueFile;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.StoreFile;
 
 /**
  * Checks a store's committed files on the disk, and rewrites the damaged ones. A file is damaged if
@@ -76,9 +76,8 @@ record StoreVerifier(
           throttle.accept(length);
         };
     try {
-      return FileVerifier.readFile(
-              CopyIo.DEFAULT, path.resolve(name), commits.describeFile(name), listener)
-          .isCompleteAndValid();
+      StoreFile file = commits.describeFile(name, listener);
+      return VerifiedFiles.measureIntactLength(path.resolve(name), file, listener) == file.length();
     } catch (IOException exception) {
       // Also thrown for a file that a later commit has deleted.
       LOGGER.debug("cannot read {}: {}", path.resolve(name), exception.toString());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.TestIndices.SHARD_ID;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,8 +23,8 @@ import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.ShardStore.StoreFile;
 import wulan.replication.ShardStoreProvider.FileReceiver;
+import wulan.replication.StoreFile;
 import wulan.replication.StoredDocument;
 import wulan.runtime.CorruptDataException;
 import wulan.state.IndexMetadata;
@@ -216,13 +217,13 @@ class LuceneStoreProviderTest {
       store.commitStore(new byte[] {2});
       StoreFile first = pinned.listFiles().getFirst();
       try (FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
-        receiver.writeChunk(first, 0, pinned.readFile(first.name(), 0, 10));
+        receiver.writeChunk(
+            first, 0, pinned.readFile(first.name(), 0, StoreFile.BLOCK_BYTES).bytes());
       }
       try (FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
-        assertThat(receiver.getReceivedLength(first)).isEqualTo(10);
-        copyFiles(pinned, receiver);
-        receiver.installCommit(pinned.listFiles());
+        assertThat(receiver.getReceivedLength(first)).isEqualTo(first.length());
       }
+      TestIndices.installCommit(pinned, target);
       try (FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
         for (StoreFile file : pinned.listFiles()) {
           assertThat(receiver.getReceivedLength(file)).isEqualTo(file.length());
@@ -242,23 +243,15 @@ class LuceneStoreProviderTest {
     try (PinnedCommit pinned = store.pinLastCommit();
         FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
       StoreFile file = pinned.listFiles().getFirst();
-      byte[] content = pinned.readFile(file.name(), 0, (int) file.length());
-      content[20] ^= 1;
+      ByteBuffer content = pinned.readFile(file.name(), 0, (int) file.length()).bytes();
+      content.put(20, (byte) (content.get(20) ^ 1));
       assertThatThrownBy(() -> receiver.writeChunk(file, 0, content))
           .isInstanceOf(CorruptDataException.class);
       assertThat(receiver.getReceivedLength(file)).isZero();
       assertThatThrownBy(() -> receiver.installCommit(pinned.listFiles()))
           .hasMessageContaining("incomplete");
-      assertThatThrownBy(() -> receiver.getReceivedLength(new StoreFile("../x", 1, 1)))
+      assertThatThrownBy(() -> receiver.getReceivedLength(new StoreFile("../x", 1, new int[1])))
           .hasMessageContaining("invalid store file name");
-    }
-  }
-
-  private static void copyFiles(PinnedCommit pinned, FileReceiver receiver) throws IOException {
-    for (StoreFile file : pinned.listFiles()) {
-      for (long offset = receiver.getReceivedLength(file); offset < file.length(); offset += 100) {
-        receiver.writeChunk(file, offset, pinned.readFile(file.name(), offset, 100));
-      }
     }
   }
 

@@ -12,6 +12,7 @@ import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.replication.ShardStore;
+import wulan.replication.StoreFile;
 
 /**
  * Cuts the power before each creation, sync, rename and deletion of a scenario. The store must then
@@ -119,7 +120,7 @@ class PowerLossTest {
         history.verifySnapshot(snapshot);
       }
       try (ShardStore.PinnedCommit pinned = store.pinLastCommit()) {
-        for (ShardStore.StoreFile file : pinned.listFiles()) {
+        for (StoreFile file : pinned.listFiles()) {
           store.verifyFile(file.name());
         }
       }

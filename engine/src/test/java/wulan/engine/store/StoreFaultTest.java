@@ -34,7 +34,7 @@ import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.ShardStore.StoreFile;
+import wulan.replication.StoreFile;
 import wulan.replication.StoreRefusedException;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.ShardId;

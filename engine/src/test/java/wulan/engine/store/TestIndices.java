@@ -28,8 +28,9 @@ import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.ShardStore.StoreFile;
 import wulan.replication.ShardStoreProvider;
+import wulan.replication.StoreFile;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;
@@ -110,13 +111,12 @@ public final class TestIndices {
 
   /** Copies the files of {@code pinned} that {@code target} lacks, and makes them its store. */
   static void installCommit(PinnedCommit pinned, ShardStoreProvider target) throws IOException {
-    int chunkBytes = 10_000;
     try (ShardStoreProvider.FileReceiver receiver = target.openFileReceiver(SHARD_ID)) {
       for (StoreFile file : pinned.listFiles()) {
-        for (long offset = receiver.getReceivedLength(file);
-            offset < file.length();
-            offset += chunkBytes) {
-          receiver.writeChunk(file, offset, pinned.readFile(file.name(), offset, chunkBytes));
+        for (long offset; (offset = receiver.getReceivedLength(file)) < file.length(); ) {
+          ByteChunk chunk = pinned.readFile(file.name(), offset, StoreFile.BLOCK_BYTES);
+          receiver.writeChunk(file, offset, chunk.bytes());
+          chunk.releaseBuffer();
         }
       }
       receiver.installCommit(pinned.listFiles());

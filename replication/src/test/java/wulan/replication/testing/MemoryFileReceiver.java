@@ -3,11 +3,9 @@ package wulan.replication.testing;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
-import wulan.replication.ShardStore.StoreFile;
 import wulan.replication.ShardStoreProvider;
-import wulan.runtime.CorruptDataException;
+import wulan.replication.StoreFile;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.Invariants;
@@ -30,11 +28,12 @@ final class MemoryFileReceiver implements ShardStoreProvider.FileReceiver {
   }
 
   static StoreFile describeFile(String name, byte[] bytes) {
-    return new StoreFile(name, bytes.length, Arrays.hashCode(bytes));
+    return new StoreFile(
+        name, bytes.length, StoreFile.computeBlockChecksums(ByteBuffer.wrap(bytes)));
   }
 
   static String formatIncomingName(ShardId shardId, StoreFile file) {
-    return shardId + "." + file.name() + "." + file.length() + "." + file.checksum();
+    return shardId + "." + file.name();
   }
 
   /** Reads what is present, as the real store does to verify it. */
@@ -46,8 +45,9 @@ final class MemoryFileReceiver implements ShardStoreProvider.FileReceiver {
   }
 
   @Override
-  public void writeChunk(StoreFile file, long offset, byte[] chunk) throws IOException {
+  public void writeChunk(StoreFile file, long offset, ByteBuffer blocks) throws IOException {
     provider.throwInjectedFailure();
+    file.verifyBlocks(offset, blocks);
     try (DiskFile target = incoming.openFile(formatIncomingName(shardId, file))) {
       Invariants.checkInvariant(
           offset == target.getSize(),
@@ -55,10 +55,7 @@ final class MemoryFileReceiver implements ShardStoreProvider.FileReceiver {
           offset,
           target.getSize(),
           file);
-      target.writeBytes(offset, ByteBuffer.wrap(chunk));
-    }
-    if (offset + chunk.length == file.length() && verifyFile(file) == 0) {
-      throw new CorruptDataException("file " + file.name() + " fails its checksum");
+      target.writeBytes(offset, blocks.duplicate());
     }
   }
 
@@ -84,15 +81,18 @@ final class MemoryFileReceiver implements ShardStoreProvider.FileReceiver {
   @Override
   public void close() {}
 
-  /** Returns the received length of {@code file}, after deleting it if it fails its checksum. */
+  /** Returns the received length of {@code file}, after dropping what follows its intact blocks. */
   private long verifyFile(StoreFile file) throws IOException {
     String name = formatIncomingName(shardId, file);
-    byte[] bytes = incoming.listFiles().contains(name) ? readFile(file) : new byte[0];
-    if (bytes.length == file.length() && !describeFile(file.name(), bytes).equals(file)) {
-      incoming.deleteFile(name);
+    if (!incoming.listFiles().contains(name)) {
       return 0;
     }
-    return bytes.length;
+    try (DiskFile received = incoming.openFile(name)) {
+      byte[] bytes = received.readBytes(0, (int) Math.min(received.getSize(), file.length()));
+      int intactBytes = file.countIntactBytes(0, ByteBuffer.wrap(bytes));
+      received.truncateFile(intactBytes);
+      return intactBytes;
+    }
   }
 
   private byte[] readFile(StoreFile file) throws IOException {

@@ -1,6 +1,7 @@
 package wulan.replication.testing;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
 import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
+import wulan.replication.StoreFile;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueSelector;
+import wulan.runtime.ByteChunk;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.RecordCodec;
@@ -314,13 +317,15 @@ public final class MemoryStore implements ShardStore {
       }
 
       @Override
-      public byte[] readFile(String name, long offset, int length) throws IOException {
+      public ByteChunk readFile(String name, long offset, int length) throws IOException {
         if (!files.containsKey(name)) {
           throw new NoSuchFileException(name + " of shard " + shardId + " is not pinned");
         }
         failure.throwFailure();
         provider.chargeRead(length);
-        return Arrays.copyOfRange(files.get(name), (int) offset, (int) offset + length);
+        byte[] content = files.get(name);
+        int endOffset = (int) Math.min(content.length, offset + length);
+        return new ByteChunk(ByteBuffer.wrap(Arrays.copyOfRange(content, (int) offset, endOffset)));
       }
 
       @Override

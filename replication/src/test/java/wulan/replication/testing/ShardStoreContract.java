@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,9 @@ import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.OperationReader;
 import wulan.replication.ShardStore.PinnedCommit;
 import wulan.replication.ShardStore.RetentionLease;
-import wulan.replication.ShardStore.StoreFile;
 import wulan.replication.ShardStoreProvider;
 import wulan.replication.ShardStoreProvider.FileReceiver;
+import wulan.replication.StoreFile;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
 import wulan.runtime.CorruptDataException;
@@ -247,10 +248,10 @@ public abstract class ShardStoreContract {
       writeToSource("a", "2");
       source.forceMerge(1);
       source.commitStore(METADATA);
-      StoreFile file = receiveFirstByte(commit);
+      StoreFile file = receiveFirstBlock(commit);
 
       targetProvider.deleteReceivedFiles(SHARD, commit.listFiles());
-      assertThat(getReceivedLength(file)).isEqualTo(1);
+      assertThat(getReceivedLength(file)).isEqualTo(Math.min(file.length(), StoreFile.BLOCK_BYTES));
       receiveCommit(commit);
     }
 
@@ -265,12 +266,12 @@ public abstract class ShardStoreContract {
     source.commitStore(METADATA);
     target.close();
     try (PinnedCommit commit = source.pinLastCommit()) {
-      StoreFile file = receiveFirstByte(commit);
+      StoreFile file = receiveFirstBlock(commit);
       targetProvider.deleteReceivedFiles(SHARD, List.of());
       assertThat(getReceivedLength(file)).isZero();
 
-      byte[] bytes = commit.readFile(file.name(), 0, (int) file.length());
-      bytes[bytes.length / 2] ^= 1;
+      ByteBuffer bytes = commit.readFile(file.name(), 0, (int) file.length()).bytes();
+      bytes.put(bytes.limit() / 2, (byte) (bytes.get(bytes.limit() / 2) ^ 1));
       try (FileReceiver receiver = targetProvider.openFileReceiver(SHARD)) {
         assertThatThrownBy(() -> receiver.writeChunk(file, 0, bytes))
             .isInstanceOf(CorruptDataException.class);
@@ -337,17 +338,19 @@ public abstract class ShardStoreContract {
         long offset = receiver.getReceivedLength(file);
         if (offset < file.length()) {
           receiver.writeChunk(
-              file, offset, commit.readFile(file.name(), offset, (int) (file.length() - offset)));
+              file,
+              offset,
+              commit.readFile(file.name(), offset, (int) (file.length() - offset)).bytes());
         }
       }
       receiver.installCommit(commit.listFiles());
     }
   }
 
-  private StoreFile receiveFirstByte(PinnedCommit commit) throws IOException {
+  private StoreFile receiveFirstBlock(PinnedCommit commit) throws IOException {
     StoreFile file = commit.listFiles().getLast();
     try (FileReceiver receiver = targetProvider.openFileReceiver(SHARD)) {
-      receiver.writeChunk(file, 0, commit.readFile(file.name(), 0, 1));
+      receiver.writeChunk(file, 0, commit.readFile(file.name(), 0, StoreFile.BLOCK_BYTES).bytes());
     }
     return file;
   }

@@ -2,6 +2,7 @@ package wulan.runtime.codec;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.lang.invoke.MethodType;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,6 +44,14 @@ final class ValueCodecs {
     defineCodec(Double.class, ValueCodecs::writeDouble, ValueCodecs::readDouble);
     defineCodec(String.class, BinaryWriter::writeString, BinaryReader::readString);
     defineCodec(byte[].class, BinaryWriter::writeBytes, BinaryReader::readBytes);
+    defineCodec(
+        ByteBuffer.class,
+        (writer, buffer) -> {
+          byte[] bytes = new byte[buffer.limit()];
+          buffer.get(0, bytes);
+          writer.writeBytes(bytes);
+        },
+        reader -> ByteBuffer.wrap(reader.readBytes()));
     defineCodec(
         int[].class,
         (writer, values) -> {

@@ -1,37 +1,43 @@
 package wulan.engine.store.file;
 
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.apache.lucene.util.ArrayUtil;
+import wulan.replication.StoreFile;
 
-/** Computes the checksums of a section's blocks from its bytes, given in order. Single use. */
+/** Computes the checksums of the blocks of a section or a file from its bytes, given in order. */
 public final class BlockChecksums {
-  private final IntStream.Builder checksums = IntStream.builder();
   private final CRC32C currentBlock = new CRC32C();
+  private int[] checksums = new int[1];
   private long length;
 
   public void appendBytes(byte[] bytes, int offset, int byteCount) {
     for (int position = offset; position < offset + byteCount; ) {
-      int freeCount = Section.BLOCK_BYTES - (int) (length % Section.BLOCK_BYTES);
+      int freeCount = StoreFile.BLOCK_BYTES - (int) (length % StoreFile.BLOCK_BYTES);
       int count = Math.min(freeCount, offset + byteCount - position);
       currentBlock.update(bytes, position, count);
       position += count;
+      int blockIndex = (int) (length / StoreFile.BLOCK_BYTES);
+      checksums = ArrayUtil.grow(checksums, blockIndex + 1);
+      checksums[blockIndex] = (int) currentBlock.getValue();
       length += count;
       if (count == freeCount) {
-        finishBlock();
+        currentBlock.reset();
       }
     }
   }
 
   /** Describes the appended bytes as the section {@code name} at {@code fileOffset}. */
   public SectionEntry createEntry(String name, long fileOffset) {
-    if (length % Section.BLOCK_BYTES != 0) {
-      finishBlock();
-    }
-    return new SectionEntry(name, fileOffset, length, checksums.build().toArray());
+    return new SectionEntry(name, fileOffset, length, getChecksums());
   }
 
-  private void finishBlock() {
-    checksums.add((int) currentBlock.getValue());
-    currentBlock.reset();
+  /** Returns the checksums of the bytes so far. More bytes can be appended afterwards. */
+  int[] getChecksums() {
+    return Arrays.copyOf(checksums, StoreFile.countBlocks(length));
+  }
+
+  long getLength() {
+    return length;
   }
 }

@@ -16,13 +16,13 @@ import wulan.runtime.CorruptDataException;
  *
  * <p>The file is, in order: a header; sections and frames; the table of contents, with the owner's
  * metadata and each section's position and block checksums; the length and the CRC32C of that
- * table; and the CRC-32 of all preceding bytes, which identifies the file in a transfer.
+ * table; and the {@link ChecksumTable}, against which a transfer verifies the whole file.
  */
 public final class BlockFile implements Closeable {
   /** The table of contents of a file. */
   public record Contents(byte[] metadata, List<SectionEntry> sections) {}
 
-  private static final int TRAILER_LENGTH = 2 * Integer.BYTES + Long.BYTES;
+  private static final int TRAILER_LENGTH = 2 * Integer.BYTES;
 
   private final ReadableFile file;
   private final Consumer<IOException> failureListener;
@@ -53,7 +53,8 @@ public final class BlockFile implements Closeable {
 
   /** Reads and verifies the table of contents of a file that {@link BlockFileWriter} wrote. */
   public static Contents readContents(ReadableFile file) throws IOException {
-    long trailerOffset = Math.max(0, file.readLength() - TRAILER_LENGTH);
+    long trailerOffset =
+        Math.max(0, ChecksumTable.computeOffset(file.readLength()) - TRAILER_LENGTH);
     ByteArrayDataInput input =
         new ByteArrayDataInput(file.readBytes(trailerOffset, TRAILER_LENGTH));
     int length = input.readInt();

@@ -5,12 +5,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 import org.apache.lucene.util.IOFunction;
-import wulan.replication.ShardStore.StoreFile;
 
 /**
  * Writes a {@link BlockFile} from start to end. Closing it before {@link #finishFile} deletes the
@@ -21,6 +19,7 @@ public final class BlockFileWriter implements Closeable {
 
   private final StoreDirectory directory;
   private final String name;
+  private final SyncingStream stream;
   private final IndexOutput output;
   private final List<SectionEntry> sections = new ArrayList<>();
   private boolean finished;
@@ -29,8 +28,8 @@ public final class BlockFileWriter implements Closeable {
       throws IOException {
     this.directory = directory;
     this.name = name;
-    output =
-        new OutputStreamIndexOutput(name, name, new SyncingStream(directory, name), BUFFER_BYTES);
+    stream = new SyncingStream(directory, name);
+    output = new OutputStreamIndexOutput(name, name, stream, BUFFER_BYTES);
     format.writeHeader(output);
   }
 
@@ -51,8 +50,9 @@ public final class BlockFileWriter implements Closeable {
    * Completes the file, without making it durable, and returns what {@code opener} makes of it.
    *
    * @param metadata becomes part of the table of contents
+   * @param opener receives the length of the file
    */
-  public <T> T finishFile(byte[] metadata, IOFunction<StoreFile, T> opener) throws IOException {
+  public <T> T finishFile(byte[] metadata, IOFunction<Long, T> opener) throws IOException {
     ByteBuffersDataOutput contents = new ByteBuffersDataOutput();
     contents.writeVInt(metadata.length);
     contents.writeBytes(metadata);
@@ -64,11 +64,11 @@ public final class BlockFileWriter implements Closeable {
     output.writeBytes(bytes, bytes.length);
     output.writeInt(bytes.length);
     output.writeInt(ReadableFile.computeChecksum(bytes, 0, bytes.length));
-    long checksum = output.getChecksum();
-    CodecUtil.writeBELong(output, checksum);
-    StoreFile file = new StoreFile(name, output.getFilePointer(), checksum);
+    // Lucene's output passes on its buffer when it is asked for its own checksum.
+    long _ = output.getChecksum();
+    stream.writeChecksumTable();
     output.close();
-    T opened = opener.apply(file);
+    T opened = opener.apply(stream.getLength());
     finished = true;
     return opened;
   }

@@ -17,6 +17,7 @@ public final class SyncingStream extends FilterOutputStream {
 
   private final StoreDirectory directory;
   private final String name;
+  private final BlockChecksums checksums = new BlockChecksums();
   private long bytesUntilSync = FIRST_SYNC_BYTES;
 
   public SyncingStream(StoreDirectory directory, String name) throws IOException {
@@ -30,8 +31,24 @@ public final class SyncingStream extends FilterOutputStream {
     bytesUntilSync = FIRST_SYNC_BYTES;
   }
 
+  /** Returns how many bytes have been written. */
+  public long getLength() {
+    return checksums.getLength();
+  }
+
+  /** Appends the {@link ChecksumTable} of all bytes so far, earlier tables included. */
+  public void writeChecksumTable() throws IOException {
+    write(ChecksumTable.encodeTable(checksums.getChecksums()));
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
+    checksums.appendBytes(bytes, offset, length);
     for (int start = 0; start < length; start += Math.min(MAX_WRITE_BYTES, length - start)) {
       out.write(bytes, offset + start, Math.min(MAX_WRITE_BYTES, length - start));
     }

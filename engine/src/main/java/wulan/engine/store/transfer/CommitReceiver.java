@@ -1,19 +1,23 @@
 package wulan.engine.store.transfer;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import wulan.engine.store.file.StoreDirectory;
-import wulan.replication.ShardStore.StoreFile;
+import wulan.engine.store.value.ValueFile;
 import wulan.replication.ShardStoreProvider;
-import wulan.runtime.CorruptDataException;
+import wulan.replication.StoreFile;
 
 /**
  * Receives a commit's files beside the shard's store, which stays intact until the installation.
@@ -22,15 +26,12 @@ import wulan.runtime.CorruptDataException;
 public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
-  /** Bounds the writeback that a read of a search or an fsync of the WAL can queue behind. */
-  private static final long SYNC_INTERVAL_BYTES = 1 << 20;
+  private static final MemoryGauge MEMORY = new MemoryGauge();
 
   private final ShardDirectory directory;
-  private final CopyIo io;
-  private final Map<StoreFile, FileVerifier> verifiers = new ConcurrentHashMap<>();
+  private final Map<String, Long> receivedLengths = new ConcurrentHashMap<>();
 
-  public CommitReceiver(ShardDirectory directory, CopyIo io) throws IOException {
-    this.io = io;
+  public CommitReceiver(ShardDirectory directory) throws IOException {
     this.directory = directory;
     directory.prepareIndex();
     Files.createDirectories(directory.getIncomingPath());
@@ -38,32 +39,29 @@ public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
 
   @Override
   public long getReceivedLength(StoreFile file) throws IOException {
-    return getVerifier(file).getLength();
+    Long length = receivedLengths.get(file.name());
+    if (length == null) {
+      length = reuseLocalBytes(file);
+      receivedLengths.put(file.name(), length);
+    }
+    return length;
   }
 
   @Override
-  public void writeChunk(StoreFile file, long offset, byte[] chunk) throws IOException {
-    FileVerifier verifier = getVerifier(file);
-    long end = offset + chunk.length;
-    if (offset != verifier.getLength() || end > file.length() || chunk.length == 0) {
+  public void writeChunk(StoreFile file, long offset, ByteBuffer blocks) throws IOException {
+    long endOffset = offset + blocks.limit();
+    long receivedLength = getReceivedLength(file);
+    if (offset != receivedLength || endOffset > file.length() || endOffset == offset) {
       throw new IOException(
           "chunk [%d, %d) does not continue the %d received bytes of %s"
-              .formatted(offset, end, verifier.getLength(), file));
+              .formatted(offset, endOffset, receivedLength, file));
     }
-    // After a failure, the next call reads the file again to learn what it holds.
-    verifiers.remove(file);
-    verifier.appendBytes(chunk);
+    file.verifyBlocks(offset, blocks);
     Path incoming = resolveIncoming(file);
-    boolean buffered = io.writeRange(incoming, offset, chunk);
-    if (end == file.length() && !verifier.isCompleteAndValid()) {
-      Files.delete(incoming);
-      throw new CorruptDataException("received file does not match its checksum: " + file);
-    }
-    if (end == file.length()
-        || (buffered && offset / SYNC_INTERVAL_BYTES != end / SYNC_INTERVAL_BYTES)) {
-      syncOrDelete(incoming);
-    }
-    verifiers.put(file, verifier);
+    // The copy's first searches read its segments, so they are cached while that evicts nothing.
+    boolean cached = !file.name().startsWith(ValueFile.NAME_PREFIX) && !MEMORY.isMemoryLow();
+    changeOrDelete(file, () -> CopyIo.writeRange(incoming, offset, blocks, cached));
+    receivedLengths.put(file.name(), endOffset);
   }
 
   @Override
@@ -81,47 +79,54 @@ public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
     Files.move(staging, directory.getInstalledPath(), StandardCopyOption.ATOMIC_MOVE);
     StoreDirectory.syncDirectory(directory.root());
     directory.prepareIndex();
-    verifiers.clear();
+    receivedLengths.clear();
     IOUtils.rm(directory.getIncomingPath());
     Files.createDirectory(directory.getIncomingPath());
   }
 
   @Override
   public void close() {
-    verifiers.clear();
+    receivedLengths.clear();
   }
 
-  /** Starts from the store's own equal file, or else from what an earlier attempt received. */
-  private FileVerifier getVerifier(StoreFile file) throws IOException {
-    FileVerifier verifier = verifiers.get(file);
-    if (verifier != null) {
-      return verifier;
-    }
+  /**
+   * Starts from the store's own equal file, or else from the intact blocks that an earlier attempt
+   * received. Those can be of an earlier commit, in which a value file was shorter.
+   */
+  private long reuseLocalBytes(StoreFile file) throws IOException {
     Path incoming = resolveIncoming(file);
     Path local = directory.getIndexPath().resolve(file.name());
-    verifier = FileVerifier.readFile(io, local, file);
-    if (verifier.isCompleteAndValid()) {
+    if (Files.exists(local) && Files.exists(incoming) && Files.isSameFile(local, incoming)) {
+      Files.delete(incoming); // Writing to this link would change the store.
+    }
+    if (Files.exists(local)
+        && Files.size(local) >= file.length()
+        && VerifiedFiles.measureIntactLength(local, file, _ -> {}) == file.length()) {
       Files.deleteIfExists(incoming);
       Files.createLink(incoming, local);
-    } else {
-      verifier = FileVerifier.readFile(io, incoming, file);
+      changeOrDelete(file, () -> IOUtils.fsync(incoming, false));
+      return file.length();
     }
-    if (verifier.isCompleteAndValid()) {
-      syncOrDelete(incoming);
-    } else if (verifier.getLength() == 0 || verifier.getLength() == file.length()) {
-      Files.deleteIfExists(incoming);
-      verifier = new FileVerifier(file);
+    long length = VerifiedFiles.measureIntactLength(incoming, file, _ -> {});
+    if (Files.exists(incoming)) {
+      changeOrDelete(
+          file,
+          () -> {
+            try (FileChannel channel = FileChannel.open(incoming, StandardOpenOption.WRITE)) {
+              channel.truncate(length).force(false);
+            }
+          });
     }
-    verifiers.put(file, verifier);
-    return verifier;
+    return length;
   }
 
-  /** After a failed fsync the page cache no longer shows what the disk holds. */
-  private static void syncOrDelete(Path path) throws IOException {
+  /** After a failed fsync, the page cache no longer shows what the disk holds. */
+  private void changeOrDelete(StoreFile file, IORunnable change) throws IOException {
     try {
-      IOUtils.fsync(path, false);
+      change.run();
     } catch (IOException exception) {
-      IOUtils.deleteFilesIgnoringExceptions(path);
+      receivedLengths.remove(file.name());
+      IOUtils.deleteFilesIgnoringExceptions(resolveIncoming(file));
       throw exception;
     }
   }
@@ -130,7 +135,7 @@ public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
     if (!FILE_NAME.matcher(file.name()).matches()) {
       throw new IOException("invalid store file name [" + file.name() + "]");
     }
-    return directory.getIncomingPath().resolve(formatIncomingName(file));
+    return directory.getIncomingPath().resolve(file.name());
   }
 
   /** Deletes the incoming files of {@code directory}, except for {@code retainedFiles}. */
@@ -140,16 +145,11 @@ public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
     if (!Files.exists(directory.getIncomingPath())) {
       return;
     }
-    List<String> retainedNames =
-        retainedFiles.stream().map(CommitReceiver::formatIncomingName).toList();
+    List<String> retainedNames = retainedFiles.stream().map(StoreFile::name).toList();
     for (String name : FSDirectory.listAll(directory.getIncomingPath())) {
       if (!retainedNames.contains(name)) {
         Files.delete(directory.getIncomingPath().resolve(name));
       }
     }
-  }
-
-  private static String formatIncomingName(StoreFile file) {
-    return file.name() + "." + file.length() + "." + Long.toHexString(file.checksum());
   }
 }

@@ -1,123 +1,98 @@
 package wulan.engine.store.transfer;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static wulan.runtime.ByteChunk.ALIGNMENT;
+
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.ByteChunk;
 
 /**
- * Reads and writes the files of a recovery without evicting searched data from the page cache.
- * While memory is free, caching evicts nothing; otherwise it uses direct I/O where the file system
- * supports it. Thread-safe.
+ * Reads and writes large ranges of files with direct I/O, which evicts nothing from the page cache
+ * and costs less CPU time. On a file system without direct I/O, it uses the cache. Thread-safe.
  */
 public final class CopyIo {
+  /** Bounds the request that a search's read or the WAL's write can queue behind on the disk. */
+  private static final int MAX_REQUEST_BYTES = 1 << 20;
 
-  public static final CopyIo DEFAULT = new CopyIo(new MemoryGauge()::isMemoryLow);
-
-  private static final int BLOCK_BYTES = 4096;
   private static final @Nullable OpenOption DIRECT = findDirectOption();
 
-  private final BooleanSupplier isMemoryLow;
+  private CopyIo() {}
 
-  CopyIo(BooleanSupplier isMemoryLow) {
-    this.isMemoryLow = isMemoryLow;
-  }
-
-  /** Reads {@code length} bytes, or fewer at the end of the file. */
-  public byte[] readRange(Path path, long offset, int length) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      int count = Math.clamp(channel.size() - offset, 0, length);
-      if (count >= BLOCK_BYTES && isMemoryLow.getAsBoolean() && !isCached(channel, offset, count)) {
-        byte[] bytes = tryReadDirect(path, offset, count);
-        if (bytes != null) {
-          return bytes;
-        }
-      }
-      ByteBuffer buffer = ByteBuffer.allocate(count);
-      readAtLeast(channel, buffer, offset, count);
-      return buffer.array();
-    }
-  }
-
-  /** Writes without fsync. Returns whether the bytes went to the page cache. */
-  boolean writeRange(Path path, long offset, byte[] bytes) throws IOException {
-    boolean aligned = offset % BLOCK_BYTES == 0 && bytes.length % BLOCK_BYTES == 0;
-    if (DIRECT != null && aligned && isMemoryLow.getAsBoolean()) {
-      try (Arena arena = Arena.ofConfined()) {
-        writeFully(
-            path,
-            offset,
-            allocateAligned(arena, bytes.length).put(0, bytes),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE,
-            DIRECT);
-        return false;
+  /** Reads exactly {@code length} bytes, which is at most {@link ByteChunk#MAX_BYTES}. */
+  public static ByteChunk readRange(Path path, long offset, int length) throws IOException {
+    ByteChunk chunk = ByteChunk.allocateChunk(length);
+    if (DIRECT != null && offset % ALIGNMENT == 0) {
+      try (FileChannel channel = FileChannel.open(path, READ, DIRECT)) {
+        int alignedLength = Math.ceilDiv(length, ALIGNMENT) * ALIGNMENT;
+        readAtLeast(channel, offset, chunk.bytes().duplicate().limit(alignedLength), length);
+        return chunk;
       } catch (IOException | UnsupportedOperationException _) {
         // The file system has no direct I/O. Any other failure repeats below.
       }
     }
-    writeFully(
-        path, offset, ByteBuffer.wrap(bytes), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    return true;
-  }
-
-  private static byte @Nullable [] tryReadDirect(Path path, long offset, int length) {
-    if (DIRECT == null) {
-      return null;
-    }
-    int start = (int) (offset % BLOCK_BYTES);
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, DIRECT);
-        Arena arena = Arena.ofConfined()) {
-      ByteBuffer buffer = allocateAligned(arena, start + length);
-      readAtLeast(channel, buffer, offset - start, start + length);
-      byte[] bytes = new byte[length];
-      buffer.get(start, bytes);
-      return bytes;
-    } catch (IOException | UnsupportedOperationException _) {
-      // The file system has no direct I/O. Any other failure repeats in the caller.
-      return null;
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      readAtLeast(channel, offset, chunk.bytes(), length);
+      return chunk;
+    } catch (IOException exception) {
+      chunk.releaseBuffer();
+      throw exception;
     }
   }
 
   /**
-   * Direct I/O must not be given a heap buffer: JDK 25 then leaks a temporary native buffer for
-   * each call. See journal/recovery-page-cache.md.
+   * Writes {@code bytes} from index 0 to the limit, and syncs the file. So the WAL's fsync never
+   * has more than one range to flush.
+   *
+   * @param cached whether to leave the bytes in the page cache
    */
-  private static ByteBuffer allocateAligned(Arena arena, long minLength) {
-    return arena
-        .allocate(Math.ceilDiv(minLength, BLOCK_BYTES) * BLOCK_BYTES, BLOCK_BYTES)
-        .asByteBuffer();
-  }
-
-  private static boolean isCached(FileChannel channel, long offset, int length) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      return channel.map(FileChannel.MapMode.READ_ONLY, offset, length, arena).isLoaded();
-    }
-  }
-
-  private static void readAtLeast(FileChannel channel, ByteBuffer buffer, long offset, int length)
+  static void writeRange(Path path, long offset, ByteBuffer bytes, boolean cached)
       throws IOException {
-    while (buffer.position() < length) {
-      if (channel.read(buffer, offset + buffer.position()) < 0) {
-        throw new EOFException("file ends at offset " + (offset + buffer.position()));
+    int directLength = 0;
+    // Given a heap buffer, JDK 25 leaks a native one; see journal/recovery-page-cache.md.
+    if (DIRECT != null && !cached && bytes.isDirect() && bytes.limit() >= ALIGNMENT) {
+      try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, DIRECT)) {
+        int alignedLength = bytes.limit() / ALIGNMENT * ALIGNMENT;
+        writeFully(channel, offset, bytes, 0, alignedLength);
+        directLength = alignedLength;
+      } catch (IOException | UnsupportedOperationException _) {
+        // The file system has no direct I/O. Any other failure repeats below.
       }
     }
+    try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+      writeFully(channel, offset, bytes, directLength, bytes.limit());
+      channel.force(false);
+    }
   }
 
-  private static void writeFully(Path path, long offset, ByteBuffer buffer, OpenOption... options)
+  private static void readAtLeast(FileChannel channel, long offset, ByteBuffer target, int length)
       throws IOException {
-    try (FileChannel channel = FileChannel.open(path, options)) {
-
-      while (buffer.hasRemaining()) {
-        channel.write(buffer, offset + buffer.position());
+    for (int index = 0; index < length; ) {
+      int count = channel.read(sliceRequest(target, index, target.limit()), offset + index);
+      if (count < 0) {
+        throw new EOFException("the file ends at offset " + (offset + index));
       }
+      index += count;
     }
+  }
+
+  private static void writeFully(
+      FileChannel channel, long offset, ByteBuffer bytes, int startIndex, int endIndex)
+      throws IOException {
+    for (int index = startIndex; index < endIndex; ) {
+      index += channel.write(sliceRequest(bytes, index, endIndex), offset + index);
+    }
+  }
+
+  private static ByteBuffer sliceRequest(ByteBuffer bytes, int index, int endIndex) {
+    return bytes.slice(index, Math.min(MAX_REQUEST_BYTES, endIndex - index));
   }
 
   /** The option is in an unsupported module, whose use by name is a compiler warning. */

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.zip.CRC32;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -106,14 +105,14 @@ public final class ValueAppender implements Closeable {
 
   /**
    * Extends the open file's entry to all of its values. Like every store file, that prefix ends
-   * with the CRC-32 of the preceding bytes.
+   * with the block checksums of the preceding bytes.
    */
   public void prepareCommit() throws IOException {
     OpenFile target = openFile;
     if (target != null && target.file.getEntry().length() < target.length) {
-      long checksum = target.checksum.getValue();
-      target.appendBytes(ByteBuffer.allocate(Long.BYTES).putLong(checksum).array());
-      target.file.setEntry(target.createEntry(checksum));
+      target.stream.writeChecksumTable();
+      target.updateLength();
+      target.file.setEntry(target.createEntry());
       target.stream.postponeSync();
     }
   }
@@ -136,7 +135,6 @@ public final class ValueAppender implements Closeable {
   private final class OpenFile {
     final String name = StoreFiles.createFileName(ValueFile.NAME_PREFIX);
     final long maxLength = maxFileBytes.getAsLong();
-    final CRC32 checksum = new CRC32();
     final int origin;
     final SyncingStream stream;
     final ValueFile file;
@@ -146,7 +144,7 @@ public final class ValueAppender implements Closeable {
       this.origin = origin;
       stream = new SyncingStream(files.getDirectory(), name);
       try {
-        file = new ValueFile(files, createEntry(0));
+        file = new ValueFile(files, createEntry());
         fileListener.accept(file);
         file.releaseReference();
         ByteBuffersDataOutput header = new ByteBuffersDataOutput();
@@ -158,14 +156,17 @@ public final class ValueAppender implements Closeable {
       }
     }
 
-    ValueFileEntry createEntry(long prefixChecksum) {
-      return new ValueFileEntry(name, length, prefixChecksum, List.of(origin), false);
+    ValueFileEntry createEntry() {
+      return new ValueFileEntry(name, length, List.of(origin), false);
     }
 
     void appendBytes(byte[] bytes) throws IOException {
       stream.write(bytes, 0, bytes.length);
-      checksum.update(bytes);
-      length += bytes.length;
+      updateLength();
+    }
+
+    void updateLength() {
+      length = stream.getLength();
       file.setSizeBytes(length);
     }
   }

@@ -70,9 +70,7 @@ public final class ValueCompaction {
               .toList();
       return writer.finishFile(
           new byte[0],
-          file ->
-              new ValueFile(
-                  files, new ValueFileEntry(name, file.length(), file.checksum(), origins, true)));
+          length -> new ValueFile(files, new ValueFileEntry(name, length, origins, true)));
     }
   }
 }

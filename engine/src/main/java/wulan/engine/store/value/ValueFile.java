@@ -25,7 +25,7 @@ import wulan.runtime.CorruptDataException;
  */
 public final class ValueFile {
   static final FileFormat FORMAT = new FileFormat("WulanValues", 1);
-  static final String NAME_PREFIX = "values";
+  public static final String NAME_PREFIX = "values";
   static final String TABLE_SECTION = "offsets";
   static final int CHECKSUM_LENGTH = Integer.BYTES;
 
