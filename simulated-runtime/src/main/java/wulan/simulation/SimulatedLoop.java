@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Scheduler;
 
-/** One event loop of a process. Its tasks wait, in order, while it or the process is stalled. */
+/** One event loop of a process. Its tasks wait, in order, while it or the process is stalled, and for the time that the machine's {@link CpuModel} gives them. */
 final class SimulatedLoop implements Scheduler {
   private final class Timer implements Runnable, Cancellable {
     private @Nullable Runnable task;
@@ -46,6 +46,7 @@ final class SimulatedLoop implements Scheduler {
   private final Set<Timer> pendingTimers = new HashSet<>();
   private long lastTaskNanos;
   private boolean stalled;
+  private boolean heldTaskScheduled;
 
   SimulatedLoop(Simulation simulation, SimulatedProcess process) {
     this.simulation = simulation;
@@ -94,25 +95,35 @@ final class SimulatedLoop implements Scheduler {
 
   /** Runs {@code task} now, holds it behind earlier held tasks, or drops it after a stop. */
   void runTask(Runnable task) {
-    if (isRunnable() && heldTasks.isEmpty()) {
+    if (isRunnable() && heldTasks.isEmpty() && process.isCpuFree()) {
       process.runTask(task);
     } else if (process.isAlive()) {
       heldTasks.add(task);
+      resumeTasks();
     }
   }
 
   /** Runs the held tasks, one in each event, for as long as nothing stalls this loop. */
   void resumeTasks() {
-    if (isRunnable() && !heldTasks.isEmpty()) {
-      simulation.scheduleEvent(
-          simulation.drawLoopDelay() / heldTasks.size(),
-          () -> {
-            if (isRunnable() && !heldTasks.isEmpty()) {
-              process.runTask(heldTasks.remove());
-              resumeTasks();
-            }
-          });
+    scheduleHeldTask(true);
+  }
+
+  private void scheduleHeldTask(boolean wakingUp) {
+    if (heldTaskScheduled || !isRunnable() || heldTasks.isEmpty()) {
+      return;
     }
+    heldTaskScheduled = true;
+    simulation.scheduleEvent(
+        process.isCpuFree()
+            ? simulation.drawLoopDelay() / heldTasks.size()
+            : process.drawTaskNanos() + (wakingUp ? process.drawWakeUpNanos() : 0),
+        () -> {
+          if (isRunnable() && !heldTasks.isEmpty()) {
+            process.runTask(heldTasks.remove());
+          }
+          heldTaskScheduled = false;
+          scheduleHeldTask(false);
+        });
   }
 
   private boolean isRunnable() {

@@ -29,6 +29,8 @@ public final class SimulatedMachine {
   private double clockRate = 1;
   private long wallOffsetMillis;
   private long extraTaskNanos;
+  private CpuModel cpuModel = CpuModel.FREE;
+  private long syncNanos;
 
   SimulatedMachine(Simulation simulation, NodeAddress address) {
     this.simulation = simulation;
@@ -53,6 +55,15 @@ public final class SimulatedMachine {
   /** Sets the speed of the monotonic clock relative to true time, from the next start on. */
   public void setClockRate(double rate) {
     clockRate = rate;
+  }
+
+  public void setCpuModel(CpuModel newCpuModel) {
+    cpuModel = newCpuModel;
+  }
+
+  /** Makes every task of the sync pool take {@code nanos} longer, as on a slow disk. */
+  public void setSyncNanos(long nanos) {
+    syncNanos = nanos;
   }
 
   public void shiftWallClock(long millis) {
@@ -152,6 +163,14 @@ public final class SimulatedMachine {
     long nanos = extraTaskNanos;
     extraTaskNanos = 0;
     return nanos;
+  }
+
+  CpuModel getCpuModel() {
+    return cpuModel;
+  }
+
+  long getSyncNanos() {
+    return syncNanos;
   }
 
   boolean isPoweredOff() {

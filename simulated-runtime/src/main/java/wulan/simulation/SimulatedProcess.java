@@ -29,6 +29,7 @@ final class SimulatedProcess implements NodeRuntime {
   private final SplittableRandom random;
   private final double clockRate;
   private final long clockOriginNanos;
+  private final long startNanos;
   private final Map<Lane.Kind, Lane> lanes = new EnumMap<>(Lane.Kind.class);
   private final Map<Lane.Kind, SimulatedEndpoint> endpoints = new EnumMap<>(Lane.Kind.class);
   private final Map<Lane.Kind, SimulatedLoop> loops = new EnumMap<>(Lane.Kind.class);
@@ -44,6 +45,7 @@ final class SimulatedProcess implements NodeRuntime {
     this.machine = machine;
     this.format = format;
     this.clockRate = clockRate;
+    this.startNanos = simulation.getNanos();
     this.random = simulation.getRandom().split();
     this.clockOriginNanos = random.nextLong(Nanos.ofSeconds(1_000), Nanos.ofSeconds(1_000_000));
     this.identity =
@@ -94,7 +96,8 @@ final class SimulatedProcess implements NodeRuntime {
       public <T> void submitTask(Task<T> task, Callback<T> callback) {
         Runnable work =
             () -> poolThread.runTask(() -> runBlockingTask(pool, task, callbackLoop, callback));
-        simulation.scheduleEvent(drawTaskDelay(pool), () -> machine.runUnlessStalled(pool, work));
+        long delayNanos = drawTaskDelay(pool) + (pool == Pool.SYNC ? machine.getSyncNanos() : 0);
+ simulation.scheduleEvent(delayNanos, () -> machine.runUnlessStalled(pool, work));
       }
     };
   }
@@ -132,6 +135,18 @@ final class SimulatedProcess implements NodeRuntime {
     endpoints.values().forEach(SimulatedEndpoint::releaseComponents);
     poolThread.discardTasks();
     lanes.clear();
+  }
+
+  boolean isCpuFree() {
+    return machine.getCpuModel().isFree();
+  }
+
+  long drawTaskNanos() {
+    return machine.getCpuModel().drawTaskNanos(random, simulation.getNanos() - startNanos);
+  }
+
+  long drawWakeUpNanos() {
+    return machine.getCpuModel().drawWakeUpNanos(random);
   }
 
   boolean isAlive() {

@@ -1,5 +1,6 @@
 package wulan.simulator.fault;
 
+import wulan.runtime.Nanos;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import wulan.simulator.cluster.NodeProcess;
@@ -17,6 +18,12 @@ final class DiskFaults {
   void addFaults(Map<String, Fault> faults) {
     faults.put(
         "stalled disk", node -> ProcessFaults.toggleFault(node.getMachine()::setDiskStalled));
+    faults.put(
+        "slow disk",
+        node -> {
+          node.getMachine().setSyncNanos(random.nextLong(Nanos.ofSeconds(2)));
+          return () -> node.getMachine().setSyncNanos(0);
+        });
     faults.put(
         "full disk",
         node -> {

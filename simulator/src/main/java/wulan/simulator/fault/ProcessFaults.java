@@ -1,5 +1,6 @@
 package wulan.simulator.fault;
 
+import wulan.simulation.CpuModel;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -44,6 +45,8 @@ final class ProcessFaults {
         _ -> stopNodes(cluster.listMasters(), SimulatedMachine::killProcess));
     faults.put("graceful stop", this::stopGracefully);
     faults.put("pause", node -> toggleFault(node.getMachine()::setPaused));
+    faults.put("CPU starvation", node -> starveNodes(List.of(node)));
+    faults.put("CPU starvation of the data nodes", _ -> starveNodes(cluster.listDataNodes()));
     faults.put(
         "stalled loop",
         node -> {
@@ -82,6 +85,16 @@ final class ProcessFaults {
     return () ->
         restarts.forEach(
             restart -> cluster.getSimulation().scheduleEvent(random.nextLong(spanNanos), restart));
+  }
+
+  private Runnable starveNodes(List<SimulatedNode> nodes) {
+    long maxTaskNanos = Nanos.ofMillis(cluster.drawElement(List.of(1, 5, 20)));
+    long maxWakeUpNanos = Nanos.ofMillis(cluster.drawElement(List.of(10, 100, 700)));
+    for (SimulatedNode node : nodes) {
+      node.getMachine()
+          .setCpuModel(CpuModel.createStarved(random.nextLong(maxTaskNanos), maxWakeUpNanos));
+    }
+    return () -> nodes.forEach(node -> node.getMachine().setCpuModel(CpuModel.FREE));
   }
 
   private Runnable armPowerLoss(SimulatedNode node) {
