@@ -148,15 +148,14 @@ final class RaftLeader {
     completeConfirmations();
   }
 
-  /** Returns a voter that has the whole log and has answered since {@code stamp}, or null. */
-  @Nullable NodeAddress findSuccessor(long stamp) {
+  /** Returns the voters that have the whole log and have answered since {@code stamp}. */
+  List<NodeAddress> listSuccessors(long stamp) {
     return peers.values().stream()
         .filter(peer -> peer.durableIndex == log.getLastIndex() && peer.repliedStamp >= stamp)
         .map(peer -> requireNonNull(peer.identity))
         .filter(identity -> getConfiguration().containsNode(identity.id()))
         .map(NodeIdentity::address)
-        .findFirst()
-        .orElse(null);
+        .toList();
   }
 
   /**

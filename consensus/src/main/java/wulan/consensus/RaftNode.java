@@ -30,7 +30,9 @@ import wulan.runtime.NodeRuntime;
 public final class RaftNode {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
   private static final long TICK_NANOS = Nanos.ofMillis(50);
-  private static final int HEARTBEAT_TICKS = 2;
+
+  /** Heartbeats protect the leases, so late ticks must not make them rarer. */
+  private static final long HEARTBEAT_INTERVAL_NANOS = 2 * TICK_NANOS;
 
   /** A follower that has heard its leader this recently refuses pre-votes. */
   private static final int LEADER_ALIVE_TICKS = 24;
@@ -47,6 +49,9 @@ public final class RaftNode {
 
   /** One round of pre-votes or votes. */
   private record Campaign(long round, boolean preVote, Set<NodeId> votes) {}
+
+  /** The voter that takes over the leadership once it has the whole log. */
+  private record Offer(NodeAddress successor, long nanos) {}
 
   private final Lane lane;
   private final Member localMember;
@@ -68,6 +73,8 @@ public final class RaftNode {
   private long nextRound;
   private int failedElectionCount;
   private String electionReason = "no master is known";
+  private long heartbeatNanos;
+  private @Nullable Offer offer;
   private long retirementNanos;
   private @Nullable Runnable handoverCallback;
 
@@ -162,6 +169,14 @@ public final class RaftNode {
     lane.scheduler().scheduleTask(HANDOVER_TIMEOUT_NANOS, this::finishHandover);
   }
 
+  /**
+   * Hands the leadership to the voter at {@code successor}, if that catches up within 2 s. This
+   * node otherwise keeps leading, and can be elected again in either case.
+   */
+  public void offerLeadership(NodeAddress successor) {
+    offer = leader == null ? null : new Offer(successor, lane.scheduler().getNanos());
+  }
+
   public RaftStatus getStatus() {
     Configuration configuration = log.getConfiguration();
     List<NodeId> voters =
@@ -202,7 +217,8 @@ public final class RaftNode {
       stepDown("no quorum answers");
     } else if (storage.getPendingWriteNanos() > STALLED_WRITE_NANOS && masters.size() > 1) {
       stepDown("the Raft log write or its witness mark is stalled");
-    } else if (tickCount % HEARTBEAT_TICKS == 0) {
+    } else if (lane.scheduler().getNanos() - heartbeatNanos >= HEARTBEAT_INTERVAL_NANOS) {
+      heartbeatNanos = lane.scheduler().getNanos();
       currentLeader.sendHeartbeats();
       if (currentLeader.planVoterChange() != null) {
         listener.onProposalNeeded();
@@ -285,6 +301,7 @@ public final class RaftNode {
           .atLevel(handoverCallback != null ? Level.INFO : Level.WARN)
           .log("stepping down as master of term {}: {}", storage.getTerm(), reason);
       leader = null;
+      offer = null;
       electionReason = "this node stepped down";
       scheduleElection(ELECTION_TIMEOUT_TICKS);
       if (leadershipAnnounced) {
@@ -349,7 +366,7 @@ public final class RaftNode {
         transferLeadership(currentLeader);
       }
       case RaftMessage.TimeoutNow _ when canCampaign() && leader == null -> {
-        electionReason = "master " + sender.address() + " is shutting down";
+        electionReason = "master " + sender.address() + " hands over its leadership";
         startCampaign(false);
       }
       default -> {}
@@ -438,8 +455,14 @@ public final class RaftNode {
   }
 
   private void transferLeadership(RaftLeader currentLeader) {
-    NodeAddress successor =
-        handoverCallback == null ? null : currentLeader.findSuccessor(retirementNanos);
+    NodeAddress successor = null;
+    if (handoverCallback != null) {
+      successor = currentLeader.listSuccessors(retirementNanos).stream().findFirst().orElse(null);
+    } else if (offer != null
+        && lane.scheduler().getNanos() - offer.nanos() < HANDOVER_TIMEOUT_NANOS
+        && currentLeader.listSuccessors(offer.nanos()).contains(offer.successor())) {
+      successor = offer.successor();
+    }
     if (successor != null) {
       lane.network().sendMessage(successor, new RaftMessage.TimeoutNow(createHeader()));
       stepDown("handing over to " + successor);

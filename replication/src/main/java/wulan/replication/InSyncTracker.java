@@ -1,14 +1,22 @@
 package wulan.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.WriteOptions;
 import wulan.replication.ReplicaProgress.Membership;
+import wulan.replication.protocol.RequiredCopies;
 import wulan.runtime.Callback;
 import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
@@ -38,7 +46,12 @@ final class InSyncTracker {
   /** In-sync copies whose process has ended. They confirm nothing, so they block every request. */
   private final List<ShardCopy> unverifiedCopies = new ArrayList<>();
 
-  private final List<ShardCopy> offlineCopies = new ArrayList<>();
+  /** In-sync copies on nodes that are offline or avoided. No request waits for their reply. */
+  private final List<ShardCopy> removableCopies = new ArrayList<>();
+
+  /** The slow and stopping nodes whose copies the shard can do without. */
+  private Set<NodeId> avoidedNodeIds = Set.of();
+
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private boolean requestInFlight;
 
@@ -105,7 +118,8 @@ final class InSyncTracker {
     }
     List<ReplicaProgress> currentReplicas = new ArrayList<>();
     unverifiedCopies.clear();
-    offlineCopies.clear();
+    removableCopies.clear();
+    avoidedNodeIds = findAvoidedNodes(state, newRouting);
     for (ShardCopy copy : newRouting.copies()) {
       if (copy.allocationId() == newRouting.primaryAllocationId()) {
         continue;
@@ -114,8 +128,8 @@ final class InSyncTracker {
       boolean inSync = node != null && copy.isVerifiedIn(node.identity().bootId());
       if (copy.isInSync() && !inSync) {
         unverifiedCopies.add(copy);
-      } else if (inSync && !copy.isActive(state)) {
-        offlineCopies.add(copy);
+      } else if (inSync && (!copy.isActive(state) || avoidedNodeIds.contains(copy.nodeId()))) {
+        removableCopies.add(copy);
       }
       if (node == null) {
         continue;
@@ -164,6 +178,7 @@ final class InSyncTracker {
     List<ReplicaProgress> unreportedReplicas = new ArrayList<>();
     for (ReplicaProgress replica : replicas) {
       if (!replica.isRequiredForCommit()
+          && !avoidedNodeIds.contains(replica.node.id())
           && replica.isCaughtUp(term.log.getDurableSeqNo(), term.log.getCommitPoint())) {
         replica.startJoining(term.getRequiredSeqNo());
       }
@@ -177,7 +192,9 @@ final class InSyncTracker {
           if (!hasBlockedRequests && !replica.needsRecovery()) {
             continue;
           }
-          if (replica.isRemovalDue(context.scheduler.getNanos())) {
+          if (isLate(replica)) {
+            replica.cancelRemoval();
+          } else if (replica.isRemovalDue(context.scheduler.getNanos())) {
             removals.add(replica.allocationId);
           } else if (replica.isOverdue() && !replica.isSilenceReported()) {
             unreportedReplicas.add(replica);
@@ -191,7 +208,7 @@ final class InSyncTracker {
       }
     }
     if (hasBlockedRequests) {
-      offlineCopies.forEach(copy -> removals.add(copy.allocationId()));
+      removableCopies.forEach(copy -> removals.add(copy.allocationId()));
     }
     if (!additions.isEmpty() || !removals.isEmpty()) {
       submitRequest(
@@ -202,6 +219,37 @@ final class InSyncTracker {
       reportSilentReplicas(unreportedReplicas);
     }
     checkInSyncCopiesRequired();
+  }
+
+  /**
+   * Returns whether the copy is silent because its node is late. Only the master may give up such a
+   * node, since it limits their number.
+   */
+  private boolean isLate(ReplicaProgress replica) {
+    return replica.needsProbe()
+        && context.peerProber.probePeer(replica.node) == PeerProber.Status.LATE
+        && !replica.exceedsLateSilence();
+  }
+
+  /** Returns none if the primary's node is avoided too, or if writes require those copies. */
+  private Set<NodeId> findAvoidedNodes(ClusterState state, ShardRouting newRouting) {
+    Set<NodeId> nodeIds = new HashSet<>();
+    int otherActiveCount = 0;
+    for (ShardCopy copy : newRouting.copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (node != null && node.isAvoided()) {
+        nodeIds.add(copy.nodeId());
+      } else if (copy.isActive(state)) {
+        otherActiveCount++;
+      }
+    }
+    if (nodeIds.isEmpty() || nodeIds.contains(context.identity.id())) {
+      return Set.of();
+    }
+    IndexMetadata index = requireNonNull(state.getIndex(term.shardId.index())).metadata();
+    return otherActiveCount >= RequiredCopies.resolveCount(WriteOptions.INDEX_DEFAULT, index)
+        ? nodeIds
+        : Set.of();
   }
 
   /** Takes the next step of a copy that commits require, but that is not in sync yet. */
@@ -263,7 +311,12 @@ final class InSyncTracker {
   private void reportSilentReplicas(List<ReplicaProgress> silentReplicas) {
     submitRequest(
         new ReportUnreachableRequest(
-            silentReplicas.stream().map(replica -> replica.node.id()).toList()),
+            silentReplicas.stream()
+                .filter(
+                    replica ->
+                        context.peerProber.probePeer(replica.node) == PeerProber.Status.UNREACHABLE)
+                .map(replica -> replica.node.id())
+                .toList()),
         () ->
             silentReplicas.forEach(
                 replica ->

@@ -22,8 +22,10 @@ final class ReplicaProgress {
   // Timeouts count ticks, not time, so that a pause of this process does not expire them.
   private static final int RESEND_TICKS = 2;
   private static final int FAILING_RESEND_TICKS = 10;
+  private static final int PROBE_TICKS = 6;
   private static final int OVERDUE_TICKS = 16;
   private static final int SILENCE_TICKS = 25;
+  private static final int LATE_SILENCE_TICKS = 300;
   private static final int STALLED_LOG_TICKS = 50;
   private static final int STALLED_STORE_TICKS = 300;
 
@@ -193,10 +195,6 @@ final class ReplicaProgress {
   }
 
   // Mode.
-
-  Mode getMode() {
-    return mode;
-  }
 
   long getSession() {
     return session;
@@ -380,6 +378,16 @@ final class ReplicaProgress {
   /** Returns whether the copy's store is too far behind {@code commitPoint} for more writes. */
   boolean isCongested(long commitPoint) {
     return Math.min(durableSeqNo, commitPoint) - appliedSeqNo > MAX_APPLY_LAG;
+  }
+
+  /** Returns whether the copy has not replied for long enough to ping its node. */
+  boolean needsProbe() {
+    return silentTicks >= PROBE_TICKS;
+  }
+
+  /** Returns whether the copy has not replied for longer than a late node explains. */
+  boolean exceedsLateSilence() {
+    return silentTicks >= LATE_SILENCE_TICKS;
   }
 
   /** Returns whether the copy has not replied for long enough to report it to the master. */

@@ -52,6 +52,7 @@ final class ReplicationContext {
   final RecoveryThrottle throttle;
   final FileCopyAdmission fileCopies;
   final DiskMonitor diskMonitor;
+  final PeerProber peerProber;
 
   long inFlightWriteBytes;
   long writtenOperationCount;
@@ -89,6 +90,7 @@ final class ReplicationContext {
     this.lookupExecutor = new BatchingExecutor(scheduler, writeExecutor, MAX_INLINE_LOOKUPS);
     this.pacer = new WritePacer(scheduler);
     this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient);
+    this.peerProber = new PeerProber(runtime);
     this.refreshTimer = new AlignedTimer(scheduler);
     this.throttle = new RecoveryThrottle(scheduler);
     this.fileCopies = new FileCopyAdmission(clusterView);

@@ -22,6 +22,9 @@ public interface Scheduler {
   /** Returns this loop's random numbers. Loop thread only. */
   RandomGenerator getRandom();
 
+  /** Returns how many tasks and message handlers the loop has started. Callable from any thread. */
+  long getStartedTaskCount();
+
   /** Runs {@code task} repeatedly, {@code intervalNanos} after each run. Loop thread only. */
   default void scheduleRepeating(long intervalNanos, Runnable task) {
     scheduleTask(

@@ -1,6 +1,7 @@
 package wulan.simulation;
 
 import java.util.random.RandomGenerator;
+
 /**
  * The virtual time that the tasks of a machine take. A loop runs one task at a time, so its queue
  * grows while tasks arrive faster than that.

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Scheduler;
 
-/** One event loop of a process. Its tasks wait, in order, while it or the process is stalled, and for the time that the machine's {@link CpuModel} gives them. */
+/**
+ * One event loop of a process. Its tasks wait, in order, while it or the process is stalled, and
+ * for the time that the machine's {@link CpuModel} gives them.
+ */
 final class SimulatedLoop implements Scheduler {
   private final class Timer implements Runnable, Cancellable {
     private @Nullable Runnable task;
@@ -45,6 +48,7 @@ final class SimulatedLoop implements Scheduler {
   private final Deque<Runnable> heldTasks = new ArrayDeque<>();
   private final Set<Timer> pendingTimers = new HashSet<>();
   private long lastTaskNanos;
+  private long startedTaskCount;
   private boolean stalled;
   private boolean heldTaskScheduled;
 
@@ -82,6 +86,11 @@ final class SimulatedLoop implements Scheduler {
     return process.getRandom();
   }
 
+  @Override
+  public long getStartedTaskCount() {
+    return startedTaskCount;
+  }
+
   /** Drops the timers and held tasks of a stopped process. */
   void discardTasks() {
     List.copyOf(pendingTimers).forEach(Timer::cancelTask);
@@ -96,7 +105,7 @@ final class SimulatedLoop implements Scheduler {
   /** Runs {@code task} now, holds it behind earlier held tasks, or drops it after a stop. */
   void runTask(Runnable task) {
     if (isRunnable() && heldTasks.isEmpty() && process.isCpuFree()) {
-      process.runTask(task);
+      startTask(task);
     } else if (process.isAlive()) {
       heldTasks.add(task);
       resumeTasks();
@@ -119,11 +128,16 @@ final class SimulatedLoop implements Scheduler {
             : process.drawTaskNanos() + (wakingUp ? process.drawWakeUpNanos() : 0),
         () -> {
           if (isRunnable() && !heldTasks.isEmpty()) {
-            process.runTask(heldTasks.remove());
+            startTask(heldTasks.remove());
           }
           heldTaskScheduled = false;
           scheduleHeldTask(false);
         });
+  }
+
+  private void startTask(Runnable task) {
+    startedTaskCount++;
+    process.runTask(task);
   }
 
   private boolean isRunnable() {

@@ -97,7 +97,7 @@ final class SimulatedProcess implements NodeRuntime {
         Runnable work =
             () -> poolThread.runTask(() -> runBlockingTask(pool, task, callbackLoop, callback));
         long delayNanos = drawTaskDelay(pool) + (pool == Pool.SYNC ? machine.getSyncNanos() : 0);
- simulation.scheduleEvent(delayNanos, () -> machine.runUnlessStalled(pool, work));
+        simulation.scheduleEvent(delayNanos, () -> machine.runUnlessStalled(pool, work));
       }
     };
   }

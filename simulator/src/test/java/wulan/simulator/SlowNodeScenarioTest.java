@@ -1,32 +1,39 @@
 package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import wulan.simulation.Simulation;
-import wulan.simulator.cluster.SimulatedNode;
-import wulan.simulation.SimulatedNetwork;
-import wulan.simulation.SimulatedMachine;
-import wulan.simulator.cluster.SimulatedCluster;
-import wulan.state.Settings;
-import wulan.runtime.Nanos;
-import java.util.List;
-import wulan.runtime.Lane;
-import wulan.state.IndexMetadata;
-import wulan.simulation.CpuModel;
-import wulan.state.ClusterState;
-import wulan.simulator.cluster.ClusterShape;
-import wulan.simulator.cluster.ClusterHealth;
-import org.junit.jupiter.api.BeforeEach;
+
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.master.protocol.Heartbeat;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.simulation.CpuModel;
+import wulan.simulation.SimulatedMachine;
+import wulan.simulation.SimulatedNetwork;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterHealth;
+import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
-import wulan.simulator.history.WriteCall;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.NodeInfo;
+import wulan.state.Settings;
 
 /**
- * Late, slow and failed nodes under steady writes, with 48 shards of two copies on twelve data nodes
- * in three zones. Each test ends with all checks of a random run.
+ * Late, slow and failed nodes under steady writes, with 48 shards of two copies on twelve data
+ * nodes in three zones. Each test ends with all checks of a random run.
  */
 class SlowNodeScenarioTest {
+  private static final String NO_DAMAGE = "0 evictions, 0 red shards";
+
   private final CheckedCluster checked =
       new CheckedCluster(new Simulation(1), ClusterShape.createShape(12, 3));
   private final SimulatedCluster cluster = checked.cluster;
@@ -60,12 +67,13 @@ class SlowNodeScenarioTest {
   void starvationOfAThirdOfTheNodesEvictsNoneAndMarksOneAsSlow() {
     startLoad(dataNodes, 200);
     for (SimulatedNode node : dataNodes.subList(0, 4)) {
-      node.getMachine().setCpuModel(CpuModel.createStarved(Nanos.ofMillis(15), Nanos.ofMillis(100)));
+      node.getMachine()
+          .setCpuModel(CpuModel.createStarved(Nanos.ofMillis(15), Nanos.ofMillis(100)));
     }
-    simulation.addInvariant(() -> assertThat(listSlowNodes()).hasSizeLessThan(2));
     runSeconds(30);
 
-    assertThat(describeDamage()).isEqualTo("0 evictions, 0 red shards");
+    assertThat(listSlowNodes()).hasSize(1);
+    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
     assertThat(load.getInSyncRemovalCount()).isLessThanOrEqualTo(8);
   }
 
@@ -78,31 +86,188 @@ class SlowNodeScenarioTest {
           new CpuModel(50_000, Nanos.ofMillis(10), i % 2 == 0 ? 20 : 400, Nanos.ofSeconds(40)));
     }
     checked.waitUntilSolved(
-        () -> getState().version() > 0 && listOnlineProcesses() == 15 ? findShardProblem() : "joining");
+        () ->
+            dataNodes.stream().allMatch(this::isJoined)
+                ? ClusterHealth.findShardProblem(getState(), _ -> true)
+                : "a node has not joined");
     startLoad(dataNodes, 200);
     runSeconds(45);
 
-    assertThat(describeDamage()).isEqualTo("0 evictions, 0 red shards");
+    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
     assertThat(load.getInSyncRemovalCount()).isLessThanOrEqualTo(8);
   }
 
-  private long listOnlineProcesses() {
-    return cluster.listProcesses().stream()
-        .filter(process -> getState().findProcess(process.getIdentity()) != null)
-        .count();
+  @Test
+  void nodeWithASlowDiskLosesItsCopiesAndGetsThemBackAfterItsRecovery() {
+    SimulatedNode slowNode = dataNodes.getLast();
+    startLoad(dataNodes, 50);
+    slowNode.getMachine().setSyncNanos(Nanos.ofSeconds(1));
+    assertThatWritesRecoverWithout(slowNode);
+
+    load.stopLoad();
+    runSeconds(90);
+    assertThat(listSlowNodes())
+        .as("an idle disk is still slow")
+        .containsExactly(slowNode.getName());
+    endFaults();
+    runSeconds(35);
+    assertThat(listSlowNodes()).isEmpty();
   }
 
-  private String findShardProblem() {
-    return ClusterHealth.findShardProblem(getState(), _ -> true);
+  @Test
+  void nodeThatIsStoppedMostOfTheTimeLosesItsCopies() {
+    SimulatedNode slowNode = dataNodes.getLast();
+    startLoad(dataNodes.subList(0, 11), 50);
+    stopPeriodically(slowNode.getMachine());
+    assertThatWritesRecoverWithout(slowNode);
+  }
+
+  @Test
+  void slowNodeKeepsServingTheShardsOfWhichItHasTheLastCopy() {
+    SimulatedNode slowNode = dataNodes.getLast();
+    SimulatedNode partner = findPartner(slowNode);
+    Runnable restart = checked.supervisor.holdNode(partner);
+    partner.getMachine().killProcess();
+    runSeconds(1);
+    startLoad(List.of(dataNodes.getFirst(), dataNodes.get(1)), 50);
+    slowNode.getMachine().setSyncNanos(Nanos.ofSeconds(1));
+    runSeconds(30);
+
+    assertThat(listSlowNodes()).containsExactly(slowNode.getName());
+    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+    assertThat(load.takeMaxWriteMillis()).isLessThan(6000);
+    restart.run();
+  }
+
+  @Test
+  void noNodeIsSlowIfAllDisksAre() {
+    startLoad(dataNodes, 50);
+    dataNodes.forEach(node -> node.getMachine().setSyncNanos(Nanos.ofMillis(500)));
+    runSeconds(40);
+
+    assertThat(listSlowNodes()).isEmpty();
+    assertThat(load.getInSyncRemovalCount()).isZero();
+  }
+
+  @Test
+  void nodeWhoseDataLoopStartsNoTaskIsFailed() {
+    startLoad(dataNodes.subList(0, 11), 50);
+    dataNodes.getLast().getMachine().setLoopStalled(Lane.Kind.DATA, true);
+    runSeconds(15);
+
+    assertThat(describeDamage()).isEqualTo("1 evictions, 0 red shards");
+    assertThat(load.takeMaxWriteMillis()).isLessThan(7000);
+  }
+
+  /** The limit on slow nodes must not apply to nodes that their peers cannot reach. */
+  @Test
+  void zoneThatReachesOnlyTheMastersFailsOverWhole() {
+    List<SimulatedNode> zone =
+        dataNodes.stream().filter(node -> node.getZone().equals("zone-0")).toList();
+    List<SimulatedNode> others = dataNodes.stream().filter(node -> !zone.contains(node)).toList();
+    startLoad(others, 100);
+    network.partitionNetwork(listAddresses(zone), listAddresses(others));
+    runSeconds(15);
+    load.takeMaxWriteMillis();
+    runSeconds(5);
+
+    assertThat(load.takeMaxWriteMillis()).isLessThan(100);
+    assertThat(listSlowNodes()).isEmpty();
+  }
+
+  /** The state lane's connection, which the node has opened, still carries the master's answers. */
+  @Test
+  void primaryWithABlockedPortIsReplacedAndRemovesNoReplica() {
+    SimulatedNode blocked = dataNodes.getLast();
+    startLoad(dataNodes, 100);
+    Cancellable filter =
+        network.addFilter(
+            (source, destination, message) ->
+                !destination.equals(blocked.getAddress())
+                    || (!cluster.getNode(source).isDataNode()
+                        && !(message instanceof Heartbeat.Reply)));
+    runSeconds(10);
+
+    assertThat(describeDamage()).isEqualTo("1 evictions, 0 red shards");
+    filter.cancelTask();
+  }
+
+  @Test
+  void leaderThatCannotReachBothCopiesOfAShardHandsOver() {
+    SimulatedNode leader = cluster.findLeader().node();
+    List<SimulatedNode> pair = List.of(dataNodes.getLast(), findPartner(dataNodes.getLast()));
+    startLoad(dataNodes.stream().filter(node -> !pair.contains(node)).toList(), 50);
+    network.partitionNetwork(List.of(leader.getAddress()), listAddresses(pair));
+    runSeconds(10);
+    long term = getState().term();
+    runSeconds(20);
+
+    assertThat(cluster.findLeader().node()).isNotEqualTo(leader);
+    assertThat(getState().term()).isEqualTo(term);
+    assertThat(load.takeMaxWriteMillis()).isLessThan(8000);
+  }
+
+  /** Handing over to any master that reaches a node which the leader does not would cycle. */
+  @Test
+  void mastersThatReachEquallyManyNodesKeepTheirLeader() {
+    long term = getState().term();
+    startLoad(dataNodes.subList(3, 12), 10);
+    for (int i = 0; i < 3; i++) {
+      network.partitionNetwork(
+          List.of(cluster.listMasters().get(i).getAddress()),
+          List.of(dataNodes.get(i).getAddress()));
+    }
+    runSeconds(30);
+
+    assertThat(getState().term()).isEqualTo(term);
+  }
+
+  private void assertThatWritesRecoverWithout(SimulatedNode slowNode) {
+    runSeconds(25);
+    assertThat(load.takeMaxWriteMillis()).isGreaterThan(400);
+    runSeconds(5);
+    load.takeMaxWriteMillis();
+    runSeconds(10);
+    assertThat(listSlowNodes()).containsExactly(slowNode.getName());
+    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+    assertThat(load.takeMaxWriteMillis()).isLessThan(100);
+  }
+
+  private void stopPeriodically(SimulatedMachine machine) {
+    if (!faultsEnded) {
+      machine.setPaused(true);
+      simulation.scheduleEvent(Nanos.ofMillis(600), () -> machine.setPaused(false));
+      simulation.scheduleEvent(Nanos.ofMillis(700), () -> stopPeriodically(machine));
+    }
+  }
+
+  /** Returns a node that has the other copy of one of the shards of {@code node}. */
+  private SimulatedNode findPartner(SimulatedNode node) {
+    NodeId nodeId = node.getProcess().getIdentity().id();
+    return getState().getIndex(indices.getFirst().uuid()).shards().stream()
+        .filter(routing -> routing.findCopy(nodeId) != null)
+        .flatMap(routing -> routing.copies().stream())
+        .filter(copy -> !copy.nodeId().equals(nodeId))
+        .map(copy -> cluster.getNode(getState().getNode(copy.nodeId()).getAddress()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private boolean isJoined(SimulatedNode node) {
+    NodeProcess process = node.findProcess();
+    return process != null && getState().findProcess(process.getIdentity()) != null;
   }
 
   private String describeDamage() {
-    System.out.println("DAMAGE " + load.getEvictionCount() + " " + load.getMaxRedShardCount() + " " + load.getInSyncRemovalCount() + " " + load.takeMaxWriteMillis());
     return load.getEvictionCount() + " evictions, " + load.getMaxRedShardCount() + " red shards";
   }
 
   private List<String> listSlowNodes() {
-    return List.of();
+    return getState().nodes().values().stream().filter(NodeInfo::slow).map(NodeInfo::name).toList();
+  }
+
+  private static List<NodeAddress> listAddresses(List<SimulatedNode> nodes) {
+    return nodes.stream().map(SimulatedNode::getAddress).toList();
   }
 
   private void startLoad(List<SimulatedNode> clients, int writesPerSecond) {

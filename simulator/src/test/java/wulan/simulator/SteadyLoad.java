@@ -1,19 +1,20 @@
 package wulan.simulator;
 
-import wulan.api.document.WriteOptions;
-import wulan.simulator.history.WriteCall;
-import wulan.simulator.cluster.SimulatedNode;
-import wulan.state.ShardRouting;
-import wulan.runtime.ShardId;
-import wulan.state.ShardCopy;
-import wulan.simulator.cluster.NodeProcess;
-import wulan.state.NodeInfo;
-import wulan.runtime.Nanos;
-import java.util.Map;
-import java.util.List;
 import java.util.LinkedHashMap;
-import wulan.state.IndexMetadata;
+import java.util.List;
+import java.util.Map;
+import wulan.api.document.WriteOptions;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+
 /** Sends writes at a fixed rate to one index, and records their latencies and the evictions. */
 final class SteadyLoad {
   private final CheckedCluster checked;
@@ -31,7 +32,10 @@ final class SteadyLoad {
 
   /** Starts to send {@code writesPerSecond} through {@code clients} in turn. */
   SteadyLoad(
-      CheckedCluster checked, IndexMetadata index, List<SimulatedNode> clients, int writesPerSecond) {
+      CheckedCluster checked,
+      IndexMetadata index,
+      List<SimulatedNode> clients,
+      int writesPerSecond) {
     this.checked = checked;
     this.index = index;
     this.clients = clients;
@@ -85,7 +89,8 @@ final class SteadyLoad {
           () ->
               maxWriteNanos =
                   Math.max(
-                      maxWriteNanos, checked.simulation.getNanos() - pendingStartNanos.remove(write)));
+                      maxWriteNanos,
+                      checked.simulation.getNanos() - pendingStartNanos.remove(write)));
     }
     checked.simulation.scheduleEvent(intervalNanos, this::sendWrite);
   }
@@ -100,7 +105,8 @@ final class SteadyLoad {
     for (NodeProcess process : checked.cluster.listProcesses()) {
       NodeInfo before = previous.findProcess(process.getIdentity());
       NodeInfo after = state.findProcess(process.getIdentity());
-      evictionCount += before != null && after != null && before.online() && !after.online() ? 1 : 0;
+      evictionCount +=
+          before != null && after != null && before.online() && !after.online() ? 1 : 0;
     }
     int redShardCount = 0;
     for (int number = 0; number < index.shardCount(); number++) {

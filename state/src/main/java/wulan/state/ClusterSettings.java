@@ -71,6 +71,14 @@ public final class ClusterSettings {
       REGISTRY.registerSetting(
           ofInt("cluster.routing.allocation.node_concurrent_recoveries", 4, 1));
 
+  // Failure detection.
+  /**
+   * The delay of its data loop or its disk from which a node can be slow; -1 marks none as slow.
+   */
+  public static final Setting<Long> SLOW_NODE_THRESHOLD =
+      REGISTRY.registerSetting(
+          Setting.ofNanos("cluster.fault_detection.slow_node_threshold", "200ms"));
+
   // Writes.
   /** The longest time that a small write waits for others to share its fsync; at most 100 ms. */
   public static final Setting<Long> MAX_WRITE_BATCH_DELAY =

@@ -20,6 +20,7 @@ import wulan.runtime.codec.Since;
  * @param earlierBoots the earlier processes that in-sync entries named when this one joined
  * @param cleanShutdown what this process reported after its last acknowledgement, or null
  * @param maxFormatVersion the highest format version that the release of this process supports
+ * @param slow whether the master has found this process lastingly slower than the other data nodes
  */
 public record NodeInfo(
     NodeIdentity identity,
@@ -35,7 +36,8 @@ public record NodeInfo(
     long statusVersion,
     @Since(2) List<EarlierBoot> earlierBoots,
     @Since(2) @Nullable BootSummary cleanShutdown,
-    @Since(value = 2, defaultValue = "1") int maxFormatVersion) {
+    @Since(value = 2, defaultValue = "1") int maxFormatVersion,
+    @Since(2) boolean slow) {
 
   /** Describes a node that has not joined yet. */
   public NodeInfo(
@@ -61,7 +63,8 @@ public record NodeInfo(
         0,
         List.of(),
         null,
-        FormatVersions.getLatest());
+        FormatVersions.getLatest(),
+        false);
   }
 
   public NodeId getId() {
@@ -70,6 +73,11 @@ public record NodeInfo(
 
   public NodeAddress getAddress() {
     return identity.address();
+  }
+
+  /** Returns whether requests should depend on this node only if a shard has no other copy. */
+  public boolean isAvoided() {
+    return slow || shuttingDown;
   }
 
   public @Nullable EarlierBoot findEarlierBoot(long bootId) {
@@ -106,7 +114,8 @@ public record NodeInfo(
         version,
         earlierBoots,
         cleanShutdown,
-        maxFormatVersion);
+        maxFormatVersion,
+        slow);
   }
 
   /** Returns this node with the outcome of the first join of its process. */
@@ -126,7 +135,27 @@ public record NodeInfo(
         statusVersion,
         newEarlierBoots,
         cleanShutdown,
-        maxFormatVersion);
+        maxFormatVersion,
+        slow);
+  }
+
+  public NodeInfo withSlow(boolean newSlow) {
+    return new NodeInfo(
+        identity,
+        name,
+        httpAddress,
+        zone,
+        masterEligible,
+        dataNode,
+        online,
+        oldDisk,
+        shuttingDown,
+        registeredVersion,
+        statusVersion,
+        earlierBoots,
+        cleanShutdown,
+        maxFormatVersion,
+        newSlow);
   }
 
   public NodeInfo withShuttingDown() {
@@ -149,6 +178,7 @@ public record NodeInfo(
         statusVersion,
         earlierBoots,
         summary,
-        maxFormatVersion);
+        maxFormatVersion,
+        slow);
   }
 }

@@ -7,5 +7,18 @@ import wulan.runtime.Disk;
  *
  * @param walPosition the durable end of the WAL, which only grows on a sound disk
  * @param oldestPendingSyncNanos how long the oldest unfinished fsync has waited, or 0
+ * @param delayNanos the longest recent wait of a timer for the data loop, or of an fsync for the
+ *     disk
+ * @param stalledNanos how long the data loop has started no task while the control loop was running
  */
-public record NodeReport(long walPosition, long oldestPendingSyncNanos, Disk.Usage diskUsage) {}
+public record NodeReport(
+    long walPosition,
+    long oldestPendingSyncNanos,
+    Disk.Usage diskUsage,
+    long delayNanos,
+    long stalledNanos) {
+  /** Describes a node without delays. */
+  public NodeReport(long walPosition, long oldestPendingSyncNanos, Disk.Usage diskUsage) {
+    this(walPosition, oldestPendingSyncNanos, diskUsage, 0, 0);
+  }
+}

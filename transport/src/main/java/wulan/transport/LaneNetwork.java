@@ -129,13 +129,19 @@ public final class LaneNetwork implements Network {
     activateConnection(new Connection(this, null), channel, false);
   }
 
-  /** Sends to {@code peer} over an accepted connection, unless a usable one already exists. */
+  /**
+   * Sends to {@code peer} over an accepted connection, unless a usable one already exists. The
+   * control lane sends only on connections that it has opened, so that the failure detector finds a
+   * node whose port is blocked while its outgoing connections work.
+   */
   void adoptConnection(Connection accepted, NodeIdentity peer) {
     Connection existing = connections.get(peer.address());
     if (existing != null && existing.leadsToOtherProcessThan(peer)) {
       existing.close();
     }
-    connections.putIfAbsent(peer.address(), accepted);
+    if (lane != Lane.Kind.CONTROL) {
+      connections.putIfAbsent(peer.address(), accepted);
+    }
   }
 
   void removeConnection(NodeAddress address, Connection connection) {

@@ -5,6 +5,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import wulan.runtime.Cancellable;
@@ -18,6 +19,7 @@ public final class LoopScheduler implements Scheduler {
   private final EventLoop loop;
   private final Consumer<Throwable> defectHandler;
   private final SplittableRandom random;
+  private final AtomicLong startedTaskCount = new AtomicLong();
 
   /** {@code defectHandler} receives whatever a task or a message handler throws. */
   public LoopScheduler(String threadName, long seed, Consumer<Throwable> defectHandler) {
@@ -60,6 +62,11 @@ public final class LoopScheduler implements Scheduler {
     return random;
   }
 
+  @Override
+  public long getStartedTaskCount() {
+    return startedTaskCount.getOpaque();
+  }
+
   /** Closes the loop's channels and ends its thread. Does not wait. */
   public Future<?> shutDown() {
     return loop.parent().shutdownGracefully(0, 0, TimeUnit.SECONDS);
@@ -69,6 +76,7 @@ public final class LoopScheduler implements Scheduler {
     if (loop.isShuttingDown()) {
       return;
     }
+    startedTaskCount.setOpaque(startedTaskCount.getPlain() + 1); // Only the loop's thread writes.
     try {
       task.run();
     } catch (Throwable defect) {

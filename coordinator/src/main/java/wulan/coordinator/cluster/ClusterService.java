@@ -18,6 +18,7 @@ import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
 import wulan.state.NodeReport;
+import wulan.state.Ping;
 import wulan.state.RecordShutdownRequest;
 
 /**
@@ -79,22 +80,28 @@ public final class ClusterService {
    * disk, and then on the data loop twice a heartbeat. Blocks.
    */
   public void startService(Supplier<NodeReport> reportSupplier) {
-    NodeReport firstReport = reportSupplier.get();
+    DelayMonitor monitor = new DelayMonitor(runtime, view, reportSupplier);
     try {
-      membership.recordBoot(firstReport.walPosition());
+      membership.recordBoot(monitor.createReport().walPosition());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+    runtime
+        .getLane(Lane.Kind.CONTROL)
+        .rpc()
+        .registerHandler(
+            Ping.class,
+            (_, _, reply) -> reply.onSuccess(new Ping.Response(monitor.getLoopDelayNanos())));
     controlLoop.executeTask(
         () -> {
-          heartbeatClient.startHeartbeats(firstReport);
+          monitor.startSampling();
+          heartbeatClient.startHeartbeats(monitor);
           controlLoop.scheduleRepeating(
-              Leases.HEARTBEAT_INTERVAL_NANOS, heartbeatClient::handleTick);
-          dataLoop.executeTask(
-              () ->
-                  dataLoop.scheduleRepeating(
-                      Leases.HEARTBEAT_INTERVAL_NANOS / 2,
-                      () -> heartbeatClient.setReport(reportSupplier.get())));
+              Leases.HEARTBEAT_INTERVAL_NANOS,
+              () -> {
+                monitor.handleTick();
+                heartbeatClient.handleTick();
+              });
         });
   }
 

@@ -21,7 +21,6 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
-import wulan.state.NodeReport;
 
 /**
  * Finds the master, sends it heartbeats, turns its replies into the state lease, and joins. Control
@@ -51,7 +50,7 @@ final class HeartbeatClient {
   private final WitnessPoller poller;
 
   private volatile @Nullable Contact contact;
-  private volatile @Nullable NodeReport report;
+  private @Nullable DelayMonitor monitor;
   private volatile @Nullable String refusal;
   private long highestTerm;
   private long previousMasterVersion = Long.MAX_VALUE;
@@ -103,15 +102,10 @@ final class HeartbeatClient {
     return refusal;
   }
 
-  /** Sets what the next heartbeats report. Callable from any thread. */
-  void setReport(NodeReport newReport) {
-    report = newReport;
-  }
-
-  void startHeartbeats(NodeReport firstReport) {
+  void startHeartbeats(DelayMonitor reportSource) {
 
     nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;
-    setReport(firstReport);
+    monitor = reportSource;
     handleTick();
   }
 
@@ -148,6 +142,8 @@ final class HeartbeatClient {
       if (registered.online()) {
         refusal = null;
         return;
+      } else if (current != null && current.reply().version() < registered.statusVersion()) {
+        return; // Only a reply from after the offline mark shows that its cause has ended.
       }
     }
     // On a busy cluster the latest version is never reached before the next reply.
@@ -190,9 +186,8 @@ final class HeartbeatClient {
   }
 
   private void sendHeartbeat(NodeAddress master) {
-    NodeReport currentReport = report;
     Contact current = contact;
-    if (currentReport != null && lane.network().isWritable(master)) {
+    if (monitor != null && lane.network().isWritable(master)) {
       long masterTick =
           current != null && current.master().equals(master) ? current.reply().tick() : 0;
       lane.network()
@@ -204,7 +199,7 @@ final class HeartbeatClient {
                   masterTick,
                   applier.getVisibleVersion(),
                   applier.getMemberPosition(),
-                  currentReport));
+                  monitor.createReport()));
     }
   }
 

@@ -35,11 +35,14 @@ final class FailureDetector {
   private static final int TOLERATED_EVICTION_COUNT = 2;
   private static final int EVICTION_MEMORY_TICKS = 300;
   private static final int STUCK_APPLIER_TICKS = 300;
-  private static final long STALLED_SYNC_NANOS = Nanos.ofSeconds(5);
+  private static final long STALLED_NANOS = Nanos.ofSeconds(5);
   private static final int QUARANTINE_TICKS = 100;
 
   /** For this long, a pause or an eviction explains why peers could not reach a node. */
   private static final int PAUSE_MEMORY_TICKS = 50;
+
+  /** After a partition, TCP's backoff keeps connections between other nodes down for this long. */
+  private static final int RECONNECT_TICKS = 120;
 
   /** What is known of one process. */
   private static final class Observation {
@@ -48,6 +51,7 @@ final class FailureDetector {
     long progressTick;
     long appliedVersion;
     long pendingSyncNanos;
+    long stalledNanos;
     boolean heard;
     double latenessTicks;
 
@@ -59,7 +63,9 @@ final class FailureDetector {
     int evictionCount;
     long evictionTick;
     long quarantineEndTick;
-    long overdueTick;
+
+    /** Until then, reports that peers cannot reach the node have another explanation. */
+    long pairGraceEndTick;
   }
 
   private final Network network;
@@ -108,6 +114,7 @@ final class FailureDetector {
     observation.heard = true;
     observation.heartbeatTick = tick;
     observation.disconnectCount = 0;
+    observation.stalledNanos = heartbeat.report().stalledNanos();
     observation.pendingSyncNanos = heartbeat.report().oldestPendingSyncNanos();
     if (heartbeat.masterTick() <= tick) {
       observation.roundTripTick = Math.max(observation.roundTripTick, heartbeat.masterTick());
@@ -118,7 +125,7 @@ final class FailureDetector {
       observation.progressTick = tick;
     }
     return tick >= observation.quarantineEndTick
-        && observation.pendingSyncNanos < STALLED_SYNC_NANOS / 2;
+        && Math.max(observation.pendingSyncNanos, observation.stalledNanos) < STALLED_NANOS / 2;
   }
 
   /** Reconnects after a first failure, which a live node survives, and suspects at the second. */
@@ -161,7 +168,8 @@ final class FailureDetector {
         network.sendMessage(nodes.get(i).getAddress(), new Heartbeat.Probe());
       }
       if (tick - observation.heartbeatTick > OVERDUE_TICKS || observation.suspected) {
-        observation.overdueTick = tick;
+        observation.pairGraceEndTick =
+            Math.max(observation.pairGraceEndTick, tick + PAUSE_MEMORY_TICKS);
       } else {
         observation.latenessTicks *= LATENESS_DECAY_PER_TICK;
       }
@@ -184,9 +192,13 @@ final class FailureDetector {
         && tick - observation.heartbeatTick <= HEARTBEAT_TICKS
         && observation.heartbeatTick - observation.roundTripTick > MAX_SILENCE_TICKS / 5) {
       return "it does not receive the master's replies";
-    } else if (observation.pendingSyncNanos > STALLED_SYNC_NANOS) {
+    } else if (observation.pendingSyncNanos > STALLED_NANOS) {
       return "an fsync has been pending for "
           + Nanos.toMillis(observation.pendingSyncNanos)
+          + " ms";
+    } else if (observation.stalledNanos > STALLED_NANOS) {
+      return "its data loop has started no task for "
+          + Nanos.toMillis(observation.stalledNanos)
           + " ms";
     } else if (tick - observation.progressTick > STUCK_APPLIER_TICKS) {
       return "it is stuck at state version " + observation.appliedVersion;
@@ -225,9 +237,7 @@ final class FailureDetector {
             dataNodeCount,
             nodeId -> {
               NodeInfo node = state.getNode(nodeId);
-              return node == null
-                      || !node.online()
-                      || tick - watchNode(node).overdueTick < PAUSE_MEMORY_TICKS
+              return node == null || !node.online() || tick < watchNode(node).pairGraceEndTick
                   ? -1
                   : watchNode(node).heartbeatTick;
             });
@@ -243,6 +253,9 @@ final class FailureDetector {
     Observation observation = observations.computeIfAbsent(node.identity(), _ -> new Observation());
     if (observation.watchedStatusVersion != node.statusVersion()) {
       observation.watchedStatusVersion = node.statusVersion();
+      if (observation.suspected && observation.quarantineEndTick <= observation.evictionTick) {
+        observation.pairGraceEndTick = tick + RECONNECT_TICKS;
+      }
       observation.suspected = false;
       observation.disconnectCount = 0;
       observation.heartbeatTick = tick;

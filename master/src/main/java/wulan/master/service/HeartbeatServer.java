@@ -29,6 +29,7 @@ final class HeartbeatServer {
   private final Lane lane;
   private final Scheduler stateLoop;
   private final RaftNode raft;
+  private final ReachSurvey reachSurvey;
   private @Nullable Session session;
 
   /** The part of one term of leadership that lives on the control loop. */
@@ -63,10 +64,11 @@ final class HeartbeatServer {
     }
   }
 
-  HeartbeatServer(NodeRuntime runtime, RaftNode raft) {
+  HeartbeatServer(NodeRuntime runtime, RaftNode raft, ReachSurvey reachSurvey) {
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.stateLoop = runtime.getLane(Lane.Kind.STATE).scheduler();
     this.raft = raft;
+    this.reachSurvey = reachSurvey;
     lane.network().registerHandler(Heartbeat.class, this::handleHeartbeat);
     lane.network()
         .addDisconnectListener(
@@ -154,8 +156,12 @@ final class HeartbeatServer {
 
   private void handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {
     Session current = session;
-    long confirmedNanos = current == null ? 0 : raft.getConfirmedNanos(current.term);
-    if (current == null || confirmedNanos == 0 || current.state.initialName().isEmpty()) {
+    if (current == null) {
+      reachSurvey.handleMisdirectedHeartbeat(sender);
+      return;
+    }
+    long confirmedNanos = raft.getConfirmedNanos(current.term);
+    if (confirmedNanos == 0 || current.state.initialName().isEmpty()) {
       return;
     }
     ClusterState state = current.state;

@@ -46,6 +46,7 @@ public final class MasterService {
   private final NodeProgressTable nodeProgress;
   private final SnapshotServer snapshotServer;
   private final RaftNode raft;
+  private final ReachSurvey reachSurvey;
   private final MasterTerm.Dependencies dependencies;
 
   private @Nullable MasterTerm masterTerm;
@@ -88,11 +89,12 @@ public final class MasterService {
       throw new UncheckedIOException(exception);
     }
     snapshotServer = new SnapshotServer(runtime, committed);
+    reachSurvey = new ReachSurvey(runtime, raft);
     dependencies =
         new MasterTerm.Dependencies(
             runtime,
             raft,
-            new HeartbeatServer(runtime, raft),
+            new HeartbeatServer(runtime, raft, reachSurvey),
             committed,
             nodeProgress,
             otherMasters,
@@ -180,6 +182,7 @@ public final class MasterService {
     ClusterState state = committed.getState();
     dependencies.runtime().getFormat().raiseVersion(state.clusterUuid(), state.formatVersion());
     nodeProgress.retainState(state);
+    reachSurvey.setState(state);
     if (state.term() != witnessedState.term()) {
       nodeProgress.broadcastContent();
     }

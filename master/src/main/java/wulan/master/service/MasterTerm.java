@@ -95,7 +95,10 @@ final class MasterTerm implements MasterContext {
     dependencies.nodeProgress().limitAcknowledgedVersion(committed.getState().version());
     components =
         new ComponentChain(
-            Stream.concat(Stream.of(membership), componentFactory.apply(this).stream()).toList());
+            Stream.concat(
+                    Stream.of(membership, new SlowNodeDetector(this)),
+                    componentFactory.apply(this).stream())
+                .toList());
     handleCommit();
   }
 
@@ -177,7 +180,7 @@ final class MasterTerm implements MasterContext {
       reports.put(sender.id(), heartbeat.report());
     }
     if (registered != null && registered.identity().equals(sender)) {
-      membership.recordHeartbeat(sender.id());
+      membership.recordHeartbeat(sender.id(), heartbeat.masterTick());
       dependencies.nodeProgress().recordWalPosition(registered, heartbeat.report().walPosition());
     }
     publisher.handleHeartbeat(sender, heartbeat.appliedVersion());

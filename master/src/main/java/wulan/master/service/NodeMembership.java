@@ -30,6 +30,7 @@ import wulan.state.NodeInfo;
 import wulan.state.RecordShutdownRequest;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.shard.ReportUnreachableRequest;
 
 /** Decides the changes to the registered nodes: joins, offline marks and removals. */
 final class NodeMembership implements MasterComponent {
@@ -47,8 +48,14 @@ final class NodeMembership implements MasterComponent {
   private final NodeProgressTable nodeProgress;
   private final Map<NodeId, Suspicion> suspicions = new TreeMap<>();
 
-  /** When the registered process of each node last sent a heartbeat. */
-  private final Map<NodeId, Long> heartbeatNanos = new HashMap<>();
+  /**
+   * The latest heartbeat of a node's registered process.
+   *
+   * @param missedReply whether it names the same reply of the master as the one before it
+   */
+  private record LatestHeartbeat(long nanos, long masterTick, boolean missedReply) {}
+
+  private final Map<NodeId, LatestHeartbeat> heartbeats = new HashMap<>();
 
   /** When a process first tried to join with the ID of a node that is online at another address. */
   private final Map<NodeIdentity, Long> claimNanos = new HashMap<>();
@@ -86,8 +93,14 @@ final class NodeMembership implements MasterComponent {
                         || other.statusVersion() > node.statusVersion());
   }
 
-  void recordHeartbeat(NodeId nodeId) {
-    heartbeatNanos.put(nodeId, scheduler.getNanos());
+  void recordHeartbeat(NodeId nodeId, long masterTick) {
+    LatestHeartbeat previous = heartbeats.get(nodeId);
+    heartbeats.put(
+        nodeId,
+        new LatestHeartbeat(
+            scheduler.getNanos(),
+            masterTick,
+            previous != null && previous.masterTick() == masterTick));
   }
 
   void addSuspicion(Suspicion suspicion) {
@@ -130,6 +143,10 @@ final class NodeMembership implements MasterComponent {
           builder.applyChange(new StateChange.PutNode(node.withShuttingDown()));
         }
       }
+      case ReportUnreachableRequest _ -> {
+        checkReceivesReplies(sender);
+        return false;
+      }
       default -> {
         return false;
       }
@@ -150,12 +167,26 @@ final class NodeMembership implements MasterComponent {
       nextCleanupNanos = scheduler.getNanos() + CLEANUP_INTERVAL_NANOS;
       ClusterState state = builder.getState();
       claimNanos.values().removeIf(nanos -> scheduler.getNanos() - nanos > CLAIM_RETENTION_NANOS);
-      heartbeatNanos.keySet().retainAll(state.nodes().keySet());
+      heartbeats.keySet().retainAll(state.nodes().keySet());
       for (NodeId nodeId : findReplacedNodes(state)) {
         if (!holdsCopy(state, nodeId)) {
           forgetNode(builder, nodeId);
         }
       }
+    }
+  }
+
+  /**
+   * A primary removes a silent copy once its report is answered. A node whose port is blocked can
+   * get that answer on a connection that it has opened, and must not become a shard's last copy.
+   */
+  private void checkReceivesReplies(NodeIdentity reporter) {
+    LatestHeartbeat heartbeat = heartbeats.get(reporter.id());
+    if (heartbeat != null && heartbeat.missedReply()) {
+      throw new WulanException(
+          409,
+          "node_not_connected_exception",
+          "node [" + reporter.id() + "] does not receive the replies to its heartbeats");
     }
   }
 
@@ -238,9 +269,11 @@ final class NodeMembership implements MasterComponent {
             + ") at "
             + registered.getAddress();
     Long firstClaimNanos = claimNanos.get(process);
+    LatestHeartbeat heartbeat = heartbeats.get(process.id());
     if (firstClaimNanos != null
+        && heartbeat != null
         && !disk.holdsOwnCopies()
-        && heartbeatNanos.getOrDefault(process.id(), 0L) - firstClaimNanos > OVERLAP_NANOS) {
+        && heartbeat.nanos() - firstClaimNanos > OVERLAP_NANOS) {
       throw new WulanException(
           400,
           JoinRequest.CLONED_DIRECTORY,

@@ -218,9 +218,10 @@ public final class ShardSupervisor implements MasterComponent {
   }
 
   private ShardRouting ensurePrimary(ClusterState state, ShardId shardId, ShardRouting routing) {
-    if (routing.findActivePrimary(state) != null) {
+    ShardCopy primary = routing.findActivePrimary(state);
+    if (primary != null) {
       elections.remove(shardId);
-      return routing;
+      return replaceSlowPrimary(state, shardId, routing, primary);
     }
     if (routing.primaryTerm() == 0) {
       return startShard(state, routing);
@@ -254,6 +255,29 @@ public final class ShardSupervisor implements MasterComponent {
     return updated;
   }
 
+  /**
+   * Promotes another copy in place of one on a slow node, which could take too long to hand over.
+   * The slow copy stays in sync until the new primary, which thereby shows that it runs, removes
+   * it.
+   */
+  private static ShardRouting replaceSlowPrimary(
+      ClusterState state, ShardId shardId, ShardRouting routing, ShardCopy primary) {
+    if (!requireNonNull(state.getNode(primary.nodeId())).slow()) {
+      return routing;
+    }
+    ShardCopy successor = findSuccessor(state, routing, primary.allocationId());
+    if (successor == null
+        || requireNonNull(state.getNode(successor.nodeId())).isAvoided()
+        || successor.allocationId() == primary.replacedAllocationId()) {
+      return routing;
+    }
+    LOG.info(
+        "shard {}: promoted the copy on node {}, because the primary's node is slow",
+        ShardDescriptions.describeShard(state, shardId),
+        ShardDescriptions.describeNode(state, successor.nodeId()));
+    return RoutingChanges.promoteCopy(routing, successor.allocationId());
+  }
+
   /** A shard that never had a primary is empty, so all its copies on online nodes are in sync. */
   private static ShardRouting startShard(ClusterState state, ShardRouting routing) {
     ShardRouting updated = routing;
@@ -267,14 +291,12 @@ public final class ShardSupervisor implements MasterComponent {
     return primary == null ? routing : RoutingChanges.promoteCopy(updated, primary.allocationId());
   }
 
-  /** Returns the first active copy, if possible on a node that is not shutting down. */
+  /** Returns the first active copy, if possible on a node that is neither slow nor stopping. */
   private static @Nullable ShardCopy findSuccessor(
       ClusterState state, ShardRouting routing, long excludedAllocationId) {
     return routing.listActiveCopies(state).stream()
         .filter(copy -> copy.allocationId() != excludedAllocationId)
-        .min(
-            Comparator.comparing(
-                copy -> requireNonNull(state.getNode(copy.nodeId())).shuttingDown()))
+        .min(Comparator.comparing(copy -> requireNonNull(state.getNode(copy.nodeId())).isAvoided()))
         .orElse(null);
   }
 

@@ -294,6 +294,11 @@ public final class ModelMaster implements MasterContext, Scheduler {
   }
 
   @Override
+  public long getStartedTaskCount() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long getWallMillis() {
     return Nanos.toMillis(nowNanos);
   }

@@ -24,6 +24,7 @@ import wulan.state.ClusterState;
 import wulan.state.IndexOptions;
 import wulan.state.IndexResolver;
 import wulan.state.IndexState;
+import wulan.state.NodeInfo;
 
 /** {@code GET /_cluster/health}. */
 public record HealthHandler(AdminContext context) implements RestHandler {
@@ -157,6 +158,9 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       explainUnavailableShards(json.putArray("waiting_for"), state, indices);
     }
     explainRetainedFiles(json, state, indices);
+    Nodes.listOnlineNodes(state).stream()
+        .filter(NodeInfo::slow)
+        .forEach(node -> json.withArrayProperty("slow_nodes").add(node.name()));
     if (!level.equals("cluster")) {
       ObjectNode indicesJson = json.putObject("indices");
       indices.forEach(

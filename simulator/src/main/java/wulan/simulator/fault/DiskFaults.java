@@ -1,8 +1,8 @@
 package wulan.simulator.fault;
 
-import wulan.runtime.Nanos;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import wulan.runtime.Nanos;
 import wulan.simulator.cluster.NodeProcess;
 
 /** Disk faults that destroy nothing which was durable. */

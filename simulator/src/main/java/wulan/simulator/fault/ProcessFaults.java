@@ -1,6 +1,5 @@
 package wulan.simulator.fault;
 
-import wulan.simulation.CpuModel;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -10,6 +9,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
+import wulan.simulation.CpuModel;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulator.cluster.NodeProcess;

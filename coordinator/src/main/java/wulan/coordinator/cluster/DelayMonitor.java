@@ -1,0 +1,94 @@
+package wulan.coordinator.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import wulan.master.protocol.Leases;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.state.ClusterView;
+import wulan.state.NodeReport;
+
+/**
+ * Measures how long work waits for this node's data loop and for its disk, for the heartbeats and
+ * for the pings of other nodes. The data loop takes the samples, and the control loop reads them.
+ */
+final class DelayMonitor {
+  private static final long SAMPLE_INTERVAL_NANOS = Leases.HEARTBEAT_INTERVAL_NANOS / 2;
+
+  /** A delay is the maximum of this many samples. */
+  private static final int WINDOW_SIZE = 3;
+
+  private record Sample(NodeReport report, long nanos, long loopDelayNanos, long syncDelayNanos) {}
+
+  private final Scheduler dataLoop;
+  private final Supplier<NodeReport> reportSupplier;
+  private final DiskProbe diskProbe;
+
+  /** The latest samples, oldest first. */
+  private volatile List<Sample> samples;
+
+  // Control loop only.
+  private long observedTaskCount;
+  private int stalledTickCount;
+
+  /** Calls {@code reportSupplier} once inline, and later on the data loop. */
+  DelayMonitor(NodeRuntime runtime, ClusterView view, Supplier<NodeReport> reportSupplier) {
+    this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
+    this.reportSupplier = reportSupplier;
+    this.diskProbe = new DiskProbe(runtime, view);
+    this.samples = List.of(new Sample(reportSupplier.get(), dataLoop.getNanos(), 0, 0));
+  }
+
+  /** Callable from any thread. */
+  void startSampling() {
+    dataLoop.executeTask(() -> dataLoop.scheduleRepeating(SAMPLE_INTERVAL_NANOS, this::takeSample));
+  }
+
+  /**
+   * Looks for progress of the data loop, once a heartbeat interval on the control loop. A stall is
+   * counted in these ticks, so that a pause of the whole process is none.
+   */
+  void handleTick() {
+    long taskCount = dataLoop.getStartedTaskCount();
+    stalledTickCount = taskCount == observedTaskCount ? stalledTickCount + 1 : 0;
+    observedTaskCount = taskCount;
+  }
+
+  /** Returns the latest report of the node's services, with the delays. */
+  NodeReport createReport() {
+    List<Sample> window = samples;
+    NodeReport report = window.getLast().report();
+    return new NodeReport(
+        report.walPosition(),
+        report.oldestPendingSyncNanos(),
+        report.diskUsage(),
+        window.stream().mapToLong(Sample::syncDelayNanos).reduce(getLoopDelayNanos(), Math::max),
+        stalledTickCount * Leases.HEARTBEAT_INTERVAL_NANOS);
+  }
+
+  long getLoopDelayNanos() {
+    List<Sample> window = samples;
+    return window.stream()
+        .mapToLong(Sample::loopDelayNanos)
+        .reduce(computeOverdueNanos(window.getLast()), Math::max);
+  }
+
+  /** Returns how long the sample after {@code latest} has been due. */
+  private long computeOverdueNanos(Sample latest) {
+    return Math.max(0, dataLoop.getNanos() - latest.nanos() - SAMPLE_INTERVAL_NANOS);
+  }
+
+  private void takeSample() {
+    NodeReport report = reportSupplier.get();
+    List<Sample> window = new ArrayList<>(samples);
+    window.add(
+        new Sample(
+            report,
+            dataLoop.getNanos(),
+            computeOverdueNanos(window.getLast()),
+            Math.max(report.oldestPendingSyncNanos(), diskProbe.measureSyncNanos())));
+    samples = window.subList(Math.max(0, window.size() - WINDOW_SIZE), window.size());
+  }
+}

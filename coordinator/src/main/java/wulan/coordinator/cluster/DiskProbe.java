@@ -1,0 +1,68 @@
+package wulan.coordinator.cluster;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import wulan.runtime.Callback;
+import wulan.runtime.DiskFile;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
+import wulan.state.ClusterView;
+import wulan.state.NodeInfo;
+
+/**
+ * Syncs a small file once a second while this node is marked as slow. Such a node loses its copies,
+ * and without writes its disk would seem to have recovered. Data loop only.
+ */
+final class DiskProbe {
+  private static final long INTERVAL_NANOS = Nanos.ofSeconds(1);
+
+  private final NodeRuntime runtime;
+  private final ClusterView view;
+  private final Scheduler dataLoop;
+  private long startNanos;
+  private long lastSyncNanos;
+  private boolean running;
+
+  DiskProbe(NodeRuntime runtime, ClusterView view) {
+    this.runtime = runtime;
+    this.view = view;
+    this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
+  }
+
+  /** Starts a sync if one is due. Returns the time of the last or the running one, or 0. */
+  long measureSyncNanos() {
+    NodeInfo node = view.getState().findProcess(runtime.getIdentity());
+    if (node == null || !node.slow()) {
+      lastSyncNanos = 0;
+      return 0;
+    }
+    long elapsedNanos = dataLoop.getNanos() - startNanos;
+    if (running) {
+      return Math.max(lastSyncNanos, elapsedNanos);
+    } else if (elapsedNanos >= INTERVAL_NANOS) {
+      running = true;
+      startNanos = dataLoop.getNanos();
+      runtime
+          .getExecutor(NodeRuntime.Pool.SYNC, dataLoop)
+          .submitTask(
+              this::syncFile, Callback.createCallback(_ -> finishSync(), _ -> finishSync()));
+    }
+    return lastSyncNanos;
+  }
+
+  private Unit syncFile() throws IOException {
+    try (DiskFile file = runtime.getDisk().openDirectory("cluster").openFile("disk-probe")) {
+      file.writeBytes(0, ByteBuffer.allocate(Long.BYTES).putLong(0, startNanos));
+      file.syncFile();
+    }
+    return Unit.INSTANCE;
+  }
+
+  private void finishSync() {
+    running = false;
+    lastSyncNanos = dataLoop.getNanos() - startNanos;
+  }
+}
