@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engine.store.segment.DictionarySelector;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ final class CommitLoader implements AutoCloseable {
   private final CommitFiles commits;
   private final IndexSchema schema;
   private final OrderGoal order;
+  private final DictionarySelector dictionaries;
   private final StoreLimits limits;
   private final List<DiskSegment> segments = new ArrayList<>();
   private final List<ValueFile> valueFiles = new ArrayList<>();
@@ -37,11 +39,13 @@ final class CommitLoader implements AutoCloseable {
       CommitFiles commits,
       IndexSchema schema,
       OrderGoal order,
+      DictionarySelector dictionaries,
       StoreLimits limits) {
     this.files = files;
     this.commits = commits;
     this.schema = schema;
     this.order = order;
+    this.dictionaries = dictionaries;
     this.limits = limits;
   }
 
@@ -84,7 +88,7 @@ final class CommitLoader implements AutoCloseable {
         ValueAppender.createCollecting(
             files, nextOrigin, limits.getMaxValueFileBytes(), valueFiles)) {
       SegmentReindexer reindexer =
-          new SegmentReindexer(files, schema, order, valueFiles, appender, followsCorruption);
+          new SegmentReindexer(files, schema, order, dictionaries, valueFiles, appender, followsCorruption);
       for (DiskSegment segment : List.copyOf(segments)) {
         if (segment.needsReindexing()) {
           LOGGER.warn(

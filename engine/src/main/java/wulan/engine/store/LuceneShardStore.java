@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engine.store.segment.DictionarySelector;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -84,8 +85,9 @@ final class LuceneShardStore implements ShardStore {
     this.closeListener = closeListener;
     limits = nodeMaintenance.getLimits();
     commits = new CommitFiles(files);
+    DictionarySelector dictionaries = nodeMaintenance.getDictionarySelector(index.uuid());
     try (CommitLoader loader =
-        new CommitLoader(files, commits, schemas.getSchema(index), createOrderGoal(), limits)) {
+        new CommitLoader(files, commits, schemas.getSchema(index), createOrderGoal(), dictionaries, limits)) {
       state = loader.loadState(followsCorruption);
     } catch (IOException | RuntimeException exception) {
       files.close();
@@ -95,7 +97,7 @@ final class LuceneShardStore implements ShardStore {
     usage = nodeMaintenance.createUsage();
     compactor =
         new SegmentCompactor(
-            state, files, usage, limits, this::computeExpiry, this::createOrderGoal);
+            state, files, usage, limits, this::computeExpiry, this::createOrderGoal, dictionaries, this::isSearched);
     collector = new ValueCollector(state, files, limits);
     verifier =
         new StoreVerifier(
@@ -390,6 +392,10 @@ final class LuceneShardStore implements ShardStore {
       // A second fsync can succeed without writing anything, so the commit is never retried.
       throw health.failStore(exception);
     }
+  }
+
+  private boolean isSearched() {
+    return maintenance.isSearched();
   }
 
   private void scheduleReordering() {

@@ -12,8 +12,10 @@ import wulan.replication.StoreRefusedException;
 /**
  * Chooses adjacent segments to merge, so that sizes fall geometrically from the oldest segment to
  * the newest and deleted documents stay a bounded fraction.
+ *
+ * @param heapBytes the maximum size of the node's heap
  */
-final class MergePlanner {
+record MergePlanner(long heapBytes) {
   /** How far merging goes. */
   enum Goal {
     /** For a shard that is searched: each segment is over twice the size of all newer ones. */
@@ -50,15 +52,14 @@ final class MergePlanner {
 
   private static final int TOMBSTONES_PER_DOC = 8;
 
-  private MergePlanner() {}
 
   /** Returns the first index of the suffix to write together with the tail, the last element. */
-  static int selectFlushStart(List<SegmentView> views, Goal goal) throws IOException {
+  int selectFlushStart(List<SegmentView> views, Goal goal) throws IOException {
     return selectStart(views, views.size(), goal, FLUSH_LIMIT);
   }
 
   /** Returns the next merge among sealed segments, or null if none is due. */
-  static @Nullable Range selectMerge(List<SegmentView> views, Goal goal) throws IOException {
+  @Nullable Range selectMerge(List<SegmentView> views, Goal goal) throws IOException {
     int first = views.size();
     while (first > 0 && isOrdinaryInput(views.get(first - 1))) {
       first--;
@@ -101,20 +102,20 @@ final class MergePlanner {
     return !view.isLayout2() && view.isMergeable();
   }
 
-  private static int selectStart(List<SegmentView> views, int to, Goal goal, Limit limit)
+  private int selectStart(List<SegmentView> views, int to, Goal goal, Limit limit)
       throws IOException {
     int start = to - 1;
     long newerSize = getLiveSize(views.get(start));
     long totalBytes = estimateLiveBytes(views.get(start));
-    long heapBytes = estimateHeapBytes(views.get(start));
+    long requiredBytes = estimateHeapBytes(views.get(start));
     for (int index = to - 2; index >= 0; index--) {
       SegmentView view = views.get(index);
       long size = getLiveSize(view);
       totalBytes += estimateLiveBytes(view);
-      heapBytes += estimateHeapBytes(view);
+      requiredBytes += estimateHeapBytes(view);
       if (newerSize + size > limit.docCount()
           || totalBytes > limit.sizeBytes()
-          || heapBytes > Runtime.getRuntime().maxMemory() / HEAP_DIVISOR) {
+          || requiredBytes > heapBytes / HEAP_DIVISOR) {
         break;
       }
       if (size <= goal.sizeRatio * newerSize
@@ -137,17 +138,17 @@ final class MergePlanner {
   }
 
   /**
-   * Refuses a requested merge of several segments that could exhaust a heap of {@code maxBytes}.
+   * Refuses a requested merge of several segments that could exhaust the heap.
    */
-  static void checkHeap(List<SegmentView> inputs, long maxBytes) throws IOException {
-    long heapBytes = 0;
+  void checkHeap(List<SegmentView> inputs) throws IOException {
+    long requiredBytes = 0;
     for (SegmentView input : inputs) {
-      heapBytes += estimateHeapBytes(input);
+      requiredBytes += estimateHeapBytes(input);
     }
-    if (inputs.size() > 1 && heapBytes > maxBytes / 2) {
+    if (inputs.size() > 1 && requiredBytes > heapBytes / 2) {
       throw new StoreRefusedException(
           "a merge of %d segments needs about %d bytes of heap, which is over half of %d; raise [max_num_segments]"
-              .formatted(inputs.size(), heapBytes, maxBytes));
+              .formatted(inputs.size(), requiredBytes, heapBytes));
     }
   }
 

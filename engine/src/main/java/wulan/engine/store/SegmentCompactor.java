@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engine.store.segment.DictionarySelector;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -81,8 +82,11 @@ final class SegmentCompactor {
   private final StoreFiles files;
   private final TailUsage usage;
   private final StoreLimits limits;
+  private final MergePlanner planner;
   private final LongFunction<TombstoneExpiry> expiryFunction;
   private final Supplier<OrderGoal> orderSupplier;
+  private final DictionarySelector dictionaries;
+  private final BooleanSupplier isSearched;
 
   /** Taken before {@link #flushLock} where both are held. */
   private final ReentrantLock mergeLock = new ReentrantLock();
@@ -100,12 +104,17 @@ final class SegmentCompactor {
       TailUsage usage,
       StoreLimits limits,
       LongFunction<TombstoneExpiry> expiryFunction,
-      Supplier<OrderGoal> orderSupplier) {
+      Supplier<OrderGoal> orderSupplier,
+ DictionarySelector dictionaries,
+ BooleanSupplier isSearched) {
+ this.isSearched = isSearched;
+    this.dictionaries = dictionaries;
     this.orderSupplier = orderSupplier;
     this.state = state;
     this.files = files;
     this.usage = usage;
     this.limits = limits;
+    planner = new MergePlanner(limits.heapBytes());
     this.expiryFunction = expiryFunction;
   }
 
@@ -156,7 +165,7 @@ final class SegmentCompactor {
       flushLock.unlock();
       List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
       checkFreeSpace(inputs);
-      MergePlanner.checkHeap(inputs, Runtime.getRuntime().maxMemory());
+      planner.checkHeap(inputs);
       mergeRange(checkpoint, range).close();
       return true;
     } finally {
@@ -165,6 +174,21 @@ final class SegmentCompactor {
         flushLock.unlock();
       }
       mergeLock.unlock();
+    }
+  }
+
+  /** Runs the merge that {@code goal} makes due; returns false if there is none. */
+  boolean mergeDueSegments(Goal goal) throws IOException {
+    return mergeSegments(views -> planner.selectMerge(views, goal));
+  }
+
+  /** Loads the segment files into the block cache, as far as it has room. */
+  void preloadSegments() throws IOException {
+    try (SegmentList segments = state.acquireSegments()) {
+      for (DiskSegment segment : segments.listDiskSegments().reversed()) {
+        state.getHealth().ensureOpen();
+        segment.preloadBlocks();
+      }
     }
   }
 
@@ -186,6 +210,7 @@ final class SegmentCompactor {
             List.copyOf(views),
             requireNonNull(viewsByIsTail.get(true)),
             orderSupplier.get(),
+ dictionaries,
             TombstoneExpiry.ALL);
     flushLock.lock();
     try {
@@ -229,7 +254,7 @@ final class SegmentCompactor {
       start--;
     }
     start =
-        Math.min(firstTail, start + MergePlanner.selectFlushStart(views.subList(start, end), goal));
+        Math.min(firstTail, start + planner.selectFlushStart(views.subList(start, end), goal));
     try (MergeResult result = mergeRange(checkpoint, new Range(start, end))) {
       return describeFiles(checkpoint, start, result);
     } catch (CorruptRecordException _) {
@@ -271,6 +296,7 @@ final class SegmentCompactor {
             checkpoint.views().subList(0, range.from()),
             inputs,
             orderSupplier.get(),
+ dictionaries,
             expiryFunction.apply(checkpoint.elapsedMillis()));
     List<ValueFile> valueFiles = new ArrayList<>();
     DiskSegment merged = null;
@@ -280,6 +306,9 @@ final class SegmentCompactor {
       SegmentWriter writer = new SegmentWriter(task, appender, state.getHealth()::ensureOpen);
       merged = writer.writeSegment(files);
       appender.sealFile();
+      if (merged != null && isSearched.getAsBoolean()) {
+        merged.preloadBlocks();
+      }
       state.installMerge(inputs, merged, valueFiles, writer.getDroppedSeqNo());
       return new MergeResult(merged, writer.getDroppedSeqNo());
     } catch (IOException | RuntimeException exception) {

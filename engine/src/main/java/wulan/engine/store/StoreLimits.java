@@ -5,6 +5,7 @@ import wulan.runtime.NodeMemory;
 /**
  * The sizes at which the stores of a node flush, start a value file and evict blocks.
  *
+ * @param heapBytes the heap of the node, which bounds the size of a merge
  * @param tailBudgetBytes the heap for all tails of the node
  * @param searchedDocCount the largest tail of a shard that is searched
  * @param idleDocCount the smallest tail that is flushed because writes have stopped
@@ -12,6 +13,7 @@ import wulan.runtime.NodeMemory;
  * @param minValueFileBytes the size of a small shard's value files
  */
 record StoreLimits(
+    long heapBytes,
     long tailBudgetBytes,
     int searchedDocCount,
     int idleDocCount,
@@ -23,7 +25,7 @@ record StoreLimits(
   private static final int MAX_VALUE_FILE_FACTOR = 32;
 
   static StoreLimits createDefault(NodeMemory memory) {
-    return new StoreLimits(memory.getTailBytes(), 2048, 256, memory.blockCacheBytes(), 8 << 20);
+    return new StoreLimits(memory.heapBytes(), memory.getTailBytes(), 2048, 256, memory.blockCacheBytes(), 8 << 20);
   }
 
   long getMaxValueFileBytes() {

@@ -1,5 +1,9 @@
 package wulan.engine.store;
 
+import wulan.engine.store.segment.DictionarySelector;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import wulan.runtime.IndexUuid;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -53,9 +57,13 @@ final class StoreMaintenance implements Closeable {
   private final Semaphore largeWritePermits;
   private final Set<Shard> shards = ConcurrentHashMap.newKeySet();
 
+  private final LoadingCache<IndexUuid, DictionarySelector> dictionarySelectors =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build(_ -> new DictionarySelector());
+
   // A shard has at most one task in the queue of each pool.
   private final ExecutorService flushPool;
   private final ExecutorService mergePool;
+  private final ExecutorService preloadPool = createPool("store-preload-", 1);
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("store-timer"));
   private volatile long tick = SEARCH_IDLE_TICK_COUNT;
@@ -80,6 +88,11 @@ final class StoreMaintenance implements Closeable {
 
   StoreLimits getLimits() {
     return limits;
+  }
+
+  /** Returns the instance that the open stores of {@code index} share. */
+  DictionarySelector getDictionarySelector(IndexUuid index) {
+    return dictionarySelectors.get(index);
   }
 
   TailUsage createUsage() {
@@ -128,7 +141,7 @@ final class StoreMaintenance implements Closeable {
 
   @Override
   public void close() {
-    List.of(timer, flushPool, mergePool).forEach(ExecutorService::shutdown);
+    List.of(timer, flushPool, mergePool, preloadPool).forEach(ExecutorService::shutdown);
   }
 
   private void scheduleLargestFlush() {
@@ -176,6 +189,7 @@ final class StoreMaintenance implements Closeable {
     private final IORunnable mergeListener;
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
+    private final AtomicBoolean preloadScheduled = new AtomicBoolean();
     private volatile boolean mergeRequested;
     private volatile long mergeRetryTick;
     private volatile long collectionRetryTick;
@@ -209,6 +223,7 @@ final class StoreMaintenance implements Closeable {
         boolean wasSearched = isSearched();
         lastSearchTick = tick;
         if (!wasSearched) {
+          schedulePreload();
           scheduleCompaction(limits.searchedDocCount());
         }
       }
@@ -280,7 +295,7 @@ final class StoreMaintenance implements Closeable {
               && bytes * shards.size() > limits.tailBudgetBytes());
     }
 
-    private boolean isSearched() {
+    boolean isSearched() {
       return tick - lastSearchTick < SEARCH_IDLE_TICK_COUNT;
     }
 
@@ -317,6 +332,23 @@ final class StoreMaintenance implements Closeable {
         scheduleFlush();
       } else {
         scheduleMerge();
+      }
+    }
+
+    private void schedulePreload() {
+      if (preloadScheduled.compareAndSet(false, true)) {
+        preloadPool.execute(this::runPreload);
+      }
+    }
+
+    private void runPreload() {
+      try {
+        compactor.preloadSegments();
+      } catch (IOException exception) {
+        // The store is closed or has failed, which it reports itself.
+        LOGGER.debug("a preload has stopped: {}", exception.getMessage());
+      } finally {
+        preloadScheduled.set(false);
       }
     }
 
@@ -373,7 +405,7 @@ final class StoreMaintenance implements Closeable {
     }
 
     private boolean mergeSegments() throws IOException {
-      return compactor.mergeSegments(views -> MergePlanner.selectMerge(views, getGoal()))
+      return compactor.mergeDueSegments(getGoal())
           || compactor.mergeSegments(
               views -> MergePlanner.selectReordering(views, filterStatistics));
     }

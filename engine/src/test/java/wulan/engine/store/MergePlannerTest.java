@@ -26,9 +26,9 @@ class MergePlannerTest {
         new SegmentView(
             null, new SegmentView.Content(1, 0, 1, null, 0, 0, index.createView()), null, 0, 0);
 
-    MergePlanner.checkHeap(List.of(view, view), 1_000_000);
-    MergePlanner.checkHeap(List.of(view), 1_000);
-    assertThatThrownBy(() -> MergePlanner.checkHeap(List.of(view, view), 500_000))
+    new MergePlanner(1_000_000).checkHeap(List.of(view, view));
+    new MergePlanner(1_000).checkHeap(List.of(view));
+    assertThatThrownBy(() -> new MergePlanner(500_000).checkHeap(List.of(view, view)))
         .isInstanceOf(StoreRefusedException.class)
         .hasMessageContaining("max_num_segments");
   }

@@ -48,7 +48,7 @@ class StoreModelTest {
     long seed = Long.getLong("wulan.seed", blockCacheBytes);
     history = new ListingHistory(seed, ID_COUNT);
     StoreLimits limits =
-        new StoreLimits(64 << 20, 40, 40, blockCacheBytes, TestIndices.VALUE_FILE_BYTES);
+        new StoreLimits(512 << 20, 64 << 20, 40, 40, blockCacheBytes, TestIndices.VALUE_FILE_BYTES);
     try (LuceneStoreProvider source =
             new LuceneStoreProvider(
                 directory.resolve("source"),

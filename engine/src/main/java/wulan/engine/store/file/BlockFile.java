@@ -47,7 +47,8 @@ public final class BlockFile implements Closeable {
               "section [" + entry.name() + "] of " + file,
               entry.length(),
               cache,
-              (blockIndex, target) -> readBlock(entry, blockIndex, target)));
+              (blockIndex, target) -> readBlock(entry, blockIndex, target),
+ false));
     }
   }
 
@@ -102,6 +103,13 @@ public final class BlockFile implements Closeable {
   public void verifySections() throws IOException {
     for (Section section : sections.values()) {
       section.verifyBlocks();
+    }
+  }
+
+  /** See {@link Section#preloadBlocks}. */
+  public void preloadSections() throws IOException {
+    for (Section section : sections.values()) {
+      section.preloadBlocks();
     }
   }
 

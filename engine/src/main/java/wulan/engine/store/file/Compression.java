@@ -1,5 +1,8 @@
 package wulan.engine.store.file;
 
+import java.io.Closeable;
+import java.lang.ref.Cleaner;
+import org.apache.lucene.util.IOUtils;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -18,10 +21,41 @@ import wulan.runtime.Invariants;
  * that do not shrink are stored as they are, which equal lengths indicate. Thread-safe.
  */
 public final class Compression {
-  private static final ThreadLocal<ZstdDecompressCtx> PLAIN_DECOMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdDecompressCtx().setMagicless(true));
-  private static final ThreadLocal<ZstdDecompressCtx> DICTIONARY_DECOMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdDecompressCtx().setMagicless(true));
+  /**
+   * The contexts of one thread. Their native memory is freed after the thread has ended; the
+   * library frees it only when they are closed.
+   */
+  private static final class Contexts {
+    final ZstdDecompressCtx plainDecompressor = register(new ZstdDecompressCtx());
+    final ZstdDecompressCtx dictionaryDecompressor = register(new ZstdDecompressCtx());
+
+    /** Level 3 makes large values at most 16% smaller, for up to 2.5 times the CPU time. */
+    final ZstdCompressCtx valueCompressor = register(createCompressor(1));
+
+    /** What {@link #dictionaryDecompressor} has loaded. */
+    @Nullable ZstdDictDecompress dictionary;
+
+    Contexts() {
+      plainDecompressor.setMagicless(true);
+      dictionaryDecompressor.setMagicless(true);
+    }
+
+    ZstdDecompressCtx getDecompressor(@Nullable ZstdDictDecompress required) {
+      if (required != null && required != dictionary) {
+        dictionaryDecompressor.loadDict(required);
+        dictionary = required;
+      }
+      return required == null ? plainDecompressor : dictionaryDecompressor;
+    }
+
+    private <T extends Closeable> T register(T context) {
+      CLEANER.register(this, () -> IOUtils.closeWhileHandlingException(context));
+      return context;
+    }
+  }
+
+  private static final Cleaner CLEANER = Cleaner.create();
+  private static final ThreadLocal<Contexts> CONTEXTS = ThreadLocal.withInitial(Contexts::new);
 
   private Compression() {}
 
@@ -58,6 +92,11 @@ public final class Compression {
         .setDictID(false);
   }
 
+  /** Returns the calling thread's context for large values, which the caller does not close. */
+  public static ZstdCompressCtx getValueCompressor() {
+    return CONTEXTS.get().valueCompressor;
+  }
+
   /** Returns the stored form of a range of {@code bytes}, after {@code prefixLength} zero bytes. */
   public static byte[] compressBytes(
       ZstdCompressCtx compressor, byte[] bytes, int offset, int length, int prefixLength) {
@@ -79,10 +118,7 @@ public final class Compression {
     if (storedLength == length) {
       return offset == 0 ? stored : Arrays.copyOfRange(stored, offset, stored.length);
     }
-    ZstdDecompressCtx decompressor =
-        dictionary == null
-            ? PLAIN_DECOMPRESSOR.get()
-            : DICTIONARY_DECOMPRESSOR.get().loadDict(dictionary);
+    ZstdDecompressCtx decompressor = CONTEXTS.get().getDecompressor(dictionary);
     byte[] bytes = new byte[length];
     int count = decompressor.decompressByteArray(bytes, 0, length, stored, offset, storedLength);
     Invariants.checkInvariant(count == length, "a frame must have %s bytes: %s", length, count);

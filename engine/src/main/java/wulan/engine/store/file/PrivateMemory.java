@@ -1,5 +1,6 @@
 package wulan.engine.store.file;
 
+import org.apache.lucene.util.IORunnable;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -21,7 +22,11 @@ final class PrivateMemory {
   private static final int PROT_READ_WRITE = 0x3;
   private static final int MAP_PRIVATE_ANONYMOUS = Constants.LINUX ? 0x22 : 0x1002;
   private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_NOHUGEPAGE = 15;
+  private static final int MADV_COLLAPSE = 25;
   private static final long MAP_FAILED = -1;
+  private static final long HUGE_PAGE_BYTES = 2 << 20;
 
   private static final MethodHandle MMAP =
       linkFunction(
@@ -40,13 +45,16 @@ final class PrivateMemory {
    * are unmapped and {@code releaseListener} runs.
    */
   static MemorySegment reserveMemory(long length, Runnable releaseListener) throws IOException {
-    long mappedLength = Math.max(1, length);
+    long alignment = length < HUGE_PAGE_BYTES ? 1 : HUGE_PAGE_BYTES;
+    long mappedLength = length + alignment;
     long address =
         (long) callFunction(MMAP, 0L, mappedLength, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
     if (address == MAP_FAILED) {
       throw new IOException("cannot reserve " + length + " bytes of virtual memory");
     }
-    return MemorySegment.ofAddress(address)
+    // Where huge pages are the default, one written block would otherwise take a whole one.
+    adviseLinux(MemorySegment.ofAddress(address), mappedLength, MADV_NOHUGEPAGE);
+    return MemorySegment.ofAddress(Math.ceilDiv(address, alignment) * alignment)
         .reinterpret(
             length,
             Arena.ofAuto(),
@@ -56,9 +64,27 @@ final class PrivateMemory {
             });
   }
 
+  /**
+   * Runs {@code writer}, which writes all pages of a result of {@link #reserveMemory} that are not
+   * yet written, and backs them with huge pages as far as the kernel has any.
+   */
+  static void fillHugePages(MemorySegment memory, IORunnable writer) throws IOException {
+    long length = memory.byteSize() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    adviseLinux(memory, length, MADV_HUGEPAGE);
+    writer.run();
+    // Converts the ranges that already had small pages. Kernels before 6.1 refuse it.
+    adviseLinux(memory, length, MADV_COLLAPSE);
+  }
+
   /** Frees the physical pages of a result of {@link #reserveMemory} that nobody reads any more. */
   static void discardPages(MemorySegment memory) {
     callFunction(MADVISE, memory, memory.byteSize(), MADV_DONTNEED);
+  }
+
+  private static void adviseLinux(MemorySegment start, long length, int advice) {
+    if (Constants.LINUX && length > 0) {
+      callFunction(MADVISE, start, length, advice);
+    }
   }
 
   private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {

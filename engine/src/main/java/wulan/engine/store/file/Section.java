@@ -31,6 +31,7 @@ public final class Section {
   private final long length;
   private final BlockCache cache;
   private final BlockReader reader;
+  private final boolean optional;
 
   /** Null until the first read, and after an eviction. */
   private volatile @Nullable Image image;
@@ -40,11 +41,13 @@ public final class Section {
 
   private boolean closed;
 
-  Section(String description, long length, BlockCache cache, BlockReader reader) {
+  /** The cache evicts a section that is {@code optional} first: its owner can do without it. */
+  Section(String description, long length, BlockCache cache, BlockReader reader, boolean optional) {
     this.description = description;
     this.length = length;
     this.cache = cache;
     this.reader = reader;
+    this.optional = optional;
   }
 
   /** Returns a section that is read from {@code bytes} instead of a file. */
@@ -53,7 +56,8 @@ public final class Section {
         "an array",
         bytes.length,
         new BlockCache(Long.MAX_VALUE),
-        (blockIndex, target) -> target.put(bytes, blockIndex << BLOCK_SHIFT, target.remaining()));
+        (blockIndex, target) -> target.put(bytes, blockIndex << BLOCK_SHIFT, target.remaining()),
+        false);
   }
 
   static int countBlocks(long length) {
@@ -82,6 +86,29 @@ public final class Section {
         : loadBlocks(offset, byteCount);
   }
 
+  /** Returns the section as {@link #loadRange} does if all of it is loaded, and otherwise null. */
+  public @Nullable MemorySegment findMemory() {
+    Image current = image;
+    return current != null && current.complete ? current.readOnlyMemory : null;
+  }
+
+  /**
+   * Loads the whole section into huge pages, unless the cache has little room. Readers then wait
+   * for no disk, test no block and have fewer TLB misses.
+   */
+  public void preloadBlocks() throws IOException {
+    if (findMemory() == null && cache.hasRoom(length - getResidentBytes(), optional)) {
+      Image target = attachMemory();
+      PrivateMemory.fillHugePages(
+          target.memory,
+          () -> {
+            for (int blockIndex = 0; blockIndex < target.loadedBlocks.length; blockIndex++) {
+              loadBlock(target, blockIndex);
+            }
+          });
+    }
+  }
+
   /** Returns an input for one thread, which is also a {@code RandomAccessInput}. */
   public IndexInput openInput() {
     return new SectionInput(description, this, 0, length);
@@ -100,6 +127,10 @@ public final class Section {
         reader.readBlock(blockIndex, buffer.slice(0, getBlockLength(blockIndex)));
       }
     }
+  }
+
+  boolean isOptional() {
+    return optional;
   }
 
   long getResidentBytes() {
@@ -140,7 +171,6 @@ public final class Section {
       int endIndex = countBlocks(offset + byteCount);
       for (int blockIndex = (int) (offset >>> BLOCK_SHIFT); blockIndex < endIndex; blockIndex++) {
         if (!target.hasBlock(blockIndex)) {
-          cache.evictIfFull();
           loadBlock(target, blockIndex);
         }
       }
@@ -164,6 +194,7 @@ public final class Section {
   }
 
   private void loadBlock(Image target, int blockIndex) throws IOException {
+    cache.evictIfFull();
     synchronized (target.loadedBlocks) {
       if (!target.hasBlock(blockIndex)) {
         int blockLength = getBlockLength(blockIndex);

@@ -1,32 +1,41 @@
 package wulan.engine.store.segment;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the dictionary of a new segment. A segment normally takes that of the store's oldest
- * segment, so that a head is compressed once and training is rare.
+ * Chooses the dictionary of the new segments of one index on this node. Its shards share one, so
+ * that training is rare, a head is compressed once, and the dictionary's tables stay in the CPU
+ * caches. Each segment still embeds it. Thread-safe.
  */
-final class DictionarySelector {
-  /** A dictionary, and the number of heads that it was trained on. */
-  record Selection(HeadDictionary dictionary, int sampleCount) {}
+public final class DictionarySelector {
+  /** A dictionary, and the number of heads that its samples were drawn from. */
+  record Selection(HeadDictionary dictionary, int populationCount) {}
 
   /** Below this length of all heads, a dictionary would take about what it saves. */
   private static final long MIN_HEAD_BYTES = 64 << 10;
 
   private static final int MAX_SAMPLE_COUNT = 2048;
 
-  /** A dictionary is replaced when this many times its samples are available. */
+  /** A dictionary is replaced when this many times its population are available. */
   private static final int RETRAINING_FACTOR = 4;
 
-  private DictionarySelector() {}
+  /** After this time, a dictionary is replaced because the documents can have changed. */
+  private static final long MAX_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
+
+  private @Nullable Selection shared;
+  private long adoptionNanos;
+
+  /** Whether a thread is training. The others continue with the previous dictionary, if any. */
+  private boolean training;
 
   /** Returns null if the heads of {@code inputs} are to stay uncompressed. */
-  static @Nullable Selection selectDictionary(
-      List<SegmentView> olderSegments, List<SegmentView> inputs) throws IOException {
-    long writeCount = inputs.stream().mapToLong(SegmentView::getLiveWriteCount).sum();
+  @Nullable Selection selectDictionary(List<SegmentView> olderSegments, List<SegmentView> inputs)
+      throws IOException {
+    int writeCount = inputs.stream().mapToInt(SegmentView::getLiveWriteCount).sum();
     if (writeCount == 0
         || inputs.stream()
                 .mapToLong(view -> view.estimateLiveBytes(view.content().headBytes()))
@@ -34,16 +43,63 @@ final class DictionarySelector {
             < MIN_HEAD_BYTES) {
       return null;
     }
-    Selection older = findOldestDictionary(olderSegments);
-    if (older != null) {
-      return older;
+    Selection own = findOldestDictionary(olderSegments);
+    Selection reused =
+        findReusable(
+            own != null ? own : findOldestDictionary(inputs), writeCount, olderSegments.isEmpty());
+    if (reused != null) {
+      return reused;
     }
-    Selection own = findOldestDictionary(inputs);
-    if (own != null && writeCount < (long) RETRAINING_FACTOR * own.sampleCount()) {
-      return own;
+    Selection trained = null;
+    try {
+      List<byte[]> samples = readSamples(inputs, Math.ceilDiv(writeCount, MAX_SAMPLE_COUNT));
+      trained = new Selection(HeadDictionary.trainDictionary(samples), writeCount);
+      return trained;
+    } finally {
+      finishTraining(trained);
     }
-    List<byte[]> samples = readSamples(inputs, (int) Math.ceilDiv(writeCount, MAX_SAMPLE_COUNT));
-    return new Selection(HeadDictionary.trainDictionary(samples), samples.size());
+  }
+
+  /**
+   * Returns null if the caller is to train a dictionary.
+   *
+   * @param own the shard's dictionary, which can come from another node or an earlier process
+   * @param includesOldest whether the new segment is the shard's first, and so represents it
+   */
+  private synchronized @Nullable Selection findReusable(
+      @Nullable Selection own, int writeCount, boolean includesOldest) {
+    if (own != null && isOutgrown(own.populationCount())) {
+      adoptDictionary(own);
+    }
+    boolean isOutdated =
+        isOutgrown(writeCount)
+            || (includesOldest
+                && writeCount >= MAX_SAMPLE_COUNT
+                && System.nanoTime() - adoptionNanos > MAX_AGE_NANOS);
+    if (isOutdated && !training) {
+      training = true;
+      return null;
+    }
+    return shared;
+  }
+
+  private synchronized void finishTraining(@Nullable Selection trained) {
+    training = false;
+    if (trained != null) {
+      adoptDictionary(trained);
+    }
+  }
+
+  private boolean isOutgrown(int populationCount) {
+    return shared == null || populationCount >= (long) RETRAINING_FACTOR * shared.populationCount();
+  }
+
+  private void adoptDictionary(Selection selection) {
+    int previousCount = shared == null ? 0 : shared.populationCount();
+    // The count never falls, or a shard would bring back the dictionary that has been replaced.
+    shared =
+        new Selection(selection.dictionary(), Math.max(previousCount, selection.populationCount()));
+    adoptionNanos = System.nanoTime();
   }
 
   private static @Nullable Selection findOldestDictionary(List<SegmentView> views)
@@ -52,7 +108,7 @@ final class DictionarySelector {
       if (view.segment() instanceof DiskSegment segment) {
         HeadDictionary dictionary = segment.readDictionary();
         if (dictionary != null) {
-          return new Selection(dictionary, segment.getDictionarySampleCount());
+          return new Selection(dictionary, segment.getDictionaryPopulationCount());
         }
       }
     }

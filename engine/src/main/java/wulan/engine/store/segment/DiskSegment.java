@@ -1,5 +1,7 @@
 package wulan.engine.store.segment;
 
+import wulan.engine.store.file.CachedFrames;
+import wulan.engine.store.file.ByteSource;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +38,7 @@ public final class DiskSegment extends Segment {
   private final SegmentLayout layout;
   private final BlockFile blocks;
   private final SegmentTables tables;
+  private final CachedFrames cachedRecords;
   private final @Nullable FixedBitSet rootDocs;
   private final ReferenceCount references;
   private final RecordCache recordCache;
@@ -92,6 +95,10 @@ public final class DiskSegment extends Segment {
         blocks.verifySection(SegmentTables.SECTION);
       }
       tables = new SegmentTables(layout, blocks.getSection(SegmentTables.SECTION), layout2);
+      cachedRecords =
+          new CachedFrames(
+              file, tables.getRecordOffset(0), layout.recordsEndOffset(), files.getCache());
+      resources.addFirst(cachedRecords);
       rootDocs = hasNestedDocs() ? readRootDocs() : null;
       index = layout.docCount() > 0 && indexIntact ? tryOpenIndex(verifiesBlocks, resources) : null;
     } catch (IOException | RuntimeException exception) {
@@ -126,6 +133,17 @@ public final class DiskSegment extends Segment {
     blocks.verifySections();
   }
 
+  /**
+   * Loads the sections and then the records, as far as the block cache has room. A corrupt section
+   * fails the store.
+   */
+  public void preloadBlocks() throws IOException {
+    if (!layout2) {
+      blocks.preloadSections();
+      cachedRecords.preloadFrames();
+    }
+  }
+
   public @Nullable String getDamage() {
     return damage;
   }
@@ -139,8 +157,8 @@ public final class DiskSegment extends Segment {
     return corruptRecord;
   }
 
-  int getDictionarySampleCount() {
-    return layout.dictionarySampleCount();
+  int getDictionaryPopulationCount() {
+    return layout.dictionaryPopulationCount();
   }
 
   /** Returns null if the heads are not compressed. */
@@ -183,22 +201,13 @@ public final class DiskSegment extends Segment {
   @Override
   public StoredRecord readRecord(int record, boolean includeHead) throws IOException {
     StoredRecord stored = recordCache.findRecord(record);
-    if (stored == null) {
-      if (!includeHead && getRecordLength(record) > RecordCache.MAX_RECORD_BYTES) {
-        return readRecord(file::readBytes, record, false);
-      }
-      try {
-        stored = readRecord(file::readBytes, record, true);
-      } catch (CorruptRecordException exception) {
-        if (includeHead) {
-          throw exception;
-        }
-        return readRecord(file::readBytes, record, false);
-      }
-      recordCache.putRecord(record, stored);
+    if (stored != null) {
+      return stored;
     }
-    if (includeHead && stored.hasCompressedHead()) {
-      stored = stored.decompressHead();
+    ByteSource cached = cachedRecords.findSource();
+    stored = readRecord(cached != null ? cached : file::readBytes, record, includeHead);
+    if (includeHead) {
+      stored = stored.hasCompressedHead() ? stored.decompressHead() : stored;
       recordCache.putRecord(record, stored);
     }
     return stored;
@@ -206,8 +215,10 @@ public final class DiskSegment extends Segment {
 
   @Override
   public RecordReader openScanner() {
-    ReadAheadBuffer buffer = new ReadAheadBuffer(file, layout.recordsEndOffset());
-    return (record, includeHead) -> readRecord(buffer, record, includeHead);
+    ByteSource cached = cachedRecords.findSource();
+    ByteSource source =
+        cached != null ? cached : new ReadAheadBuffer(file, layout.recordsEndOffset());
+    return (record, includeHead) -> readRecord(source, record, includeHead);
   }
 
   @Override
@@ -276,7 +287,7 @@ public final class DiskSegment extends Segment {
     }
   }
 
-  private StoredRecord readRecord(RecordFormat.ByteSource source, int record, boolean includeHead)
+  private StoredRecord readRecord(ByteSource source, int record, boolean includeHead)
       throws IOException {
     long offset = tables.getRecordOffset(record);
     int length = getRecordLength(record);

@@ -1,5 +1,6 @@
 package wulan.engine.store.segment;
 
+import com.github.luben.zstd.ZstdDictCompress;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -29,6 +30,9 @@ final class HeadDictionary {
 
   /** Null if the dictionary is empty. */
   private final @Nullable ZstdDictDecompress decompressionTables;
+
+  /** Created on first use; guarded by {@code this}. */
+  private @Nullable ZstdDictCompress compressionTables;
 
   private HeadDictionary(byte[] bytes) {
     this.bytes = bytes;
@@ -65,9 +69,15 @@ final class HeadDictionary {
   }
 
   /** Returns a context for {@link #compressHead}, which the caller closes. */
-  ZstdCompressCtx createCompressor() {
+  synchronized ZstdCompressCtx createCompressor() {
     ZstdCompressCtx compressor = Compression.createCompressor(COMPRESSION_LEVEL);
-    return bytes.length == 0 ? compressor : compressor.loadDict(bytes);
+    if (bytes.length == 0) {
+      return compressor;
+    }
+    if (compressionTables == null) {
+      compressionTables = new ZstdDictCompress(bytes, COMPRESSION_LEVEL);
+    }
+    return compressor.loadDict(compressionTables);
   }
 
   Head compressHead(ZstdCompressCtx compressor, Head head) {

@@ -1,5 +1,6 @@
 package wulan.engine.store.segment;
 
+import wulan.engine.store.file.ByteSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -94,7 +95,7 @@ final class Layout2Format {
 
   /** The record's head is its whole source. Its last external version is its version. */
   static StoredRecord readRecord(
-      RecordFormat.ByteSource source, long offset, int length, boolean includeHead)
+      ByteSource source, long offset, int length, boolean includeHead)
       throws IOException {
     byte[] bytes = RecordFormat.readWithHeader(source, offset, length, includeHead);
     ByteArrayDataInput fields = RecordFormat.openHeader(bytes);

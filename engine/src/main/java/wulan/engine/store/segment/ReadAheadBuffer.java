@@ -1,12 +1,13 @@
 package wulan.engine.store.segment;
 
+import wulan.engine.store.file.ByteSource;
 import java.io.IOException;
 import java.util.Arrays;
 import wulan.engine.store.file.ReadableFile;
 import wulan.runtime.CorruptDataException;
 
 /** Serves the reads of a scan in ascending order with few system calls. One thread. */
-final class ReadAheadBuffer implements RecordFormat.ByteSource {
+final class ReadAheadBuffer implements ByteSource {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final ReadableFile file;

@@ -12,8 +12,8 @@ import wulan.runtime.NodeMemory;
 final class RecordCache {
   private record Entry(long key, StoredRecord record) {}
 
-  /** The limit of a cached record, both on the disk and with its head decompressed. */
-  static final int MAX_RECORD_BYTES = 1536;
+  /** The limit of a cached record, with its head decompressed. */
+  private static final int MAX_RECORD_BYTES = 1536;
 
   private static final int MAX_ENTRY_BYTES = 2048;
   private static final int VALUE_ENTRY_BYTES = 120;

@@ -1,5 +1,6 @@
 package wulan.engine.store.segment;
 
+import wulan.engine.store.file.ByteSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -24,11 +25,6 @@ import wulan.runtime.CorruptDataException;
  * corrupt head can still be found, overwritten and deleted.
  */
 final class RecordFormat {
-  /** Reads unverified bytes of a segment file. */
-  interface ByteSource {
-    byte[] readBytes(long offset, int length) throws IOException;
-  }
-
   /** A read without the head requests this much first, which covers an ordinary header. */
   private static final int HEADER_READ_BYTES = 512;
 

@@ -12,7 +12,7 @@ import wulan.runtime.codec.RecordCodec;
  * @param slotCount the size of the hash table of IDs
  * @param recordsEndOffset the offset after the last record
  * @param headBytes the total length of the heads before compression
- * @param dictionarySampleCount how many heads the dictionary was trained on
+ * @param dictionaryPopulationCount how many heads the samples of the dictionary were drawn from
  */
 record SegmentLayout(
     int recordCount,
@@ -22,7 +22,7 @@ record SegmentLayout(
     int hashSeed,
     long recordsEndOffset,
     long headBytes,
-    int dictionarySampleCount) {
+    int dictionaryPopulationCount) {
   static final FileFormat FORMAT = new FileFormat("WulanSegment", 3);
   static final String INDEX_SECTION = "index";
   static final String DICTIONARY_SECTION = "dictionary";

@@ -21,6 +21,7 @@ public record SegmentReindexer(
     StoreFiles files,
     IndexSchema schema,
     OrderGoal order,
+    DictionarySelector dictionaries,
     List<ValueFile> valueFiles,
     ValueAppender appender,
     boolean skipsCorruptValues) {
@@ -67,7 +68,7 @@ public record SegmentReindexer(
   private void writeTail(TailSegment tail, Consumer<DiskSegment> output) throws IOException {
     SegmentWriter.Task task =
         new SegmentWriter.Task(
-            List.of(), List.of(tail.createView()), order, SegmentWriter.TombstoneExpiry.NONE);
+            List.of(), List.of(tail.createView()), order, dictionaries, SegmentWriter.TombstoneExpiry.NONE);
     DiskSegment written = new SegmentWriter(task, null, () -> {}).writeSegment(files);
     if (written != null) {
       output.accept(written);

@@ -35,6 +35,7 @@ public final class SegmentWriter {
       List<SegmentView> olderSegments,
       List<SegmentView> inputs,
       OrderGoal order,
+      DictionarySelector dictionaries,
       TombstoneExpiry expiry) {}
 
   /** A tombstone can be dropped if it is before {@code elapsedMillis} and up to {@code seqNo}. */
@@ -78,7 +79,7 @@ public final class SegmentWriter {
       return null;
     }
     DictionarySelector.Selection selection =
-        DictionarySelector.selectDictionary(task.olderSegments(), task.inputs());
+        task.dictionaries().selectDictionary(task.olderSegments(), task.inputs());
     String name = StoreFiles.createFileName("segment");
     try (BlockFileWriter writer =
         new BlockFileWriter(files.getDirectory(), name, SegmentLayout.FORMAT)) {
@@ -98,7 +99,7 @@ public final class SegmentWriter {
               tables.getHashSeed(),
               writer.getFrameOutput().getFilePointer(),
               headBytes,
-              selection == null ? 0 : selection.sampleCount());
+              selection == null ? 0 : selection.populationCount());
       try (IndexOutput section = writer.createSection(SegmentTables.SECTION)) {
         tables.writeTables(section);
       }

@@ -21,10 +21,6 @@ import wulan.engine.store.file.SyncingStream;
  * after an exception.
  */
 public final class ValueAppender implements Closeable {
-  /** Level 3 makes large values at most 16% smaller, for up to 2.5 times the CPU time. */
-  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-      ThreadLocal.withInitial(() -> Compression.createCompressor(1));
-
   private final StoreFiles files;
   private final AtomicInteger nextOrigin;
   private final LongSupplier maxFileBytes;
@@ -65,7 +61,7 @@ public final class ValueAppender implements Closeable {
     OpenFile target = prepareFile();
     byte[] frame =
         Compression.compressBytes(
-            COMPRESSOR.get(), bytes, offset, length, ValueFile.CHECKSUM_LENGTH);
+            Compression.getValueCompressor(), bytes, offset, length, ValueFile.CHECKSUM_LENGTH);
     ValueReference reference =
         ValueReference.createReference(target.origin, target.length, frame.length);
     ByteBuffer.wrap(frame).putInt(ValueFile.computeChecksum(reference.id(), frame));

@@ -1,5 +1,6 @@
 package wulan.engine.store.file;
 
+import wulan.engine.store.TestIndices;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,6 +130,45 @@ class BlockFileTest {
       assertThat(cache.getLoadedBytes()).isGreaterThan(64L * sectionLength);
       assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(20L * sectionLength);
       assertThat(retained.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(contents[0]);
+    }
+  }
+
+  @Test
+  void preloadsAWholeSectionOnlyWhileTheCacheHasRoom() throws IOException {
+    int sectionLength = (5 << 20) + 3;
+    cache = new BlockCache(2L * sectionLength);
+    byte[][] contents = writeFile(sectionLength, sectionLength);
+    try (BlockFile file = openFile(new StoreDirectory(path))) {
+      readRange(file.getSection("0"), BLOCK_BYTES, 1);
+
+      file.preloadSections();
+
+      MemorySegment memory = file.getSection("0").findMemory();
+      assertThat(memory.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(contents[0]);
+      assertThat(memory.address() % (2 << 20)).isZero();
+      assertThat(file.getSection("1").findMemory()).isNull();
+      assertThat(cache.getHeldBytes()).isEqualTo(sectionLength);
+    }
+  }
+
+  @Test
+  void evictsCachedFramesFirst() throws IOException {
+    int sectionLength = 8 * BLOCK_BYTES;
+    cache = new BlockCache(4L * sectionLength - 1);
+    writeFile(sectionLength, sectionLength, sectionLength - BLOCK_BYTES, 2 * BLOCK_BYTES);
+    try (BlockFile file = openFile(new StoreDirectory(path));
+        ReadableFile raw = new ReadableFile(new StoreDirectory(path), "file");
+        CachedFrames frames = new CachedFrames(raw, 5, 5 + sectionLength, cache)) {
+      frames.preloadFrames();
+      assertThat(frames.findSource().readBytes(100, 9)).isEqualTo(raw.readBytes(100, 9));
+      readRange(file.getSection("0"), 0, sectionLength);
+      readRange(file.getSection("1"), 0, sectionLength);
+      readRange(file.getSection("2"), 0, sectionLength - BLOCK_BYTES);
+      readRange(file.getSection("3"), 0, 2 * BLOCK_BYTES);
+
+      TestIndices.waitUntil(() -> frames.findSource() == null);
+      TestIndices.waitUntil(() -> cache.getHeldBytes() <= 3L * sectionLength);
+      assertThat(file.getSection("1").findMemory()).isNotNull();
     }
   }
 

@@ -1,0 +1,62 @@
+package wulan.engine.store.file;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.CorruptDataException;
+
+/**
+ * A copy of a file's range of frames in the {@link BlockCache}, which saves a system call for each
+ * read. The copy is not verified, because each frame has a checksum of its own. Thread-safe.
+ */
+public final class CachedFrames implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CachedFrames.class);
+
+  private final Section section;
+  private final long startOffset;
+
+  /** Reads nothing yet, and does not take ownership of {@code file}. */
+  public CachedFrames(ReadableFile file, long startOffset, long endOffset, BlockCache cache) {
+    this.startOffset = startOffset;
+    section =
+        new Section(
+            "the frames of " + file,
+            endOffset - startOffset,
+            cache,
+            (blockIndex, target) ->
+                file.readFully(target, startOffset + ((long) blockIndex << Section.BLOCK_SHIFT)),
+            true);
+  }
+
+  /** Copies the range if the cache has room and all of it is readable. */
+  public void preloadFrames() throws IOException {
+    try {
+      section.preloadBlocks();
+    } catch (CorruptDataException exception) {
+      // The read of an affected frame reports it.
+      LOGGER.debug("cannot preload {}: {}", section, exception.getMessage());
+    }
+  }
+
+  /** Returns a reader of the copy for one request or merge, or null if there is no copy. */
+  public @Nullable ByteSource findSource() {
+    MemorySegment memory = section.findMemory();
+    return memory == null
+        ? null
+        : (offset, length) -> {
+          byte[] bytes = new byte[length];
+          MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset - startOffset, bytes, 0, length);
+          return bytes;
+        };
+  }
+
+  /** Frees the memory at once. No reader may remain. */
+  @Override
+  public void close() {
+    section.close();
+  }
+}
