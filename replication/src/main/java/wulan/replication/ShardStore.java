@@ -114,8 +114,8 @@ public interface ShardStore extends Closeable {
   void refreshReader() throws IOException;
 
   /**
-   * Returns whether a commit would delete many bytes that merges have replaced, even if no
-   * operation has been applied since the last one. Never blocks.
+   * Returns whether a commit would sync many appended bytes, or delete many that merges have
+   * replaced, even if no operation has been applied since the last one. Never blocks.
    */
   boolean isCommitDue();
 

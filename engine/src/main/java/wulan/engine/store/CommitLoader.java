@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.segment.DictionarySelector;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import wulan.engine.document.IndexSchema;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.Manifest.SegmentEntry;
 import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.SegmentReindexer;
 import wulan.engine.store.value.ValueAppender;
@@ -88,7 +88,8 @@ final class CommitLoader implements AutoCloseable {
         ValueAppender.createCollecting(
             files, nextOrigin, limits.getMaxValueFileBytes(), valueFiles)) {
       SegmentReindexer reindexer =
-          new SegmentReindexer(files, schema, order, dictionaries, valueFiles, appender, followsCorruption);
+          new SegmentReindexer(
+              files, schema, order, dictionaries, valueFiles, appender, followsCorruption);
       for (DiskSegment segment : List.copyOf(segments)) {
         if (segment.needsReindexing()) {
           LOGGER.warn(

@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.segment.DictionarySelector;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,6 +15,8 @@ import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.SegmentCompactor.FlushedFiles;
 import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.file.SyncSchedule;
+import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
@@ -44,6 +45,9 @@ final class LuceneShardStore implements ShardStore {
 
   /** A commit is due when replaced files take this share of the current ones. */
   private static final double MAX_REPLACED_SHARE = 0.05;
+
+  /** A commit syncs the open value file in the background before a writer would have to. */
+  private static final long MAX_UNCOMMITTED_VALUE_BYTES = SyncSchedule.FIRST_SYNC_BYTES / 2;
 
   private final StoreFiles files;
   private final IndexSchemas schemas;
@@ -87,7 +91,8 @@ final class LuceneShardStore implements ShardStore {
     commits = new CommitFiles(files);
     DictionarySelector dictionaries = nodeMaintenance.getDictionarySelector(index.uuid());
     try (CommitLoader loader =
-        new CommitLoader(files, commits, schemas.getSchema(index), createOrderGoal(), dictionaries, limits)) {
+        new CommitLoader(
+            files, commits, schemas.getSchema(index), createOrderGoal(), dictionaries, limits)) {
       state = loader.loadState(followsCorruption);
     } catch (IOException | RuntimeException exception) {
       files.close();
@@ -97,7 +102,14 @@ final class LuceneShardStore implements ShardStore {
     usage = nodeMaintenance.createUsage();
     compactor =
         new SegmentCompactor(
-            state, files, usage, limits, this::computeExpiry, this::createOrderGoal, dictionaries, this::isSearched);
+            state,
+            files,
+            usage,
+            limits,
+            this::computeExpiry,
+            this::createOrderGoal,
+            dictionaries,
+            this::isSearched);
     collector = new ValueCollector(state, files, limits);
     verifier =
         new StoreVerifier(
@@ -120,8 +132,9 @@ final class LuceneShardStore implements ShardStore {
 
   /** Returns null if the store is closed or has failed. */
   @Nullable ShardSnapshot acquireSnapshot() {
+    StoreSnapshot snapshot = state.acquireSnapshot();
     maintenance.recordSearch();
-    return state.acquireSnapshot();
+    return snapshot;
   }
 
   /** Like {@link #acquireSnapshot}, but with a private segment file instead of the tail. */
@@ -214,8 +227,9 @@ final class LuceneShardStore implements ShardStore {
   public boolean isCommitDue() {
     long replacedBytes = state.getReplacedBytes() - committedReplacedBytes;
     return health.isOpen()
-        && replacedBytes > limits.getMinReplacedBytes()
-        && replacedBytes > MAX_REPLACED_SHARE * state.peekSegments().computeSizeBytes();
+        && (state.getUncommittedValueBytes() > MAX_UNCOMMITTED_VALUE_BYTES
+            || (replacedBytes > limits.getMinReplacedBytes()
+                && replacedBytes > MAX_REPLACED_SHARE * state.peekSegments().computeSizeBytes()));
   }
 
   @Override
@@ -353,6 +367,25 @@ final class LuceneShardStore implements ShardStore {
       maintenance.runWrite(
           byteCount > 2 * MAX_CHUNK_BYTES || indexingBytes > 2 * MAX_CHUNK_INDEXING_BYTES,
           () -> state.applyOperations(chunk, isCatchUp, schema, usage));
+      if (state.getUncommittedValueBytes() >= SyncSchedule.FIRST_SYNC_BYTES) {
+        syncValueFile();
+      }
+    }
+  }
+
+  /**
+   * Excludes commits, because only one of two concurrent fsyncs of a file reports a failed write.
+   */
+  private void syncValueFile() throws IOException {
+    synchronized (commitLock) {
+      try (SegmentList _ = state.acquireSegments()) {
+        String name = state.pollDueSync();
+        if (name != null) {
+          files.getDirectory().syncFile(name);
+        }
+      } catch (IOException exception) {
+        throw health.failStore(exception);
+      }
     }
   }
 

@@ -52,7 +52,6 @@ record MergePlanner(long heapBytes) {
 
   private static final int TOMBSTONES_PER_DOC = 8;
 
-
   /** Returns the first index of the suffix to write together with the tail, the last element. */
   int selectFlushStart(List<SegmentView> views, Goal goal) throws IOException {
     return selectStart(views, views.size(), goal, FLUSH_LIMIT);
@@ -137,9 +136,7 @@ record MergePlanner(long heapBytes) {
     return (long) view.getLiveDocCount() + view.content().tombstoneCount() / TOMBSTONES_PER_DOC;
   }
 
-  /**
-   * Refuses a requested merge of several segments that could exhaust the heap.
-   */
+  /** Refuses a requested merge of several segments that could exhaust the heap. */
   void checkHeap(List<SegmentView> inputs) throws IOException {
     long requiredBytes = 0;
     for (SegmentView input : inputs) {

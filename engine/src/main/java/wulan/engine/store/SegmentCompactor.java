@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.segment.DictionarySelector;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import wulan.engine.store.Manifest.SegmentEntry;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
@@ -105,9 +105,9 @@ final class SegmentCompactor {
       StoreLimits limits,
       LongFunction<TombstoneExpiry> expiryFunction,
       Supplier<OrderGoal> orderSupplier,
- DictionarySelector dictionaries,
- BooleanSupplier isSearched) {
- this.isSearched = isSearched;
+      DictionarySelector dictionaries,
+      BooleanSupplier isSearched) {
+    this.isSearched = isSearched;
     this.dictionaries = dictionaries;
     this.orderSupplier = orderSupplier;
     this.state = state;
@@ -210,7 +210,7 @@ final class SegmentCompactor {
             List.copyOf(views),
             requireNonNull(viewsByIsTail.get(true)),
             orderSupplier.get(),
- dictionaries,
+            dictionaries,
             TombstoneExpiry.ALL);
     flushLock.lock();
     try {
@@ -253,8 +253,7 @@ final class SegmentCompactor {
         && MergePlanner.isOrdinaryInput(views.get(start - 1))) {
       start--;
     }
-    start =
-        Math.min(firstTail, start + planner.selectFlushStart(views.subList(start, end), goal));
+    start = Math.min(firstTail, start + planner.selectFlushStart(views.subList(start, end), goal));
     try (MergeResult result = mergeRange(checkpoint, new Range(start, end))) {
       return describeFiles(checkpoint, start, result);
     } catch (CorruptRecordException _) {
@@ -296,7 +295,7 @@ final class SegmentCompactor {
             checkpoint.views().subList(0, range.from()),
             inputs,
             orderSupplier.get(),
- dictionaries,
+            dictionaries,
             expiryFunction.apply(checkpoint.elapsedMillis()));
     List<ValueFile> valueFiles = new ArrayList<>();
     DiskSegment merged = null;

@@ -25,7 +25,8 @@ record StoreLimits(
   private static final int MAX_VALUE_FILE_FACTOR = 32;
 
   static StoreLimits createDefault(NodeMemory memory) {
-    return new StoreLimits(memory.heapBytes(), memory.getTailBytes(), 2048, 256, memory.blockCacheBytes(), 8 << 20);
+    return new StoreLimits(
+        memory.heapBytes(), memory.getTailBytes(), 2048, 256, memory.blockCacheBytes(), 8 << 20);
   }
 
   long getMaxValueFileBytes() {

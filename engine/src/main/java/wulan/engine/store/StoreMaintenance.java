@@ -1,9 +1,7 @@
 package wulan.engine.store;
 
-import wulan.engine.store.segment.DictionarySelector;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import wulan.runtime.IndexUuid;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -27,7 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.MergePlanner.Goal;
+import wulan.engine.store.segment.DictionarySelector;
 import wulan.replication.StoreRefusedException;
+import wulan.runtime.IndexUuid;
 
 /**
  * Schedules the flushes, merges and garbage collections of a node's stores, and bounds the heap of
@@ -58,7 +58,10 @@ final class StoreMaintenance implements Closeable {
   private final Set<Shard> shards = ConcurrentHashMap.newKeySet();
 
   private final LoadingCache<IndexUuid, DictionarySelector> dictionarySelectors =
-      Caffeine.newBuilder().weakValues().executor(Runnable::run).build(_ -> new DictionarySelector());
+      Caffeine.newBuilder()
+          .weakValues()
+          .executor(Runnable::run)
+          .build(_ -> new DictionarySelector());
 
   // A shard has at most one task in the queue of each pool.
   private final ExecutorService flushPool;

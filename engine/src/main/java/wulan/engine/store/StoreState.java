@@ -41,6 +41,7 @@ final class StoreState {
   private volatile long garbageBytes;
   private volatile long replacedBytes;
   private volatile boolean catchingUp;
+  private volatile long uncommittedValueBytes;
 
   /** Takes its own references to {@code committed} and {@code values}. */
   StoreState(
@@ -54,18 +55,13 @@ final class StoreState {
     elapsedMillis = manifest.elapsedMillis();
     droppedSeqNo = manifest.computeDroppedSeqNo();
     nextOrigin = new AtomicInteger(manifest.nextOrigin());
-    // What a crash has left after the committed prefix of a file is garbage too.
-    garbageBytes =
-        manifest.garbageBytes()
-            + values.getFiles().stream()
-                .mapToLong(file -> file.getSizeBytes() - file.getEntry().length())
-                .sum();
+    garbageBytes = manifest.garbageBytes();
     List<Segment> initial = new ArrayList<>(committed);
     initial.add(tail);
     segments = new SegmentList(initial, values);
     snapshot = createSnapshot();
     appender =
-        new ValueAppender(
+        ValueAppender.createApplying(
             files,
             nextOrigin,
             () -> limits.computeValueFileBytes(segments.getValues().computeSizeBytes()),
@@ -101,6 +97,11 @@ final class StoreState {
 
   long getReplacedBytes() {
     return replacedBytes;
+  }
+
+  /** Returns how much of the open value file no commit includes. */
+  long getUncommittedValueBytes() {
+    return uncommittedValueBytes;
   }
 
   /** Returns the current list without a reference, so the caller must not read its files. */
@@ -160,7 +161,13 @@ final class StoreState {
     }
     appliedSeqNo = isCatchUp ? appliedSeqNo : previousSeqNo;
     elapsedMillis = operations.getLast().elapsedMillis();
-    usage.updateTail(tail.getMemoryBytes(), tail.getDocCount());
+    uncommittedValueBytes = appender.getUncommittedBytes();
+    usage.updateTail(tail.getMemoryBytes() + appender.getUnwrittenBytes(), tail.getDocCount());
+  }
+
+  /** Returns the name of a value file that the caller is to sync now, or null. */
+  synchronized @Nullable String pollDueSync() {
+    return appender.pollDueSync();
   }
 
   /** Makes the operations of a catch-up count as applied, up to {@code seqNo}. */
@@ -200,8 +207,10 @@ final class StoreState {
    */
   synchronized Checkpoint sealTail(TailUsage usage, boolean forCommit) throws IOException {
     health.ensureOpen();
+    appender.writeValues();
     if (forCommit) {
-      runOrFail(appender::prepareCommit);
+      appender.prepareCommit();
+      uncommittedValueBytes = 0;
     }
     Checkpoint checkpoint = createCheckpoint();
     if (tail.getRecordCount() > 0) {
@@ -219,7 +228,7 @@ final class StoreState {
     health.ensureOpen();
     ValueFile openFile = appender.getOpenFile();
     if (openFile != null && valueFiles.contains(openFile)) {
-      runOrFail(appender::sealFile);
+      appender.sealFile();
     }
     return createCheckpoint();
   }

@@ -23,6 +23,7 @@ final class FaultyDirectory extends StoreDirectory {
   volatile BiPredicate<String, Long> isUnreadable = (_, _) -> false;
 
   volatile boolean failsWrites;
+  volatile boolean failsCreations;
   volatile long usableBytes = Long.MAX_VALUE;
 
   private final Map<String, Long> readBytesByPrefix = new ConcurrentHashMap<>();
@@ -77,12 +78,17 @@ final class FaultyDirectory extends StoreDirectory {
   @Override
   public synchronized OutputStream createFile(String name) throws IOException {
     countStep();
+    if (failsCreations) {
+      throw new IOException("No space left on device");
+    }
     syncedLengths.put(name, 0L);
     unsyncedNames.add(name);
     return new FilterOutputStream(super.createFile(name)) {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         if (failsWrites) {
+          // A full disk can take the beginning of a write.
+          out.write(bytes, offset, Math.min(3, length - 1));
           throw new IOException("No space left on device");
         }
         writtenBytesByPrefix.merge(name.split("-")[0], (long) length, Long::sum);

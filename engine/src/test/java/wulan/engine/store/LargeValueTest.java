@@ -18,10 +18,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.OperationReader;
+import wulan.replication.StoreRefusedException;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Json;
@@ -171,6 +174,49 @@ class LargeValueTest {
       assertThat(operations)
           .allMatch(write -> Json.parseJson(write.source()).at("/details/specs").isEmpty());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysAndServesOnAFullDiskAndCommitsOnceThereIsSpace(boolean failsCreations)
+      throws IOException {
+    editListings("photo");
+    store.commitStore(new byte[0]);
+    long committedSeqNo = history.getLastSeqNo();
+    store.applyOperations(INDEX, history.addOperations(50));
+    reopenStore();
+    directory.failsWrites = true;
+    directory.failsCreations = failsCreations;
+
+    store.applyOperations(INDEX, history.listOperations(committedSeqNo));
+    editListings("description");
+
+    verifyStore();
+    assertThatThrownBy(() -> store.commitStore(new byte[0]))
+        .isInstanceOf(StoreRefusedException.class);
+    assertThat(store.findFault()).isNull();
+    directory.failsWrites = false;
+    directory.failsCreations = false;
+    store.commitStore(new byte[0]);
+    for (Path file : listFiles(VALUES)) {
+      store.verifyFile(file.getFileName().toString());
+    }
+    assertThat(store.findFault()).isNull();
+    reopenStore();
+    verifyStore();
+  }
+
+  @Test
+  void openingFreesTheSpaceOfUncommittedValues() throws IOException {
+    store.applyOperations(INDEX, List.of(history.addOperation("id1", "photo")));
+    store.commitStore(new byte[0]);
+    long committedBytes = sumFileBytes(VALUES);
+    store.applyOperations(INDEX, List.of(history.addOperation("id2", "photo")));
+    assertThat(sumFileBytes(VALUES)).isGreaterThan(committedBytes);
+
+    reopenStore();
+
+    assertThat(sumFileBytes(VALUES)).isEqualTo(committedBytes);
   }
 
   @Test

@@ -434,6 +434,8 @@ class StoreFaultTest {
               .toList());
       store.forceMerge(1);
       store.commitStore(new byte[0]);
+      // Replaced segments are deleted in the background, and must not be the ones corrupted.
+      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 2);
     }
     return root;
   }

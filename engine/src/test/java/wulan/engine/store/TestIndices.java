@@ -84,7 +84,8 @@ public final class TestIndices {
 
   static StoreMaintenance createMaintenance(long tailBudgetBytes, int tailDocCount) {
     return new StoreMaintenance(
-        new StoreLimits(512 << 20, tailBudgetBytes, tailDocCount, tailDocCount, 256 << 20, VALUE_FILE_BYTES));
+        new StoreLimits(
+            512 << 20, tailBudgetBytes, tailDocCount, tailDocCount, 256 << 20, VALUE_FILE_BYTES));
   }
 
   /** Returns a provider with small value files, which converts no segment by itself. */

@@ -1,9 +1,9 @@
 package wulan.engine.store.file;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,8 +14,8 @@ import java.util.concurrent.locks.LockSupport;
  * Thread-safe.
  *
  * <p>Readers take no lock and no reference. An eviction therefore only detaches a section from its
- * memory, and the garbage collector frees that memory once no running request refers to it. It
- * runs in the background. The memory exceeds the capacity only by what running requests use, and an
+ * memory, and the garbage collector frees that memory once no running request refers to it. It runs
+ * in the background. The memory exceeds the capacity only by what running requests use, and an
  * eighth of the capacity.
  */
 public final class BlockCache {

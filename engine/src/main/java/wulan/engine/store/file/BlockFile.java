@@ -48,7 +48,7 @@ public final class BlockFile implements Closeable {
               entry.length(),
               cache,
               (blockIndex, target) -> readBlock(entry, blockIndex, target),
- false));
+              false));
     }
   }
 

@@ -1,18 +1,18 @@
 package wulan.engine.store.file;
 
-import java.io.Closeable;
-import java.lang.ref.Cleaner;
-import org.apache.lucene.util.IOUtils;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictDecompress;
 import com.github.luben.zstd.util.Native;
+import java.io.Closeable;
 import java.io.IOException;
+import java.lang.ref.Cleaner;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
 

@@ -1,6 +1,5 @@
 package wulan.engine.store.file;
 
-import org.apache.lucene.util.IORunnable;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -12,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import org.apache.lucene.util.Constants;
+import org.apache.lucene.util.IORunnable;
 
 /**
  * Anonymous virtual memory, whose pages use physical memory only once they are written. An {@link

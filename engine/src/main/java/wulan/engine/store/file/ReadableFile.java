@@ -13,7 +13,7 @@ import wulan.runtime.CorruptDataException;
  * An open file that is read with positional reads and never mapped, so that a read error is an
  * exception at the read. The caller verifies the bytes. Thread-safe, but an interrupt closes it.
  */
-public final class ReadableFile implements Closeable {
+public final class ReadableFile implements ByteSource, Closeable {
   /** The JDK keeps, for each thread, a native buffer as large as its largest read into an array. */
   private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -52,6 +52,7 @@ public final class ReadableFile implements Closeable {
   }
 
   /** Like {@link #readFully}, into a new array. */
+  @Override
   public byte[] readBytes(long offset, int length) throws IOException {
     byte[] bytes = new byte[length];
     for (int start = 0; start < length; start += Math.min(MAX_READ_BYTES, length - start)) {

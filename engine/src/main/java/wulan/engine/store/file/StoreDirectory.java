@@ -58,6 +58,12 @@ public class StoreDirectory {
     IOUtils.fsync(path.resolve(name), false);
   }
 
+  public void truncateFile(String name, long length) throws IOException {
+    try (FileChannel channel = FileChannel.open(path.resolve(name), StandardOpenOption.WRITE)) {
+      channel.truncate(length);
+    }
+  }
+
   /** Makes every creation and rename so far durable. */
   public void syncNames() throws IOException {
     syncDirectory(path);

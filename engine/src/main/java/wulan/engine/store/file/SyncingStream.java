@@ -2,23 +2,17 @@ package wulan.engine.store.file;
 
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 
-/**
- * The unbuffered stream of a new file. A large file outlives the page cache's writeback delay
- * anyway, so it is synced in steps. That keeps its writeback, or the next commit, from delaying the
- * WAL's fsync by the whole file at once.
- */
+/** The unbuffered stream of a new file, which is synced by a {@link SyncSchedule}. */
 public final class SyncingStream extends FilterOutputStream {
-  private static final long FIRST_SYNC_BYTES = 48 << 20;
-  private static final long SYNC_INTERVAL_BYTES = 8 << 20;
-
   /** The JDK keeps, for each thread, a native buffer as large as its largest write. */
   private static final int MAX_WRITE_BYTES = 256 << 10;
 
   private final StoreDirectory directory;
   private final String name;
   private final BlockChecksums checksums = new BlockChecksums();
-  private long bytesUntilSync = FIRST_SYNC_BYTES;
+  private final SyncSchedule schedule = new SyncSchedule();
 
   public SyncingStream(StoreDirectory directory, String name) throws IOException {
     super(directory.createFile(name));
@@ -26,9 +20,12 @@ public final class SyncingStream extends FilterOutputStream {
     this.name = name;
   }
 
-  /** Tells the stream that its owner syncs what has been written so far. */
-  public void postponeSync() {
-    bytesUntilSync = FIRST_SYNC_BYTES;
+  /** Writes a range of {@code bytes} to the stream of a file. */
+  static void writeRange(OutputStream output, byte[] bytes, int offset, int length)
+      throws IOException {
+    for (int start = 0; start < length; start += Math.min(MAX_WRITE_BYTES, length - start)) {
+      output.write(bytes, offset + start, Math.min(MAX_WRITE_BYTES, length - start));
+    }
   }
 
   /** Returns how many bytes have been written. */
@@ -49,12 +46,8 @@ public final class SyncingStream extends FilterOutputStream {
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     checksums.appendBytes(bytes, offset, length);
-    for (int start = 0; start < length; start += Math.min(MAX_WRITE_BYTES, length - start)) {
-      out.write(bytes, offset + start, Math.min(MAX_WRITE_BYTES, length - start));
-    }
-    bytesUntilSync -= length;
-    if (bytesUntilSync <= 0) {
-      bytesUntilSync = SYNC_INTERVAL_BYTES;
+    writeRange(out, bytes, offset, length);
+    if (schedule.pollDueSync(getLength())) {
       directory.syncFile(name);
     }
   }

@@ -1,7 +1,5 @@
 package wulan.engine.store.segment;
 
-import wulan.engine.store.file.CachedFrames;
-import wulan.engine.store.file.ByteSource;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +17,8 @@ import wulan.engine.index.SegmentReader;
 import wulan.engine.index.format.StoredIndex;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.file.BlockFile;
+import wulan.engine.store.file.ByteSource;
+import wulan.engine.store.file.CachedFrames;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.file.SectionEntry;
@@ -205,7 +205,7 @@ public final class DiskSegment extends Segment {
       return stored;
     }
     ByteSource cached = cachedRecords.findSource();
-    stored = readRecord(cached != null ? cached : file::readBytes, record, includeHead);
+    stored = readRecord(cached != null ? cached : file, record, includeHead);
     if (includeHead) {
       stored = stored.hasCompressedHead() ? stored.decompressHead() : stored;
       recordCache.putRecord(record, stored);

@@ -1,6 +1,5 @@
 package wulan.engine.store.segment;
 
-import wulan.engine.store.file.ByteSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.zip.CRC32;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteArrayDataInput;
 import wulan.engine.store.file.BlockChecksums;
+import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.SectionEntry;
 import wulan.replication.Operation;
@@ -94,8 +94,7 @@ final class Layout2Format {
   }
 
   /** The record's head is its whole source. Its last external version is its version. */
-  static StoredRecord readRecord(
-      ByteSource source, long offset, int length, boolean includeHead)
+  static StoredRecord readRecord(ByteSource source, long offset, int length, boolean includeHead)
       throws IOException {
     byte[] bytes = RecordFormat.readWithHeader(source, offset, length, includeHead);
     ByteArrayDataInput fields = RecordFormat.openHeader(bytes);

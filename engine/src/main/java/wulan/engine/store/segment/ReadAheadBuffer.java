@@ -1,8 +1,8 @@
 package wulan.engine.store.segment;
 
-import wulan.engine.store.file.ByteSource;
 import java.io.IOException;
 import java.util.Arrays;
+import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.ReadableFile;
 import wulan.runtime.CorruptDataException;
 

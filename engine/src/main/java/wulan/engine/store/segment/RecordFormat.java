@@ -1,6 +1,5 @@
 package wulan.engine.store.segment;
 
-import wulan.engine.store.file.ByteSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.value.ValueReference;
 import wulan.replication.Operation;

@@ -68,7 +68,11 @@ public record SegmentReindexer(
   private void writeTail(TailSegment tail, Consumer<DiskSegment> output) throws IOException {
     SegmentWriter.Task task =
         new SegmentWriter.Task(
-            List.of(), List.of(tail.createView()), order, dictionaries, SegmentWriter.TombstoneExpiry.NONE);
+            List.of(),
+            List.of(tail.createView()),
+            order,
+            dictionaries,
+            SegmentWriter.TombstoneExpiry.NONE);
     DiskSegment written = new SegmentWriter(task, null, () -> {}).writeSegment(files);
     if (written != null) {
       output.accept(written);

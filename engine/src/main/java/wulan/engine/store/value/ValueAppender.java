@@ -1,6 +1,5 @@
 package wulan.engine.store.value;
 
-import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,39 +8,53 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.lucene.store.ByteBuffersDataOutput;
-import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.AppendableFile;
 import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.StoreFiles;
-import wulan.engine.store.file.SyncingStream;
+import wulan.engine.store.file.SyncSchedule;
+import wulan.replication.StoreRefusedException;
 
 /**
  * Appends values to new files, where they can be read at once. It never appends to a file of an
  * earlier process, so a committed byte is never overwritten. One thread at a time; it is unusable
- * after an exception.
+ * after any exception but a {@link StoreRefusedException}.
  */
 public final class ValueAppender implements Closeable {
   private final StoreFiles files;
   private final AtomicInteger nextOrigin;
   private final LongSupplier maxFileBytes;
   private final Consumer<ValueFile> fileListener;
+  private final boolean appliesOperations;
   private @Nullable OpenFile openFile;
 
-  /**
-   * Creates an appender without a file.
-   *
-   * @param nextOrigin the store's counter of appended files
-   * @param fileListener receives each new file before its first value, and retains it
-   */
-  public ValueAppender(
+  private ValueAppender(
       StoreFiles files,
       AtomicInteger nextOrigin,
       LongSupplier maxFileBytes,
-      Consumer<ValueFile> fileListener) {
+      Consumer<ValueFile> fileListener,
+      boolean appliesOperations) {
     this.files = files;
     this.nextOrigin = nextOrigin;
     this.maxFileBytes = maxFileBytes;
     this.fileListener = fileListener;
+    this.appliesOperations = appliesOperations;
+  }
+
+  /**
+   * Returns an appender for committed operations. It keeps on the heap what the disk has no room
+   * for, and leaves {@link #pollDueSync} to its owner.
+   *
+   * @param nextOrigin the store's counter of appended files
+   * @param fileListener receives each new file before its first value, and retains it
+   */
+  public static ValueAppender createApplying(
+      StoreFiles files,
+      AtomicInteger nextOrigin,
+      LongSupplier maxFileBytes,
+      Consumer<ValueFile> fileListener) {
+    return new ValueAppender(files, nextOrigin, maxFileBytes, fileListener, true);
   }
 
   /** Returns an appender that adds its files to {@code output}, whose owner releases them. */
@@ -54,7 +67,8 @@ public final class ValueAppender implements Closeable {
         file -> {
           file.retainReference();
           output.add(file);
-        });
+        },
+        false);
   }
 
   public ValueReference appendValue(byte[] bytes, int offset, int length) throws IOException {
@@ -63,9 +77,9 @@ public final class ValueAppender implements Closeable {
         Compression.compressBytes(
             Compression.getValueCompressor(), bytes, offset, length, ValueFile.CHECKSUM_LENGTH);
     ValueReference reference =
-        ValueReference.createReference(target.origin, target.length, frame.length);
+        ValueReference.createReference(target.origin, target.content.getLength(), frame.length);
     ByteBuffer.wrap(frame).putInt(ValueFile.computeChecksum(reference.id(), frame));
-    target.appendBytes(frame);
+    appendFrame(target, frame);
     return reference;
   }
 
@@ -77,21 +91,11 @@ public final class ValueAppender implements Closeable {
     OpenFile target = prepareFile();
     byte[] frame = new byte[ValueFile.CHECKSUM_LENGTH];
     ValueReference reference =
-        ValueReference.createReference(target.origin, target.length, frame.length);
+        ValueReference.createReference(target.origin, target.content.getLength(), frame.length);
     ByteBuffer.wrap(frame).putInt(~ValueFile.computeChecksum(reference.id(), frame));
-    target.appendBytes(frame);
+    appendFrame(target, frame);
     target.file.markCorrupt(reference, documentId, "it was lost with a corrupt record");
     return reference;
-  }
-
-  private OpenFile prepareFile() throws IOException {
-    OpenFile target = openFile;
-    if (target == null || target.length >= target.maxLength) {
-      sealFile();
-      target = new OpenFile(nextOrigin.getAndIncrement());
-      openFile = target;
-    }
-    return target;
   }
 
   /** Returns the file that receives the next value, or null. */
@@ -99,17 +103,46 @@ public final class ValueAppender implements Closeable {
     return openFile == null ? null : openFile.file;
   }
 
+  /** Returns the heap of the values that the disk has had no room for. */
+  public long getUnwrittenBytes() {
+    return openFile == null ? 0 : openFile.content.getUnwrittenBytes();
+  }
+
+  /** Returns how much of the open file no commit includes. */
+  public long getUncommittedBytes() {
+    return openFile == null ? 0 : openFile.content.getLength() - openFile.file.getEntry().length();
+  }
+
+  /** Returns the name of a file that the caller is to sync now, or null. */
+  public @Nullable String pollDueSync() {
+    OpenFile target = openFile;
+    return target != null
+            && getUnwrittenBytes() == 0
+            && target.schedule.pollDueSync(target.content.getLength())
+        ? target.name
+        : null;
+  }
+
+  /** Writes the values that the disk has had no room for. */
+  public void writeValues() throws StoreRefusedException {
+    if (openFile != null) {
+      openFile.content.writeChunks();
+    }
+  }
+
   /**
    * Extends the open file's entry to all of its values. Like every store file, that prefix ends
    * with the block checksums of the preceding bytes.
    */
-  public void prepareCommit() throws IOException {
+  public void prepareCommit() throws StoreRefusedException {
     OpenFile target = openFile;
-    if (target != null && target.file.getEntry().length() < target.length) {
-      target.stream.writeChecksumTable();
-      target.updateLength();
+    if (target != null && getUncommittedBytes() > 0) {
+      writeValues();
+      target.content.appendChecksumTable();
+      target.file.setSizeBytes(target.content.getLength());
+      writeValues();
       target.file.setEntry(target.createEntry());
-      target.stream.postponeSync();
+      target.schedule.postponeSync(target.content.getLength());
     }
   }
 
@@ -124,46 +157,60 @@ public final class ValueAppender implements Closeable {
     OpenFile target = openFile;
     openFile = null;
     if (target != null) {
-      target.stream.close();
+      target.content.closeOutput();
+    }
+  }
+
+  private OpenFile prepareFile() throws IOException {
+    if (openFile != null && openFile.content.getLength() >= openFile.maxLength) {
+      runWrite(this::sealFile);
+    }
+    if (openFile == null) {
+      openFile = new OpenFile(nextOrigin.getAndIncrement());
+    }
+    return openFile;
+  }
+
+  private void appendFrame(OpenFile target, byte[] frame) throws IOException {
+    target.content.appendChunk(frame);
+    target.file.setSizeBytes(target.content.getLength());
+    runWrite(this::writeValues);
+    if (!appliesOperations && pollDueSync() != null) {
+      files.getDirectory().syncFile(target.name);
+    }
+  }
+
+  /** An operation is applied despite a refusal, which the next flush or commit then gets. */
+  private void runWrite(IORunnable write) throws IOException {
+    try {
+      write.run();
+    } catch (StoreRefusedException refusal) {
+      if (!appliesOperations) {
+        throw refusal;
+      }
     }
   }
 
   private final class OpenFile {
     final String name = StoreFiles.createFileName(ValueFile.NAME_PREFIX);
     final long maxLength = maxFileBytes.getAsLong();
+    final AppendableFile content = new AppendableFile(files.getDirectory(), name);
+    final SyncSchedule schedule = new SyncSchedule();
     final int origin;
-    final SyncingStream stream;
     final ValueFile file;
-    long length;
 
     OpenFile(int origin) throws IOException {
       this.origin = origin;
-      stream = new SyncingStream(files.getDirectory(), name);
-      try {
-        file = new ValueFile(files, createEntry());
-        fileListener.accept(file);
-        file.releaseReference();
-        ByteBuffersDataOutput header = new ByteBuffersDataOutput();
-        ValueFile.FORMAT.writeHeader(header);
-        appendBytes(header.toArrayCopy());
-      } catch (IOException | RuntimeException exception) {
-        IOUtils.closeWhileHandlingException(stream);
-        throw exception;
-      }
+      file = new ValueFile(files, createEntry(), content);
+      fileListener.accept(file);
+      file.releaseReference();
+      ByteBuffersDataOutput header = new ByteBuffersDataOutput();
+      ValueFile.FORMAT.writeHeader(header);
+      content.appendChunk(header.toArrayCopy());
     }
 
     ValueFileEntry createEntry() {
-      return new ValueFileEntry(name, length, List.of(origin), false);
-    }
-
-    void appendBytes(byte[] bytes) throws IOException {
-      stream.write(bytes, 0, bytes.length);
-      updateLength();
-    }
-
-    void updateLength() {
-      length = stream.getLength();
-      file.setSizeBytes(length);
+      return new ValueFileEntry(name, content.getLength(), List.of(origin), false);
     }
   }
 }

@@ -9,7 +9,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.AppendableFile;
 import wulan.engine.store.file.BlockFile;
+import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.FileFormat;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.ReferenceCount;
@@ -31,7 +33,7 @@ public final class ValueFile {
 
   private static final int TABLE_ENTRY_LENGTH = 2 * Long.BYTES;
 
-  private final ReadableFile file;
+  private final ByteSource file;
   private final @Nullable Section table;
   private final ReferenceCount references;
   private final Set<Long> corruptIds = ConcurrentHashMap.newKeySet();
@@ -39,21 +41,28 @@ public final class ValueFile {
   private volatile long sizeBytes;
   private volatile @Nullable String damage;
 
-  /** Opens a file without reading a value. The caller holds the first reference. */
+  /**
+   * Opens a file without reading a value, and frees the space of what a crash has left after {@code
+   * entry.length()}. The caller holds the first reference.
+   */
   public ValueFile(StoreFiles files, ValueFileEntry entry) throws IOException {
     this.entry = entry;
-    file = new ReadableFile(files.getDirectory(), entry.name());
-    Closeable resource = file;
+    sizeBytes = entry.length();
+    ReadableFile readable = new ReadableFile(files.getDirectory(), entry.name());
+    file = readable;
+    Closeable resource = readable;
     try {
-      sizeBytes = file.readLength();
-      if (sizeBytes < entry.length()) {
+      long length = readable.readLength();
+      if (length < entry.length()) {
         throw new CorruptDataException(
-            "%s must have at least %d bytes, but has %d"
-                .formatted(file, entry.length(), sizeBytes));
+            "%s must have at least %d bytes, but has %d".formatted(file, entry.length(), length));
+      } else if (length > entry.length()) {
+        files.getDirectory().truncateFile(entry.name(), entry.length());
       }
       if (entry.compacted()) {
         BlockFile blocks =
-            new BlockFile(file, BlockFile.readContents(file).sections(), files.getCache(), _ -> {});
+            new BlockFile(
+                readable, BlockFile.readContents(readable).sections(), files.getCache(), _ -> {});
         resource = blocks;
         table = blocks.getSection(TABLE_SECTION);
       } else {
@@ -64,6 +73,14 @@ public final class ValueFile {
       throw exception;
     }
     references = files.retainOpenFile(entry.name(), List.of(resource));
+  }
+
+  /** Takes ownership of a file that is being written. The caller holds the first reference. */
+  ValueFile(StoreFiles files, ValueFileEntry entry, AppendableFile appended) {
+    this.entry = entry;
+    file = appended;
+    table = null;
+    references = files.retainOpenFile(entry.name(), List.of(appended));
   }
 
   /** The ID is part of the checksum, so that the intact frame of another value does not match. */

@@ -1,6 +1,5 @@
 package wulan.engine.store.file;
 
-import wulan.engine.store.TestIndices;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import wulan.engine.store.TestIndices;
 import wulan.runtime.CorruptDataException;
 
 class BlockFileTest {
