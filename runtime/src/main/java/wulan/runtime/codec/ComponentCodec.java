@@ -188,7 +188,8 @@ final class ComponentCodec implements Codec<Object> {
       @Nullable Object defaultValue,
       BinaryWriter writer,
       @Nullable Object value) {
-    if (!Objects.deepEquals(value, defaultValue)) {
+    if (!Objects.deepEquals(value, defaultValue)
+        && !component.getAnnotation(Since.class).droppable()) {
       throw FormatVersions.createNotFinalizedError(
           component.getDeclaringRecord().getSimpleName() + "." + component.getName(),
           Declarations.getFirstVersion(component),

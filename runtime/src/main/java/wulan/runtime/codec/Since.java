@@ -8,7 +8,8 @@ import java.lang.annotation.Target;
 /**
  * Marks a record component, a message, a subtype of a sealed interface or an enum constant that
  * earlier format versions lack. Reading an earlier version gives such a component its default.
- * Writing anything but that default in an earlier version is refused with a 400.
+ * Writing anything but that default in an earlier version is refused with a 400, unless the
+ * component is {@link #droppable}.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.RECORD_COMPONENT, ElementType.TYPE, ElementType.FIELD})
@@ -22,4 +23,10 @@ public @interface Since {
    * nullable component, and otherwise zero, false, empty, or the enum constant with the lowest ID.
    */
   String defaultValue() default "";
+
+  /**
+   * Whether an earlier version is written without the component, whatever its value is. The reader
+   * must then be correct with the default.
+   */
+  boolean droppable() default false;
 }

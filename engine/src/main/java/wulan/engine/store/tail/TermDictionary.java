@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.TermTable;
 
 /** Assigns consecutive IDs to distinct terms. One thread writes; any thread reads a view. */
-final class TermDictionary {
+public final class TermDictionary {
   /**
    * The first {@code count} terms. The writer still appends to the arrays and fills empty slots,
    * neither of which changes what a view returns.
    */
-  static final class View implements TermTable {
+  public static final class View implements TermTable {
     private final byte[] bytes;
     private final int[] offsets;
     private final int[] slots;
@@ -35,7 +35,7 @@ final class TermDictionary {
     }
 
     /** Returns the ID of {@code term}, or -1. */
-    int findTerm(BytesRef term) {
+    public int findTerm(BytesRef term) {
       int mask = slots.length - 1;
       for (int slot = computeHash(term) & mask; ; slot = (slot + 1) & mask) {
         int id = slots[slot] - 1;
@@ -46,7 +46,7 @@ final class TermDictionary {
     }
 
     /** Points {@code result} at the bytes of term {@code id} and returns it. */
-    BytesRef getTerm(int id, BytesRef result) {
+    public BytesRef getTerm(int id, BytesRef result) {
       result.bytes = bytes;
       result.offset = offsets[id];
       result.length = offsets[id + 1] - offsets[id];
@@ -83,6 +83,11 @@ final class TermDictionary {
   private @Nullable View view;
 
   /** Returns the ID of {@code term}; that of a new term is the previous count. */
+  public int addTerm(BytesRef term) {
+    return addTerm(term, computeHash(term));
+  }
+
+  /** As {@link #addTerm(BytesRef)}, with the term's {@link #computeHash}. */
   int addTerm(BytesRef term, int hash) {
     int mask = slots.length - 1;
     int slot = hash & mask;
@@ -131,14 +136,14 @@ final class TermDictionary {
         offsets[secondId + 1]);
   }
 
-  View createView() {
+  public View createView() {
     if (view == null) {
       view = new View(this);
     }
     return view;
   }
 
-  long getMemoryBytes() {
+  public long getMemoryBytes() {
     return bytes.length + (long) Integer.BYTES * (offsets.length + slots.length);
   }
 
