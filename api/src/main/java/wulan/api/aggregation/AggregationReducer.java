@@ -24,10 +24,7 @@ import wulan.runtime.WulanException;
  * throw a 400.
  */
 public final class AggregationReducer {
-  /**
-   * A merged result can have this many times the buckets of one node's, before the final ones are
-   * selected.
-   */
+  /** A merged histogram can have this many times the bucket limit, before buckets are selected. */
   private static final int MAX_MERGED_SIZE_FACTOR = 4;
 
   private AggregationReducer() {}
@@ -52,7 +49,7 @@ public final class AggregationReducer {
    */
   public static @Nullable List<Aggregation> planRefinement(
       List<Aggregation> aggregations, List<AggregationResult> merged) {
-    List<Aggregation> refined = TermsRefinement.refineAll(aggregations, List.of(merged));
+    List<Aggregation> refined = TermsRefinement.refineAll(aggregations, List.of(merged), 1);
     return refined.equals(aggregations) ? null : refined;
   }
 
@@ -66,12 +63,16 @@ public final class AggregationReducer {
       Aggregation aggregation, AggregationResult left, AggregationResult right) {
     List<Aggregation> children = aggregation.children();
     return switch (left) {
-      case TermBuckets terms -> mergeTerms(children, terms, (TermBuckets) right);
+      case TermBuckets terms -> mergeTerms(aggregation, terms, (TermBuckets) right);
       case HistogramBuckets histogram -> {
         HistogramBuckets other = (HistogramBuckets) right;
+        List<Bucket> buckets = mergeByKey(children, histogram.buckets(), other.buckets());
+        if (buckets.size() > MAX_MERGED_SIZE_FACTOR * TermsRefinement.getMaxNodeSize()) {
+          throw Aggregation.createTooManyBucketsFailure(buckets.size());
+        }
         yield new HistogramBuckets(
             chooseFormat(histogram.format(), other.format()),
-            mergeByKey(children, histogram.buckets(), other.buckets()),
+            buckets,
             mergeParts(children, histogram.emptyChildren(), other.emptyChildren()),
             Math.min(histogram.minBound(), other.minBound()),
             Math.max(histogram.maxBound(), other.maxBound()));
@@ -121,13 +122,14 @@ public final class AggregationReducer {
   }
 
   private static TermBuckets mergeTerms(
-      List<Aggregation> children, TermBuckets left, TermBuckets right) {
+      Aggregation aggregation, TermBuckets left, TermBuckets right) {
+    List<Aggregation> children = aggregation.children();
     ValueFormat.Kind leftKind = left.format().kind();
     ValueFormat.Kind rightKind = right.format().kind();
     if (leftKind == ValueFormat.Kind.LONG && rightKind == ValueFormat.Kind.DOUBLE) {
-      return mergeTerms(children, convertKeysToDouble(children, left, right.format()), right);
+      return mergeTerms(aggregation, convertKeysToDouble(children, left, right.format()), right);
     } else if (leftKind == ValueFormat.Kind.DOUBLE && rightKind == ValueFormat.Kind.LONG) {
-      return mergeTerms(children, left, convertKeysToDouble(children, right, left.format()));
+      return mergeTerms(aggregation, left, convertKeysToDouble(children, right, left.format()));
     } else if (leftKind != rightKind && !left.buckets().isEmpty() && !right.buckets().isEmpty()) {
       throw WulanException.createIllegalArgument(
           "cannot merge terms of type [" + leftKind + "] and [" + rightKind + "] across indices");
@@ -139,7 +141,22 @@ public final class AggregationReducer {
         mergeByKey(children, left.buckets(), right.buckets()),
         left.otherDocCount() + right.otherDocCount(),
         left.countError() + right.countError(),
-        omittedCounts.size() > TermsRefinement.getMaxNodeSize() ? List.of() : omittedCounts);
+        omittedCounts.size() > TermsRefinement.getMaxNodeSize() ? List.of() : omittedCounts,
+        mergeOmissions(aggregation, left, right));
+  }
+
+  private static AggregationResult.@Nullable Omission mergeOmissions(
+      Aggregation aggregation, TermBuckets left, TermBuckets right) {
+    AggregationResult.Omission first = left.omission();
+    AggregationResult.Omission second = right.omission();
+    if (first == null || second == null) {
+      return left.countError() == 0 ? second : right.countError() == 0 ? first : null;
+    }
+    MetricOrder order = MetricOrder.findOrder(aggregation);
+    return new AggregationResult.Omission(
+        first.partCount() + second.partCount(),
+        Math.max(first.maxBucketCount(), second.maxBucketCount()),
+        order == null ? 0 : order.combineBounds(first.bestRank(), second.bestRank()));
   }
 
   private static CompositeBuckets mergeComposites(
@@ -187,7 +204,8 @@ public final class AggregationReducer {
         convertKeysToDouble(children, terms.buckets()),
         terms.otherDocCount(),
         terms.countError(),
-        convertKeysToDouble(List.of(), terms.omittedCounts()));
+        convertKeysToDouble(List.of(), terms.omittedCounts()),
+        terms.omission());
   }
 
   /** Merges the buckets of neighboring longs above 2^53 that become one double. */
@@ -231,9 +249,6 @@ public final class AggregationReducer {
     }
     merged.addAll(left.subList(leftIndex, left.size()));
     merged.addAll(right.subList(rightIndex, right.size()));
-    if (merged.size() > MAX_MERGED_SIZE_FACTOR * TermsRefinement.getMaxNodeSize()) {
-      throw Aggregation.createTooManyBucketsFailure(merged.size());
-    }
     return merged;
   }
 }

@@ -1,5 +1,6 @@
 package wulan.api.aggregation;
 
+import wulan.runtime.codec.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
@@ -19,6 +20,7 @@ public sealed interface AggregationResult {
    * @param omittedCounts with a {@code min_doc_count} above 1, the keys and counts that make up
    *     {@code otherDocCount}, in key order and without sub-aggregations. A part of the result that
    *     has more than {@link TermsRefinement#getMaxNodeSize} of them lists none
+   * @param omission null if {@code countError} is 0, or if a part was in format version 1
    */
   @TypeId(1)
   record TermBuckets(
@@ -26,13 +28,24 @@ public sealed interface AggregationResult {
       List<Bucket> buckets,
       long otherDocCount,
       long countError,
-      List<Bucket> omittedCounts)
+      List<Bucket> omittedCounts,
+      @Since(value = 2, droppable = true) @Nullable Omission omission)
       implements AggregationResult {
     public TermBuckets(
         ValueFormat format, List<Bucket> buckets, long otherDocCount, long countError) {
-      this(format, buckets, otherDocCount, countError, List.of());
+      this(format, buckets, otherDocCount, countError, List.of(), null);
     }
   }
+
+  /**
+   * The buckets that the parts of a terms result omit.
+   *
+   * @param partCount the number of parts that omit any
+   * @param maxBucketCount the most that one part omits
+   * @param bestRank with a {@link MetricOrder}, an upper bound on the rank of one key's omitted
+   *     documents
+   */
+  record Omission(int partCount, long maxBucketCount, double bestRank) {}
 
   /**
    * @param emptyChildren the results of the sub-aggregations for a bucket without documents

@@ -34,7 +34,7 @@ public final class BucketPaths {
     if (index < 0) {
       throw createInvalidPathFailure(path, "there is no sub-aggregation [" + name + "]");
     }
-    String metric = parts[0].substring(name.length()).replaceAll("^[.\\[]|]$", "");
+    String metric = getMetricName(parts[0], name);
     Aggregation child = children.get(index);
     if (isSingleBucket(child.type())
         && (metric.isEmpty() || metric.equals("doc_count") || metric.equals(BucketOrder.COUNT))) {
@@ -51,6 +51,11 @@ public final class BucketPaths {
           path, "it must lead through single-bucket aggregations to one metric value");
     }
     return bucket -> getter.applyAsDouble(bucket.children().get(index));
+  }
+
+  /** Returns what follows the aggregation {@code name} in {@code step}, such as {@code b.max}. */
+  static String getMetricName(String step, String name) {
+    return step.substring(name.length()).replaceAll("^[.\\[]|]$", "");
   }
 
   /** Returns the index of the aggregation {@code name}, or -1. */

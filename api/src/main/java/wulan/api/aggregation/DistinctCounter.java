@@ -36,7 +36,9 @@ public final class DistinctCounter {
     if (registers.length > 0) {
       int index = (int) (hash >>> (Long.SIZE - INDEX_BITS));
       int rank = Long.numberOfLeadingZeros((hash << INDEX_BITS) | (1L << (INDEX_BITS - 1))) + 1;
-      registers[index] = (byte) Math.max(registers[index], rank);
+      if (rank > registers[index]) {
+        registers[index] = (byte) rank;
+      }
     } else if (insertHash(hash == 0 ? 1 : hash)) {
       if (hashCount > threshold) {
         switchToRegisters();
@@ -74,7 +76,7 @@ public final class DistinctCounter {
     double harmonicSum = 0;
     int emptyCount = 0;
     for (byte rank : values.registers()) {
-      harmonicSum += Math.scalb(1.0, -rank);
+      harmonicSum += 1.0 / (double) (1L << rank);
       emptyCount += rank == 0 ? 1 : 0;
     }
     double size = REGISTER_COUNT;

@@ -11,8 +11,6 @@ public sealed interface GeoFunction {
 
   /** The number of the grid cell that contains the point. */
   sealed interface Grid extends GeoFunction {
-    long computeCell(double latitude, double longitude);
-
     String formatCell(long cell);
   }
 
@@ -22,16 +20,12 @@ public sealed interface GeoFunction {
     private static final String ALPHABET = "0123456789bcdefghjkmnpqrstuvwxyz";
     private static final int BITS_PER_CHARACTER = 5;
 
-    @Override
+    /** The bits of a geohash alternate between the axes, and start with the longitude. */
     public long computeCell(double latitude, double longitude) {
-      long[] axes = {
-        computeIndex((longitude + 180) / 360, 32), computeIndex((latitude + 90) / 180, 32)
-      };
-      long cell = 0;
-      for (int bit = 0; bit < length * BITS_PER_CHARACTER; bit++) {
-        cell = (cell << 1) | ((axes[bit % 2] >> (31 - bit / 2)) & 1);
-      }
-      return cell;
+      long bits =
+          Long.expand(computeIndex((longitude + 180) / 360, 32), 0xAAAA_AAAA_AAAA_AAAAL)
+              | Long.expand(computeIndex((latitude + 90) / 180, 32), 0x5555_5555_5555_5555L);
+      return bits >>> (Long.SIZE - length * BITS_PER_CHARACTER);
     }
 
     @Override
@@ -47,12 +41,13 @@ public sealed interface GeoFunction {
   /** The tiles of a Web Mercator map. */
   @TypeId(3)
   record TileGrid(int zoom) implements Grid {
-    @Override
-    public long computeCell(double latitude, double longitude) {
+    public long computeRow(double latitude) {
       double sine = Math.sin(Math.toRadians(latitude));
-      double fromTop = 0.5 - Math.log((1 + sine) / (1 - sine)) / (4 * Math.PI);
-      return (computeIndex((longitude + 180) / 360, zoom) << Integer.SIZE)
-          | computeIndex(fromTop, zoom);
+      return computeIndex(0.5 - Math.log((1 + sine) / (1 - sine)) / (4 * Math.PI), zoom);
+    }
+
+    public long computeCellInRow(long row, double longitude) {
+      return (computeIndex((longitude + 180) / 360, zoom) << Integer.SIZE) | row;
     }
 
     @Override
@@ -63,6 +58,6 @@ public sealed interface GeoFunction {
 
   /** Returns which of 2^{@code bitCount} equal parts contains {@code fraction}. */
   private static long computeIndex(double fraction, int bitCount) {
-    return Math.clamp((long) Math.scalb(fraction, bitCount), 0, (1L << bitCount) - 1);
+    return Math.clamp((long) (fraction * (double) (1L << bitCount)), 0, (1L << bitCount) - 1);
   }
 }

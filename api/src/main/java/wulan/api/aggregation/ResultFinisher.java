@@ -1,5 +1,7 @@
 package wulan.api.aggregation;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.ArrayList;
 import java.util.List;
 import wulan.api.aggregation.AggregationResult.FixedBuckets;
@@ -36,10 +38,21 @@ final class ResultFinisher {
   /** Returns the buckets of {@code terms} that the response contains, in its order. */
   static List<Bucket> selectTopBuckets(Aggregation aggregation, TermBuckets terms) {
     AggregationType.Terms type = (AggregationType.Terms) aggregation.type();
-    List<Bucket> buckets = new ArrayList<>(terms.buckets());
-    buckets.removeIf(bucket -> bucket.docCount() < type.minDocCount());
-    buckets.sort(BucketComparators.createComparator(type.order(), aggregation.children()));
-    return buckets.subList(0, Math.min(type.size(), buckets.size()));
+    Comparator<Bucket> order =
+        BucketComparators.createComparator(type.order(), aggregation.children());
+    PriorityQueue<Bucket> worstFirst = new PriorityQueue<>(order.reversed());
+    for (Bucket bucket : terms.buckets()) {
+      if (bucket.docCount() >= type.minDocCount()
+          && (worstFirst.size() < type.size() || order.compare(bucket, worstFirst.element()) < 0)) {
+        worstFirst.add(bucket);
+        if (worstFirst.size() > type.size()) {
+          worstFirst.remove();
+        }
+      }
+    }
+    List<Bucket> buckets = new ArrayList<>(worstFirst);
+    buckets.sort(order);
+    return buckets;
   }
 
   private AggregationResult finishResult(Aggregation aggregation, AggregationResult result) {
@@ -76,7 +89,7 @@ final class ResultFinisher {
     for (Bucket bucket : topBuckets) {
       otherDocCount -= bucket.docCount();
     }
-    boolean isExact = TermsRefinement.isExact(type, terms, topBuckets);
+    boolean isExact = terms.countError() == 0 || new TermsBounds(aggregation, terms, topBuckets).isExact();
     return new TermBuckets(
         terms.format(),
         finishBuckets(aggregation, topBuckets),

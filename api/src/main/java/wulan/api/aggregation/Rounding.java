@@ -58,6 +58,11 @@ public sealed interface Rounding {
       return (double) (start + offsetMillis);
     }
 
+    /** Returns the length of the shortest bucket, apart from unusual changes of the zone's offset. */
+    public long getMinMillis() {
+      return unit == null ? intervalMillis : unit.minMillis;
+    }
+
     @Override
     public double getNextKey(double key) {
       // No bucket is shorter than one step, except at a change of the zone's offset.

@@ -1,26 +1,30 @@
 package wulan.api.aggregation;
 
+import java.util.Set;
+import wulan.runtime.Limit;
+import java.util.List;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
+import wulan.api.aggregation.AggregationResult.Omission;
 import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationType.Terms;
-import wulan.runtime.Limit;
 
 /**
- * Decides whether a merged terms result is exact, and what to request if it is not.
+ * Decides what to request if {@link TermsBounds} cannot prove that a merged terms result is exact.
  *
- * <p>A node that omits buckets reports the largest omitted count. A key's true count is therefore
- * at most its merged count plus the reports of the nodes that omitted it. A refinement requires the
- * count of every key that could reach the top, and requests more buckets. Because {@code nodeSize}
- * grows in every round up to the bucket limit, the number of rounds is bounded.
+ * <p>A refinement requires every key that could reach the top, and requests more buckets. Because
+ * {@code nodeSize} grows in every round up to a limit, the number of rounds is bounded. A result
+ * that cannot be proved within the limits keeps its error bound.
  */
 public final class TermsRefinement {
   /** Results stay exact when the bucket limit is set lower than this. */
   private static final int MIN_NODE_LIMIT = 65_535;
 
+  /** A refinement adds at most this much to the results of one aggregation from all nodes. */
+  private static final long MAX_ADDED_BYTES = 32 << 20;
+
   private static final int MIN_GROWTH_FACTOR = 2;
+  private static final int METRIC_GROWTH_FACTOR = 4;
   private static final int GROWTH_FACTOR = 16;
 
   private TermsRefinement() {}
@@ -40,87 +44,134 @@ public final class TermsRefinement {
     return type.order().getFirst().equals(BucketOrder.COUNT_DESCENDING);
   }
 
-  static boolean isExact(Terms type, TermBuckets terms, List<Bucket> topBuckets) {
-    return terms.countError() == 0
-        || (isOrderedByCount(type)
-            && terms.countError() < getEntryCount(type, topBuckets)
-            && findCandidates(type, terms, topBuckets).stream()
-                .allMatch(bucket -> bucket.resolvedError() == terms.countError()));
-  }
-
-  /** Refines {@code aggregations}, given their results under each selected parent bucket. */
+  /**
+   * Refines {@code aggregations}, given their results under each selected parent bucket.
+   *
+   * @param parentFactor how many parent buckets the nodes return for each selected one
+   */
   static List<Aggregation> refineAll(
-      List<Aggregation> aggregations, List<List<AggregationResult>> resultsByParent) {
+      List<Aggregation> aggregations,
+      List<List<AggregationResult>> resultsByParent,
+      double parentFactor) {
     List<Aggregation> refined = new ArrayList<>(aggregations.size());
     for (int i = 0; i < aggregations.size(); i++) {
       List<AggregationResult> results = new ArrayList<>(resultsByParent.size());
       for (List<AggregationResult> siblings : resultsByParent) {
         results.add(siblings.get(i));
       }
-      refined.add(refineAggregation(aggregations.get(i), results));
+      refined.add(refineAggregation(aggregations.get(i), results, parentFactor));
     }
     return refined;
   }
 
   private static Aggregation refineAggregation(
-      Aggregation aggregation, List<AggregationResult> results) {
+      Aggregation aggregation, List<AggregationResult> results, double parentFactor) {
     List<Aggregation> children = aggregation.children();
     if (!children.isEmpty()) {
+      List<List<AggregationResult>> childResults =
+          results.stream()
+              .flatMap(result -> listSelectedBuckets(aggregation, result).stream())
+              .map(Bucket::children)
+              .toList();
       children =
           refineAll(
               children,
-              results.stream()
-                  .flatMap(result -> listSelectedBuckets(aggregation, result).stream())
-                  .map(Bucket::children)
-                  .toList());
+              childResults,
+              parentFactor * countBuckets(results) / Math.max(1, childResults.size()));
     }
     AggregationType type =
         aggregation.type() instanceof Terms terms
-            ? refineTerms(aggregation, terms, results)
+            ? refineTerms(aggregation, terms, results, parentFactor)
             : aggregation.type();
     return new Aggregation(aggregation.name(), type, children, aggregation.meta());
   }
 
   private static Terms refineTerms(
-      Aggregation aggregation, Terms type, List<AggregationResult> results) {
-    Set<Object> requiredKeys = new LinkedHashSet<>(type.requiredKeys());
-    long growthFactor = 1;
+      Aggregation aggregation, Terms type, List<AggregationResult> results, double parentFactor) {
+    Set<Object> requiredKeys = new LinkedHashSet<>();
+    long nodeSize = type.nodeSize();
+    long maxNodeSize = 0;
     for (AggregationResult result : results) {
       TermBuckets terms = (TermBuckets) result;
-      if (terms.countError() == 0 || type.nodeSize() >= getMaxNodeSize()) {
+      if (terms.countError() == 0) {
         continue;
       }
       List<Bucket> topBuckets = ResultFinisher.selectTopBuckets(aggregation, terms);
-      if (isExact(type, terms, topBuckets)) {
+      TermsBounds bounds = new TermsBounds(aggregation, terms, topBuckets);
+      if (bounds.isExact()) {
         continue;
       }
-      boolean boundsUnseenKeys = terms.countError() < getEntryCount(type, topBuckets);
-      growthFactor = Math.max(growthFactor, boundsUnseenKeys ? MIN_GROWTH_FACTOR : GROWTH_FACTOR);
-      for (Bucket bucket :
-          boundsUnseenKeys ? findCandidates(type, terms, topBuckets) : topBuckets) {
-        if (requiredKeys.size() < getMaxNodeSize()) {
+      maxNodeSize = maxNodeSize > 0 ? maxNodeSize : findMaxNodeSize(type, results, parentFactor);
+      nodeSize = Math.max(nodeSize, chooseNodeSize(aggregation, terms, bounds, maxNodeSize));
+      for (Bucket bucket : bounds.excludesUnseenKeys() ? terms.buckets() : topBuckets) {
+        if (bounds.isCandidate(bucket) && requiredKeys.size() < maxNodeSize) {
           requiredKeys.add(bucket.key());
         }
       }
     }
-    return growthFactor == 1
-        ? type
-        : type.withRefinement(
-            (int) Math.min(getMaxNodeSize(), type.nodeSize() * growthFactor), requiredKeys);
+    if (Math.min(nodeSize, maxNodeSize) <= type.nodeSize()) {
+      return type;
+    }
+    requiredKeys.addAll(type.requiredKeys());
+    return type.withRefinement((int) Math.min(nodeSize, maxNodeSize), requiredKeys);
   }
 
-  /** Returns the least count with which a key could be among the top buckets. */
-  private static long getEntryCount(Terms type, List<Bucket> topBuckets) {
-    return topBuckets.size() < type.size() ? type.minDocCount() : topBuckets.getLast().docCount();
+  /** Returns the {@code nodeSize} of the next round, or 0 if more buckets would prove nothing. */
+  private static long chooseNodeSize(
+      Aggregation aggregation, TermBuckets terms, TermsBounds bounds, long maxNodeSize) {
+    Terms type = (Terms) aggregation.type();
+    Omission omission = terms.omission();
+    long nodeSize = type.nodeSize();
+    if (bounds.excludesUnseenKeys()) {
+      return MIN_GROWTH_FACTOR * nodeSize;
+    } else if (omission == null) {
+      return GROWTH_FACTOR * nodeSize;
+    }
+    long completeSize = nodeSize + omission.maxBucketCount();
+    // A tenth more allows for the terms that are written until the next round.
+    long sizeWithMargin = completeSize + completeSize / 10;
+    if (!isOrderedByCount(type)) {
+      return MetricOrder.findOrder(aggregation) != null && Double.isFinite(omission.bestRank())
+          ? METRIC_GROWTH_FACTOR * nodeSize
+          : sizeWithMargin;
+    } else if (terms.countError() > omission.partCount()) {
+      return GROWTH_FACTOR * nodeSize;
+    }
+    // Every omitted bucket has one document, so only complete lists lower the error.
+    return completeSize <= maxNodeSize ? sizeWithMargin : 0;
   }
 
-  private static List<Bucket> findCandidates(
-      Terms type, TermBuckets terms, List<Bucket> topBuckets) {
-    long entryCount = getEntryCount(type, topBuckets);
-    return terms.buckets().stream()
-        .filter(
-            bucket -> bucket.docCount() + terms.countError() - bucket.resolvedError() >= entryCount)
-        .toList();
+  /** Returns the largest {@code nodeSize}, within a factor of 2, whose results are affordable. */
+  private static long findMaxNodeSize(
+      Terms type, List<AggregationResult> results, double parentFactor) {
+    double bucketBytes =
+        parentFactor * (double) ResultSizes.estimateBytes(results) / countBuckets(results);
+    long nodeSize = getMaxNodeSize();
+    while (nodeSize > type.nodeSize()
+        && countAddedBuckets(type, results, nodeSize) * bucketBytes > MAX_ADDED_BYTES) {
+      nodeSize /= 2;
+    }
+    return nodeSize;
+  }
+
+  private static double countAddedBuckets(
+      Terms type, List<AggregationResult> results, long nodeSize) {
+    double addedCount = 0;
+    for (AggregationResult result : results) {
+      TermBuckets terms = (TermBuckets) result;
+      Omission omission = terms.omission();
+      long growth = nodeSize - type.nodeSize();
+      addedCount +=
+          (double)
+              (omission != null
+                  ? omission.partCount() * Math.min(growth, omission.maxBucketCount())
+                  : Math.min(growth * terms.countError(), terms.otherDocCount()));
+    }
+    return addedCount;
+  }
+
+  private static double countBuckets(List<AggregationResult> results) {
+    return results.stream().mapToDouble(result -> result.buckets().size()).sum();
   }
 
   private static List<Bucket> listSelectedBuckets(

@@ -60,7 +60,8 @@ class AggregationReducerTest {
             parseBuckets(parts[0], countError),
             counts.getSum(),
             countError,
-            omitted));
+            omitted,
+            null));
   }
 
   private static List<Bucket> parseBuckets(String text, long countError) {

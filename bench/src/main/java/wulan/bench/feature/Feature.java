@@ -18,15 +18,17 @@ import java.util.regex.Pattern;
  *
  * @param tolerance the relative difference up to which two fractions, or all numbers if it is above
  *     {@link #DEFAULT_TOLERANCE}, count as equal
- * @param ignoredKeys the keys of the {@link JsonNode responses} that are not compared
+ * @param exactShardSize the {@code shard_size} with which the peer's counts are exact
+ * @param ignoredKeys the keys of the responses that are not compared
  */
 public record Feature(
-    String area, String name, List<Step> steps, double tolerance, Set<String> ignoredKeys) {
+    String area, String name, List<Step> steps, double tolerance, int exactShardSize, Set<String> ignoredKeys) {
   static final double DEFAULT_TOLERANCE = 1e-5;
 
   /** One request, with placeholders in {@code path} and {@code body}. */
   public record Step(String method, String path, String body, boolean isTimed) {}
 
+  private static final int DEFAULT_EXACT_SHARD_SIZE = 200_000;
   private static final Pattern REQUEST_LINE =
       Pattern.compile("(untimed )?(GET|HEAD|PUT|POST|DELETE) (/\\S*)");
   private static final String SEARCH_LINE = "POST /${index}/_search?request_cache=false";
@@ -58,11 +60,14 @@ public record Feature(
   private static Feature parseFeature(String area, List<String> lines) {
     String name = lines.getFirst().substring("= ".length());
     double tolerance = DEFAULT_TOLERANCE;
+    int exactShardSize = DEFAULT_EXACT_SHARD_SIZE;
     Set<String> ignoredKeys = Set.of();
     List<Step> steps = new ArrayList<>();
     for (String line : lines.subList(1, lines.size())) {
       if (line.startsWith("tolerance ")) {
         tolerance = Double.parseDouble(line.substring("tolerance ".length()));
+      } else if (line.startsWith("shard_size ")) {
+        exactShardSize = Integer.parseInt(line.substring("shard_size ".length()));
       } else if (line.startsWith("ignore ")) {
         ignoredKeys = Set.of(line.substring("ignore ".length()).split(" ", -1));
       } else if (REQUEST_LINE.matcher(line).matches()) {
@@ -72,7 +77,7 @@ public record Feature(
         steps.add(new Step(step.method(), step.path(), step.body() + line + "\n", step.isTimed()));
       }
     }
-    return new Feature(area, name, steps, tolerance, ignoredKeys);
+    return new Feature(area, name, steps, tolerance, exactShardSize, ignoredKeys);
   }
 
   private static Step parseStep(String line) {

@@ -112,7 +112,7 @@ public final class FeatureTimer {
         body =
             body.replaceAll(
                 "\"(terms|geo\\w+_grid)\":\\{\"field\"(?=[^}]*\"size\")",
-                "\"$1\":{\"shard_size\":" + index.getListingCount() + ",\"field\"");
+                "\"$1\":{\"shard_size\":" + feature.exactShardSize() + ",\"field\"");
       }
       String path = placeholders.expandTemplate(step.path(), responses);
       TimedResult timed = sendTimed(client, HttpCall.createCall(step.method(), path, body));

@@ -1,5 +1,8 @@
 package wulan.engine.aggregation;
 
+import java.util.Set;
+import java.util.HashSet;
+import wulan.engine.index.Workspace;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,14 +20,18 @@ final class AggregationContext {
   /** Each aggregator holds this much without touching the shared account. */
   private static final long UNRESERVED_BYTES = 1 << 20;
 
+  private static final long RESERVATION_STEP_BYTES = 64 << 10;
   private static final long BYTES_PER_RESULT_BUCKET = 160;
 
   final QueryCompiler compiler;
   final HitLoader.Factory hitLoaders;
   final Supplier<Query> globalQuery;
   final Cancellation cancellation = Cancellation.getCurrent();
+  final Workspace workspace = Workspace.getCurrent();
   boolean needsScores;
+  private final Set<Vocabulary> grownVocabularies = new HashSet<>();
   private long usedBytes;
+  private long allowedBytes = UNRESERVED_BYTES;
   private final MemoryPool.Reservation reservation = MemoryPool.AGGREGATIONS.createReservation();
 
   AggregationContext(
@@ -37,12 +44,20 @@ final class AggregationContext {
   /** Accounts for an allocation before it is made; throws a 429 if memory is short. */
   void reserveBytes(long byteCount) {
     usedBytes += byteCount;
-    if (usedBytes > UNRESERVED_BYTES) {
-      reservation.reserveBytes(usedBytes - UNRESERVED_BYTES - reservation.getHeldBytes());
+    if (usedBytes > allowedBytes) {
+      // Reserving ahead keeps small allocations off the shared account.
+      reservation.reserveBytes(usedBytes - allowedBytes + RESERVATION_STEP_BYTES);
+      allowedBytes = usedBytes + RESERVATION_STEP_BYTES;
     }
   }
 
+  /** Notes that {@link #releaseMemory} must move the growth to the account of the cache. */
+  void markGrown(Vocabulary vocabulary) {
+    grownVocabularies.add(vocabulary);
+  }
+
   void releaseMemory() {
+    grownVocabularies.forEach(Vocabulary::updateWeight);
     reservation.close();
   }
 
@@ -66,6 +81,12 @@ final class AggregationContext {
     return minLength <= array.length
         ? array
         : Arrays.copyOf(array, reserveCapacity(array.length, minLength, Integer.BYTES));
+  }
+
+  double[] growArray(double[] array, long minLength) {
+    return minLength <= array.length
+        ? array
+        : Arrays.copyOf(array, reserveCapacity(array.length, minLength, Double.BYTES));
   }
 
   Bucket createBucket(

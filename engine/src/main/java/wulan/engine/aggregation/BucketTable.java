@@ -1,25 +1,33 @@
 package wulan.engine.aggregation;
 
+import java.util.function.IntConsumer;
 import java.util.Arrays;
-
 /**
  * Assigns consecutive ordinals to pairs of a parent bucket and a key, and counts their documents.
  */
 final class BucketTable {
+  /** The direct index has at most this many elements for each bucket. */
+  private static final int MAX_DIRECT_LENGTH_PER_BUCKET = 64;
+
   private final AggregationContext context;
 
-  /** An open-addressing table of ordinal + 1. */
+  /** By key, the ordinal + 1 of parent 0's buckets with small keys, such as term IDs. */
+  private int[] direct = new int[64];
+
+  /** An open-addressing table of ordinal + 1, for all other buckets. */
   private int[] slots = new int[16];
 
+  private int hashedCount;
   private long[] keys = {};
   private long[] counts = {};
   private int[] parents = {};
-
-  /** Each parent's buckets form a linked list of ordinal + 1 that ends with 0. */
-  private int[] firstSiblings = {};
-
-  private int[] nextSiblings = {};
   private int size;
+  private int parentCount;
+
+  /** All ordinals in the order of their parents, once they have been listed. */
+  private int[] groupedOrdinals = {};
+
+  private int[] groupEnds = {};
 
   BucketTable(AggregationContext context) {
     this.context = context;
@@ -29,17 +37,36 @@ final class BucketTable {
    * Adds {@code docCount} documents to a bucket, which is created if needed; returns its ordinal.
    */
   int addDocuments(int parent, long key, long docCount) {
-    int slot = findSlot(parent, key);
-    int ordinal = slots[slot] - 1;
+    int ordinal = findOrdinal(parent, key);
     if (ordinal < 0) {
-      ordinal = createBucket(slot, parent, key);
+      ordinal = createBucket(parent, key);
     }
     counts[ordinal] += docCount;
     return ordinal;
   }
 
-  boolean containsBucket(int parent, long key) {
-    return slots[findSlot(parent, key)] != 0;
+  /** Returns -1 if there is no such bucket. */
+  int findOrdinal(int parent, long key) {
+    return (isDirect(parent, key) ? direct[(int) key] : slots[findSlot(parent, key)]) - 1;
+  }
+
+  void clearBuckets() {
+    Arrays.fill(direct, 0);
+    Arrays.fill(slots, 0);
+    Arrays.fill(counts, 0);
+    groupedOrdinals = new int[0];
+    size = 0;
+    hashedCount = 0;
+    parentCount = 0;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  /** Returns one more than the highest parent. */
+  int getParentCount() {
+    return parentCount;
   }
 
   long getKey(int ordinal) {
@@ -50,15 +77,40 @@ final class BucketTable {
     return counts[ordinal];
   }
 
-  int[] listOrdinals(int parent) {
-    int[] ordinals = new int[16];
-    int count = 0;
-    int link = parent < firstSiblings.length ? firstSiblings[parent] : 0;
-    for (; link != 0; link = nextSiblings[link - 1]) {
-      ordinals = count < ordinals.length ? ordinals : Arrays.copyOf(ordinals, 2 * count);
-      ordinals[count++] = link - 1;
+  /** Passes the ordinals of {@code parent}'s buckets to {@code visitor}, in ascending order. */
+  void visitOrdinals(int parent, IntConsumer visitor) {
+    if (parent >= parentCount) {
+      return;
+    } else if (parentCount == 1) {
+      for (int ordinal = 0; ordinal < size; ordinal++) {
+        visitor.accept(ordinal);
+      }
+      return;
+    } else if (groupedOrdinals.length != size) {
+      groupOrdinals();
     }
-    return Arrays.copyOf(ordinals, count);
+    for (int i = parent == 0 ? 0 : groupEnds[parent - 1]; i < groupEnds[parent]; i++) {
+      visitor.accept(groupedOrdinals[i]);
+    }
+  }
+
+  private void groupOrdinals() {
+    context.reserveBytes((long) Integer.BYTES * (size + (long) parentCount));
+    groupedOrdinals = new int[size];
+    groupEnds = new int[parentCount + 1];
+    for (int ordinal = 0; ordinal < size; ordinal++) {
+      groupEnds[parents[ordinal] + 1]++;
+    }
+    for (int parent = 1; parent < parentCount; parent++) {
+      groupEnds[parent] += groupEnds[parent - 1];
+    }
+    for (int ordinal = 0; ordinal < size; ordinal++) {
+      groupedOrdinals[groupEnds[parents[ordinal]]++] = ordinal;
+    }
+  }
+
+  private boolean isDirect(int parent, long key) {
+    return parent == 0 && key >= 0 && key < direct.length;
   }
 
   private int findSlot(int parent, long key) {
@@ -72,25 +124,54 @@ final class BucketTable {
     return slot;
   }
 
-  private int createBucket(int slot, int parent, long key) {
+  private int createBucket(int parent, long key) {
     int ordinal = size++;
-    keys = context.growArray(keys, size);
-    counts = context.growArray(counts, size);
-    parents = context.growArray(parents, size);
-    nextSiblings = context.growArray(nextSiblings, size);
-    firstSiblings = context.growArray(firstSiblings, parent + 1L);
+    if (size > keys.length) {
+      int capacity = context.reserveCapacity(keys.length, size, 2 * Long.BYTES + Integer.BYTES);
+      keys = Arrays.copyOf(keys, capacity);
+      counts = Arrays.copyOf(counts, capacity);
+      parents = Arrays.copyOf(parents, capacity);
+    }
     keys[ordinal] = key;
     parents[ordinal] = parent;
-    nextSiblings[ordinal] = firstSiblings[parent];
-    firstSiblings[parent] = ordinal + 1;
-    slots[slot] = ordinal + 1;
-    if (size * 2 > slots.length) {
-      context.reserveBytes(3L * slots.length * Integer.BYTES);
-      slots = new int[slots.length * 4];
-      for (int i = 0; i < size; i++) {
-        slots[findSlot(parents[i], keys[i])] = i + 1;
-      }
+    parentCount = Math.max(parentCount, parent + 1);
+    indexBucket(ordinal);
+    // A sparse table has few collisions, each of which is a mispredicted branch.
+    if (hashedCount > slots.length / (size < 4096 ? 8 : 2)) {
+      rebuildIndex();
     }
     return ordinal;
+  }
+
+  private void indexBucket(int ordinal) {
+    if (isDirect(parents[ordinal], keys[ordinal])) {
+      direct[(int) keys[ordinal]] = ordinal + 1;
+    } else {
+      slots[findSlot(parents[ordinal], keys[ordinal])] = ordinal + 1;
+      hashedCount++;
+    }
+  }
+
+  /** Extends the direct index as far as the number of buckets justifies, and the hash table. */
+  private void rebuildIndex() {
+    long limit = Math.min(Integer.MAX_VALUE / 2, (long) MAX_DIRECT_LENGTH_PER_BUCKET * size);
+    int directLength = direct.length;
+    for (int ordinal = 0; ordinal < size; ordinal++) {
+      if (parents[ordinal] == 0 && keys[ordinal] >= directLength && keys[ordinal] < limit) {
+        directLength = 2 * Integer.highestOneBit((int) keys[ordinal]);
+      }
+    }
+    if (directLength > direct.length) {
+      context.reserveBytes((long) Integer.BYTES * (directLength - direct.length));
+      direct = new int[directLength];
+      Arrays.fill(slots, 0);
+    } else {
+      context.reserveBytes(3L * slots.length * Integer.BYTES);
+      slots = new int[slots.length * 4];
+    }
+    hashedCount = 0;
+    for (int ordinal = 0; ordinal < size; ordinal++) {
+      indexBucket(ordinal);
+    }
   }
 }

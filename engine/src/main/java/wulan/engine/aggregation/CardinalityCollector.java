@@ -20,9 +20,11 @@ final class CardinalityCollector extends MetricCollector<DistinctCounter> {
   }
 
   @Override
-  void addValue(DistinctCounter counter, long value) {
+  void addValues(DistinctCounter counter, long[] values, int start, int end) {
     long oldSize = counter.getSizeInBytes();
-    counter.addHash(DistinctCounter.hashLong(value));
+    for (int i = start; i < end; i++) {
+      counter.addHash(DistinctCounter.hashLong(values[i]));
+    }
     if (counter.getSizeInBytes() > oldSize) {
       // The result holds a copy.
       context.reserveBytes(2 * (counter.getSizeInBytes() - oldSize));

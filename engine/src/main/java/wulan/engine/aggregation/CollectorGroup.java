@@ -15,6 +15,7 @@ import wulan.engine.index.DocSet;
 final class CollectorGroup {
   private final AggregationContext context;
   private final List<BucketCollector> collectors = new ArrayList<>();
+  private final boolean isEmpty;
   private final DocumentBatch pending = new DocumentBatch();
 
   /**
@@ -23,6 +24,7 @@ final class CollectorGroup {
   CollectorGroup(
       AggregationContext context, List<Aggregation> aggregations, @Nullable String nestedPath) {
     this.context = context;
+    isEmpty = aggregations.isEmpty();
     for (Aggregation aggregation : aggregations) {
       context.reserveBytes(16 << 10);
       collectors.add(createCollector(aggregation, nestedPath));
@@ -30,7 +32,7 @@ final class CollectorGroup {
   }
 
   boolean isEmpty() {
-    return collectors.isEmpty();
+    return isEmpty;
   }
 
   void beginSegment(Segment segment) throws IOException {
@@ -45,7 +47,7 @@ final class CollectorGroup {
   }
 
   void addDocument(int doc, int bucket, float score) {
-    if (!collectors.isEmpty()) {
+    if (!isEmpty) {
       pending.addDocument(context, doc, bucket, score);
     }
   }
@@ -65,7 +67,10 @@ final class CollectorGroup {
     }
   }
 
-  /** Collects all matches of a segment into bucket 0, which is the parent's only bucket. */
+  /**
+   * Collects all matches of a segment into bucket 0, which is the parent's only bucket. They all
+   * have the score {@link DocumentBatch#CONSTANT_SCORE}.
+   */
   void collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
     List<BucketCollector> remaining = new ArrayList<>(0);
     for (BucketCollector collector : collectors) {
@@ -74,24 +79,8 @@ final class CollectorGroup {
         remaining.add(collector);
       }
     }
-    if (remaining.isEmpty()) {
-      return;
-    }
-    pending.ensureCapacity(DocumentBatch.TARGET_SIZE);
-    long[] words = docs.getWords();
-    for (int i = docs.getStart(); i < docs.getEnd(); i++) {
-      int size = pending.size;
-      for (long word = words[i]; word != 0; word &= word - 1) {
-        pending.docs[size++] = i * Long.SIZE + Long.numberOfTrailingZeros(word);
-      }
-      pending.size = size;
-      if (size > DocumentBatch.TARGET_SIZE - Long.SIZE || (size > 0 && i == docs.getEnd() - 1)) {
-        for (BucketCollector collector : remaining) {
-          context.cancellation.countSteps(size);
-          collector.collectBatch(pending);
-        }
-        pending.size = 0;
-      }
+    if (!remaining.isEmpty()) {
+      pending.passSet(context, docs, remaining);
     }
   }
 
@@ -107,6 +96,11 @@ final class CollectorGroup {
     return results;
   }
 
+  /** Returns the result of the collector at {@code index}, which is a {@link StatsCollector}. */
+  AggregationResult.Stats getStats(int index, int bucket) {
+    return ((StatsCollector) collectors.get(index)).buildResult(bucket);
+  }
+
   private BucketCollector createCollector(Aggregation aggregation, @Nullable String nestedPath) {
     String childPath =
         switch (aggregation.type()) {
@@ -116,7 +110,7 @@ final class CollectorGroup {
         };
     CollectorGroup children = new CollectorGroup(context, aggregation.children(), childPath);
     return switch (aggregation.type()) {
-      case AggregationType.Terms terms -> new TermsCollector(context, terms, children);
+      case AggregationType.Terms _ -> new TermsCollector(context, aggregation, children);
       case AggregationType.Range range -> new RangeCollector(context, range, children);
       case AggregationType.Histogram histogram ->
           new HistogramCollector(context, histogram, children);

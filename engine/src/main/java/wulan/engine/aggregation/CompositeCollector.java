@@ -1,94 +1,118 @@
 package wulan.engine.aggregation;
 
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
-import wulan.api.aggregation.Aggregation;
-import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
-import wulan.api.aggregation.AggregationType.CompositeSource;
+import wulan.api.aggregation.AggregationResult;
+import java.util.TreeMap;
+import java.util.ArrayList;
+import wulan.api.aggregation.Aggregation;
+import wulan.engine.index.DocSet;
+import java.util.List;
+import java.io.IOException;
+import wulan.engine.column.SearchSegment;
+import java.util.HashMap;
+import java.util.Arrays;
 import wulan.api.aggregation.Bucket;
-import wulan.api.aggregation.Rounding;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.TermsRefinement;
-import wulan.api.aggregation.ValueFormat;
+import java.util.NavigableMap;
+import wulan.api.aggregation.AggregationType.CompositeSource;
 
 /**
  * Computes {@code composite}. It keeps only the first {@code size} keys seen so far. A key that has
  * dropped out cannot return, so the counts of the remaining ones are complete.
  */
 final class CompositeCollector implements BucketCollector {
+  /** The decisions on combinations of values are forgotten when they are this many. */
+  private static final int MAX_COMBINATION_COUNT = 1 << 16;
+
+  private static final int REJECTED = -1;
+
   private final AggregationContext context;
   private final AggregationType.Composite type;
   private final CollectorGroup children;
-  private final List<ValueReader> readers = new ArrayList<>();
-  private final List<LongFunction<Object>> converters = new ArrayList<>();
+  private final CompositeValues[] sources;
   private final List<@Nullable Object> afterKey = new ArrayList<>();
   private final Map<Integer, NavigableMap<List<@Nullable Object>, Integer>> ordinalsByParent =
       new HashMap<>();
   private long[] counts = {};
   private int ordinalCount;
 
+  /** A trie of the combinations that have been seen. Its roots are keyed by parent bucket. */
+  private final BucketTable combinations;
+
+  /** By the ordinal of a whole combination, its bucket's ordinal + 1, or {@link #REJECTED}. */
+  private int[] decisions = {};
+
+  /** Passes sets to {@link #collectBatch}. */
+  private final DocumentBatch setBatch = new DocumentBatch();
+
   CompositeCollector(
       AggregationContext context, AggregationType.Composite type, CollectorGroup children) {
     this.context = context;
     this.type = type;
     this.children = children;
-    for (CompositeSource source : type.sources()) {
-      ValueReader.Usage usage =
-          switch (source.rounding()) {
-            case null -> ValueReader.Usage.KEYS;
-            case Rounding.Date _ -> ValueReader.Usage.DATES;
-            case Rounding.Numeric _ -> ValueReader.Usage.NUMBERS;
-          };
-      readers.add(new ValueReader(context, source.source(), "composite", usage));
-      converters.add(createConverter(source.rounding(), readers.getLast()));
+    combinations = new BucketTable(context);
+    sources = new CompositeValues[type.sources().size()];
+    for (int i = 0; i < sources.length; i++) {
+      sources[i] = new CompositeValues(context, type.sources().get(i));
       if (type.after() != null) {
-        Object value = type.after().get(afterKey.size());
-        afterKey.add(value == null ? null : parseAfterValue(source, readers.getLast(), value));
+        Object value = type.after().get(i);
+        afterKey.add(value == null ? null : sources[i].parseAfterValue(value));
       }
     }
   }
 
   @Override
   public void beginSegment(Segment segment) throws IOException {
-    readers.forEach(reader -> reader.beginSegment(segment));
+    for (CompositeValues source : sources) {
+      source.reader.beginSegment(segment);
+    }
     children.beginSegment(segment);
+  }
+
+  /**
+   * Filters the matches by the range that the first source's value must be in. The range narrows as
+   * keys are found, so it is applied to windows of the segment that double in length.
+   */
+  @Override
+  public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
+    DocSet window = context.workspace.acquireSet();
+    long length = ordinalCount == 0 ? 1 : 1 + (docs.getEnd() - docs.getStart()) / 8;
+    for (long start = docs.getStart(); start < docs.getEnd(); start += length, length *= 2) {
+      window.copyBlocks(docs, (int) start, (int) Math.min(docs.getEnd(), start + length));
+      NavigableMap<List<@Nullable Object>, Integer> ordinals = getOrdinals(0);
+      sources[0].retainBetween(
+          segment.getIndex(),
+          window,
+          afterKey.isEmpty() ? null : afterKey.getFirst(),
+          ordinals.size() < type.size() ? null : ordinals.lastKey().getFirst());
+      setBatch.passSet(context, window, List.of(this));
+    }
+    context.workspace.returnSet(window);
+    return true;
   }
 
   @Override
   public void collectBatch(DocumentBatch batch) throws IOException {
-    int[] valueCounts = new int[readers.size()];
-    int[] nextIndices = new int[readers.size()];
-    for (int i = 0; i < valueCounts.length; i++) {
-      valueCounts[i] = readers.get(i).readValues(batch);
+    for (CompositeValues source : sources) {
+      source.readBatch(batch);
     }
     for (int entry = 0; entry < batch.size; entry++) {
-      List<Set<@Nullable Object>> valuesBySource = new ArrayList<>();
       long keyCount = 1;
-      for (int i = 0; i < valueCounts.length; i++) {
-        ValueReader reader = readers.get(i);
-        Set<@Nullable Object> values = new HashSet<>(2);
-        while (nextIndices[i] < valueCounts[i] && reader.entries[nextIndices[i]] == entry) {
-          values.add(converters.get(i).apply(reader.values[nextIndices[i]++]));
-        }
-        if (values.isEmpty() && type.sources().get(i).missingBucket()) {
-          values.add(null);
-        }
-        valuesBySource.add(values);
-        keyCount *= values.size();
+      for (CompositeValues source : sources) {
+        keyCount *= source.selectEntry(entry);
         if (keyCount > TermsRefinement.getMaxNodeSize()) {
           throw Aggregation.createTooManyBucketsFailure(keyCount);
         }
       }
-      addKeys(batch, entry, valuesBySource, new ArrayList<>());
+      if (combinations.getSize() > MAX_COMBINATION_COUNT) {
+        combinations.clearBuckets();
+        Arrays.fill(decisions, 0);
+      }
+      if (keyCount > 0) {
+        addCombinations(batch, entry, 0, combinations.addDocuments(0, batch.buckets[entry], 0));
+      }
     }
     children.flushEntries();
   }
@@ -100,68 +124,60 @@ final class CompositeCollector implements BucketCollector {
       buckets.add(context.createBucket(0L, counts[ordinal], 0, children.buildResults(ordinal)));
     }
     return new AggregationResult.CompositeBuckets(
-        readers.stream().map(reader -> reader.format).toList(),
+        Arrays.stream(sources).map(source -> source.reader.format).toList(),
         List.copyOf(getOrdinals(parent).keySet()),
         buckets);
   }
 
   /**
-   * Adds a document to the bucket of each combination of its values that starts with {@code key}.
+   * Adds a document to the bucket of each combination of its values that extends {@code prefix}, the
+   * node of the trie for the first {@code depth} sources.
    */
-  private void addKeys(
-      DocumentBatch batch,
-      int entry,
-      List<Set<@Nullable Object>> valuesBySource,
-      List<@Nullable Object> key) {
-    if (key.size() < valuesBySource.size()) {
-      for (Object value : valuesBySource.get(key.size())) {
-        key.add(value);
-        addKeys(batch, entry, valuesBySource, key);
-        key.removeLast();
+  private void addCombinations(DocumentBatch batch, int entry, int depth, int prefix) {
+    if (depth < sources.length) {
+      CompositeValues source = sources[depth];
+      for (boolean has = source.selectFirstValue(); has; has = source.selectNextValue()) {
+        int parent = 2 * prefix + (source.isMissing() ? 2 : 1);
+        addCombinations(
+            batch, entry, depth + 1, combinations.addDocuments(parent, source.getValue(), 0));
       }
       return;
     }
-    NavigableMap<List<@Nullable Object>, Integer> ordinals = getOrdinals(batch.buckets[entry]);
+    decisions = context.growArray(decisions, prefix + 1L);
+    if (decisions[prefix] == 0) {
+      decisions[prefix] = decideSelectedKey(batch.buckets[entry]);
+    }
+    if (decisions[prefix] != REJECTED) {
+      counts[decisions[prefix] - 1]++;
+      children.addEntry(batch, entry, decisions[prefix] - 1);
+    }
+  }
+
+  private int decideSelectedKey(int parent) {
+    List<@Nullable Object> key = new ArrayList<>(sources.length);
+    for (CompositeValues source : sources) {
+      key.add(source.getKey());
+    }
+    NavigableMap<List<@Nullable Object>, Integer> ordinals = getOrdinals(parent);
     if ((!afterKey.isEmpty() && type.compareKeys(key, afterKey) <= 0)
         || (ordinals.size() == type.size() && type.compareKeys(key, ordinals.lastKey()) > 0)) {
-      return;
+      return REJECTED;
     }
     Integer ordinal = ordinals.get(key);
     if (ordinal == null) {
       ordinal = ordinalCount++;
       counts = context.growArray(counts, ordinalCount);
-      ordinals.put(new ArrayList<>(key), ordinal);
+      ordinals.put(key, ordinal);
       if (ordinals.size() > type.size()) {
         ordinals.pollLastEntry();
       } else {
         context.reserveBytes(100 + 24L * key.size());
       }
     }
-    counts[ordinal]++;
-    children.addEntry(batch, entry, ordinal);
+    return ordinal + 1;
   }
 
   private NavigableMap<List<@Nullable Object>, Integer> getOrdinals(int parent) {
     return ordinalsByParent.computeIfAbsent(parent, _ -> new TreeMap<>(type::compareKeys));
-  }
-
-  private LongFunction<Object> createConverter(@Nullable Rounding rounding, ValueReader reader) {
-    if (rounding == null) {
-      return reader::toKey;
-    }
-    RoundingCache keys = new RoundingCache(context, rounding);
-    return value -> keys.computeKey(reader.toDouble(value));
-  }
-
-  private static Object parseAfterValue(CompositeSource source, ValueReader reader, Object value) {
-    if (reader.format.kind() == ValueFormat.Kind.DATE && value instanceof Number number) {
-      // A response gives the key in the source's format if it has one, and else in milliseconds.
-      return source.source().format() == null
-          ? number
-          : (Object) reader.parseNumber(Long.toString(number.longValue()), 0);
-    }
-    return source.rounding() == null
-        ? reader.parseKey(value)
-        : (Object) reader.parseNumber(value, 0);
   }
 }

@@ -1,5 +1,11 @@
 package wulan.engine.aggregation;
 
+import wulan.engine.index.DocSet;
+import wulan.engine.index.DocCursor;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import wulan.engine.index.Workspace;
 import java.util.Arrays;
 
 /**
@@ -7,7 +13,11 @@ import java.util.Arrays;
  * never decrease, and all entries of one document are in the same batch.
  */
 final class DocumentBatch {
-  static final int TARGET_SIZE = 512;
+  static final int TARGET_SIZE = 1024;
+  static final int BYTES_PER_ENTRY = 2 * Integer.BYTES + Float.BYTES;
+
+  /** The score of the documents of a set, as under {@code global}. */
+  static final float CONSTANT_SCORE = 1;
 
   int[] docs = {};
   int[] buckets = {};
@@ -17,6 +27,37 @@ final class DocumentBatch {
   /** One more than the highest bucket ordinal that has been added. */
   int bucketCount = 1;
 
+  /** The set that the documents are from, if there is one. */
+  @Nullable DocSet superset;
+
+  /**
+   * Passes {@code set} to {@code collectors} in batches. This batch must be empty, and must never
+   * have had another bucket than 0.
+   */
+  void passSet(AggregationContext context, DocSet set, List<BucketCollector> collectors)
+      throws IOException {
+    ensureCapacity(TARGET_SIZE);
+    if (context.needsScores) {
+      Arrays.fill(scores, CONSTANT_SCORE);
+    }
+    superset = set;
+    Workspace.Batch scratch = context.workspace.acquireBatch();
+    DocCursor cursor = scratch.cursor.resetCursor(set);
+    for (int count = cursor.readBatch(); count > 0 || size > 0; count = cursor.readBatch()) {
+      System.arraycopy(cursor.docs, 0, docs, size, count);
+      size += count;
+      if (count == 0 || size > TARGET_SIZE - DocCursor.BATCH_SIZE) {
+        for (BucketCollector collector : collectors) {
+          context.cancellation.countSteps(size);
+          collector.collectBatch(this);
+        }
+        size = 0;
+      }
+    }
+    context.workspace.returnBatch(scratch);
+    superset = null;
+  }
+
   void ensureCapacity(int capacity) {
     if (docs.length < capacity) {
       docs = Arrays.copyOf(docs, capacity);
@@ -25,9 +66,20 @@ final class DocumentBatch {
     }
   }
 
+  DocumentBatch copyEntries(AggregationContext context) {
+    context.reserveBytes((long) size * BYTES_PER_ENTRY);
+    DocumentBatch copy = new DocumentBatch();
+    copy.docs = Arrays.copyOf(docs, size);
+    copy.buckets = Arrays.copyOf(buckets, size);
+    copy.scores = Arrays.copyOf(scores, size);
+    copy.size = size;
+    copy.bucketCount = bucketCount;
+    return copy;
+  }
+
   void addDocument(AggregationContext context, int doc, int bucket, float score) {
     if (size == docs.length) {
-      ensureCapacity(context.reserveCapacity(size, 2L * size + 64, 3 * Integer.BYTES));
+      ensureCapacity(context.reserveCapacity(size, 2L * size + 64, BYTES_PER_ENTRY));
     }
     docs[size] = doc;
     buckets[size] = bucket;

@@ -26,9 +26,8 @@ final class FiltersCollector extends FixedBucketsCollector {
   private @Nullable ShardSnapshot weightSnapshot;
   private @Nullable Segment unopenedSegment;
 
-  // For whole sets of matches, which the search's own planner filters.
-  private final List<QueryPlan> plans = new ArrayList<>();
-  private @Nullable SearchShard planShard;
+  /** For whole sets of matches. */
+  private final List<SegmentFilter> setFilters;
 
   FiltersCollector(
       AggregationContext context,
@@ -40,6 +39,7 @@ final class FiltersCollector extends FixedBucketsCollector {
     context.reserveBytes(requests.size() * 8192L);
     queries =
         requests.stream().map(query -> context.compiler.compileQuery(query, nestedPath)).toList();
+    setFilters = queries.stream().map(SegmentFilter::new).toList();
     weights = new Weight[queries.size()];
     filters = new DocumentFilter[queries.size()];
   }
@@ -52,37 +52,29 @@ final class FiltersCollector extends FixedBucketsCollector {
 
   @Override
   public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
-    if (bucketsPerParent > queries.size() || (bucketsPerParent > 1 && !children.isEmpty())) {
+    if (bucketsPerParent > 1 && !children.isEmpty()) {
       return false;
     }
-    bindPlans(requireNonNull(requireNonNull(unopenedSegment).shard()));
-    DocSet filteredDocs = Workspace.getCurrent().acquireSet();
+    DocSet filteredDocs = context.workspace.acquireSet();
+    DocSet otherDocs = context.workspace.acquireCopy(docs);
     counts = context.growArray(counts, bucketsPerParent);
-    for (int i = 0; i < plans.size(); i++) {
-      plans.get(i).retainMatches(segment.getLeaf().ord, filteredDocs.copyFrom(docs));
-      int count = filteredDocs.countDocs();
-      counts[i] += count;
-      children.collectSet(segment, filteredDocs, count);
-    }
-    Workspace.getCurrent().returnSet(filteredDocs);
-    return true;
-  }
-
-  private void bindPlans(SearchShard shard) throws IOException {
-    if (shard != planShard) {
-      planShard = shard;
-      for (int i = 0; i < queries.size(); i++) {
-        if (i == plans.size()) {
-          plans.add(
-              new QueryPlan(
-                  queries.get(i),
-                  false,
-                  null,
-                  _ -> requireNonNull(unopenedSegment).searcherFactory().get()));
-        }
-        plans.get(i).bindShard(shard);
+    for (int i = 0; i < bucketsPerParent; i++) {
+      DocSet bucketDocs = otherDocs;
+      if (i < setFilters.size()) {
+        bucketDocs = filteredDocs.copyFrom(docs);
+        setFilters
+            .get(i)
+            .bindPlan(requireNonNull(unopenedSegment))
+            .retainMatches(segment.getLeaf().ord, bucketDocs);
+        otherDocs.subtractSet(bucketDocs);
       }
+      int count = bucketDocs.countDocs();
+      counts[i] += count;
+      children.collectSet(segment, bucketDocs, count);
     }
+    context.workspace.returnSet(otherDocs);
+    context.workspace.returnSet(filteredDocs);
+    return true;
   }
 
   @Override

@@ -1,17 +1,41 @@
 package wulan.engine.aggregation;
 
-import wulan.api.aggregation.AggregationResult;
-import wulan.api.aggregation.AggregationResult.Stats;
+import org.apache.lucene.geo.GeoEncodingUtils;
 import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueSource;
-import wulan.engine.column.EncodedPoints;
+import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.AggregationResult.Stats;
 
-/** Computes {@code geo_bounds} and {@code geo_centroid}. */
+/**
+ * Computes {@code geo_bounds} and {@code geo_centroid}. It sums encoded coordinates, so the order of
+ * the documents does not change the result.
+ */
 final class GeoStatsCollector extends MetricCollector<GeoStatsCollector.Coordinates> {
   static final class Coordinates {
-    private Stats latitudes = Stats.createEmpty(ValueFormat.UNMAPPED);
-    private Stats westLongitudes = latitudes;
-    private Stats eastLongitudes = latitudes;
+    private final Axis latitudes = new Axis();
+    private final Axis westLongitudes = new Axis();
+    private final Axis eastLongitudes = new Axis();
+  }
+
+  private static final class Axis {
+    private long count;
+    private long sum;
+    private int min = Integer.MAX_VALUE;
+    private int max = Integer.MIN_VALUE;
+
+    void addValue(int encoded) {
+      count++;
+      sum += encoded;
+      min = Math.min(min, encoded);
+      max = Math.max(max, encoded);
+    }
+
+    /** {@code unit} is the degrees of the encoded value 1. */
+    Stats toStats(double unit) {
+      return count == 0
+          ? Stats.createEmpty(ValueFormat.UNMAPPED)
+          : new Stats(ValueFormat.UNMAPPED, count, (double) sum * unit, min * unit, max * unit, 0);
+    }
   }
 
   GeoStatsCollector(AggregationContext context, ValueSource source, String typeName) {
@@ -24,19 +48,19 @@ final class GeoStatsCollector extends MetricCollector<GeoStatsCollector.Coordina
   }
 
   @Override
-  void addValue(Coordinates state, long point) {
-    double longitude = EncodedPoints.decodeLongitude(point);
-    state.latitudes = state.latitudes.addValue(EncodedPoints.decodeLatitude(point));
-    if (longitude < 0) {
-      state.westLongitudes = state.westLongitudes.addValue(longitude);
-    } else {
-      state.eastLongitudes = state.eastLongitudes.addValue(longitude);
+  void addValues(Coordinates state, long[] points, int start, int end) {
+    for (int i = start; i < end; i++) {
+      int longitude = (int) points[i];
+      state.latitudes.addValue((int) (points[i] >> Integer.SIZE));
+      (longitude < 0 ? state.westLongitudes : state.eastLongitudes).addValue(longitude);
     }
   }
 
   @Override
   AggregationResult toResult(Coordinates state) {
     return new AggregationResult.GeoStats(
-        state.latitudes, state.westLongitudes, state.eastLongitudes);
+        state.latitudes.toStats(GeoEncodingUtils.decodeLatitude(1)),
+        state.westLongitudes.toStats(GeoEncodingUtils.decodeLongitude(1)),
+        state.eastLongitudes.toStats(GeoEncodingUtils.decodeLongitude(1)));
   }
 }

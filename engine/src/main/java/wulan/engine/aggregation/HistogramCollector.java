@@ -66,11 +66,13 @@ final class HistogramCollector implements BucketCollector {
   @Override
   public void collectBatch(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
+    double[] values = reader.getDoubles(valueCount);
+    int[] entries = reader.getEntries();
     double previousKey = Double.NaN;
     for (int i = 0; i < valueCount; i++) {
-      int entry = reader.entries[i];
-      double key = keys.computeKey(reader.toDouble(reader.values[i]));
-      boolean isRepeated = key == previousKey && reader.entries[i - 1] == entry;
+      int entry = entries[i];
+      double key = keys.computeKey(values[i]);
+      boolean isRepeated = i > 0 && entries[i - 1] == entry && key == previousKey;
       if (!isRepeated && key >= minKey && key <= maxKey) {
         children.addEntry(
             batch,
@@ -85,7 +87,9 @@ final class HistogramCollector implements BucketCollector {
   @Override
   public AggregationResult buildResult(int parent) throws IOException {
     List<Bucket> buckets = new ArrayList<>();
-    for (int ordinal : table.listOrdinals(parent)) {
+    List<Integer> ordinals = new ArrayList<>();
+    table.visitOrdinals(parent, ordinals::add);
+    for (int ordinal : ordinals) {
       double key = Double.longBitsToDouble(table.getKey(ordinal));
       buckets.add(
           context.createBucket(key, table.getCount(ordinal), 0, children.buildResults(ordinal)));

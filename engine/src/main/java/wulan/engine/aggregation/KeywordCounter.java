@@ -1,77 +1,76 @@
 package wulan.engine.aggregation;
 
-import static java.util.Objects.requireNonNull;
-
-import java.io.IOException;
-import java.util.Arrays;
-import java.util.function.ObjLongConsumer;
-import org.apache.lucene.util.ArrayUtil;
-import org.jspecify.annotations.Nullable;
-import wulan.engine.column.SearchSegment;
-import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
-import wulan.engine.index.Workspace;
-
+import java.io.IOException;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.Column;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.TermTable;
+import org.apache.lucene.util.BytesRefBuilder;
+import static java.util.Objects.requireNonNull;
 /** Counts the terms of whole document sets: the fast path of a terms facet on a keyword field. */
 final class KeywordCounter {
-  private final String field;
+  /** With more terms than this for each match, counting by ordinal first saves nothing. */
+  private static final int MAX_TERMS_PER_MATCH = 4;
 
-  private final ObjLongConsumer<String> consumer;
-  private @Nullable Vocabulary vocabulary;
+  /** Reading a document's several values costs as much as intersecting this many blocks. */
+  private static final int BLOCKS_PER_DOCUMENT = 12;
 
-  /** By ID of {@link #vocabulary}, the documents that {@link #consumer} has not received yet. */
-  private long[] counts = {};
+  /** Finding a term's postings costs as much as intersecting this many blocks. */
+  private static final int BLOCKS_PER_LOOKUP = 150;
+
+  private final AggregationContext context;
+  private final SchemaField field;
+  private final TermIds termIds;
+  private final BucketTable table;
 
   /** By the current segment's ordinal; all zero between calls. */
   private int[] ordinalCounts = {};
 
-  /** {@code consumer} receives terms with positive counts, and can receive a term several times. */
-  KeywordCounter(String field, ObjLongConsumer<String> consumer) {
+  /** Adds the counts to the buckets of {@code table} under parent 0, by ID of {@code termIds}. */
+  KeywordCounter(
+      AggregationContext context, SchemaField field, TermIds termIds, BucketTable table) {
+    this.context = context;
     this.field = field;
-
-    this.consumer = consumer;
+    this.termIds = termIds;
+    this.table = table;
   }
 
-  /**
-   * Counts {@code docs}, or returns false without counting if the segment has no {@link TermIds}.
-   */
-  boolean countTerms(SearchSegment segment, DocSet docs) throws IOException {
-    Column column = segment.getIndex().findColumn(field);
-    TermIds termIds = column == null ? null : TermIds.findIds(field, column);
-    if (column == null || termIds == null) {
-      return column == null;
+  /** Counts {@code docs}, or returns false without counting if batches cost less. */
+  boolean countTerms(SegmentIndex index, DocSet docs, int matchCount) throws IOException {
+    Column column = index.findColumn(field.getPath());
+    if (column == null) {
+      return true;
     }
-    selectVocabulary(termIds.vocabulary());
-    int[] ids = termIds.idsByOrdinal();
-    ordinalCounts = ArrayUtil.growNoCopy(ordinalCounts, ids.length);
-    DocSet presentDocs = Workspace.getCurrent().acquireCopy(docs);
-    column.retainPresent(presentDocs);
-    column.countOrdinals(presentDocs, ordinalCounts);
-    Workspace.getCurrent().returnSet(presentDocs);
-    for (int ordinal = 0; ordinal < ids.length; ordinal++) {
-      counts[ids[ordinal]] += ordinalCounts[ordinal];
-      ordinalCounts[ordinal] = 0;
+    TermTable terms = requireNonNull(column.getTerms());
+    int termCount = terms.getTermCount();
+    if (termCount > (long) MAX_TERMS_PER_MATCH * matchCount + DocSet.BLOCK_SIZE) {
+      return false;
     }
-    return true;
-  }
-
-  void flushCounts() {
-    for (int id = 1; id < counts.length; id++) {
-      if (counts[id] > 0) {
-        consumer.accept(requireNonNull(vocabulary).getTerm(id), counts[id]);
-        counts[id] = 0;
+    ordinalCounts = context.growArray(ordinalCounts, termCount);
+    DocSet copy = context.workspace.acquireSet();
+    if (!column.isSingleValued()
+        && field.isIndexed()
+        && (long) termCount * (docs.getEnd() - docs.getStart() + BLOCKS_PER_LOOKUP)
+            < (long) BLOCKS_PER_DOCUMENT * matchCount) {
+      BytesRefBuilder buffer = new BytesRefBuilder();
+      for (int ordinal = 0; ordinal < termCount; ordinal++) {
+        requireNonNull(index.findPostings(field.getPath(), terms.readTerm(ordinal, buffer)))
+            .retainIn(copy.copyFrom(docs));
+        ordinalCounts[ordinal] = copy.countDocs();
+      }
+    } else {
+      column.retainPresent(copy.copyFrom(docs));
+      column.countOrdinals(copy, ordinalCounts);
+    }
+    context.workspace.returnSet(copy);
+    termIds.bindTable(terms);
+    for (int ordinal = 0; ordinal < termCount; ordinal++) {
+      if (ordinalCounts[ordinal] > 0) {
+        table.addDocuments(0, termIds.convertOrdinal(ordinal), ordinalCounts[ordinal]);
+        ordinalCounts[ordinal] = 0;
       }
     }
-  }
-
-  private void selectVocabulary(Vocabulary selected) {
-    if (selected != vocabulary) {
-      flushCounts();
-      vocabulary = selected;
-    }
-    int size = selected.getSize();
-    if (counts.length < size) {
-      counts = Arrays.copyOf(counts, size);
-    }
+    return true;
   }
 }

@@ -20,8 +20,8 @@ abstract class MetricCollector<S> implements BucketCollector {
 
   abstract S createState();
 
-  /** Adds a value of {@link #reader}, and accounts for any growth of {@code state}. */
-  abstract void addValue(S state, long value);
+  /** Adds the values {@code [start, end)} of {@link #reader}, and accounts for any growth. */
+  abstract void addValues(S state, long[] values, int start, int end);
 
   abstract AggregationResult toResult(S state);
 
@@ -37,8 +37,14 @@ abstract class MetricCollector<S> implements BucketCollector {
       states.add(createState());
     }
     int valueCount = reader.readValues(batch);
+    long[] values = reader.getValues();
+    if (batch.bucketCount == 1) {
+      addValues(states.getFirst(), values, 0, valueCount);
+      return;
+    }
+    int[] entries = reader.getEntries();
     for (int i = 0; i < valueCount; i++) {
-      addValue(states.get(batch.buckets[reader.entries[i]]), reader.values[i]);
+      addValues(states.get(batch.buckets[entries[i]]), values, i, i + 1);
     }
   }
 

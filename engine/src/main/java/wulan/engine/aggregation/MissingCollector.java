@@ -1,5 +1,9 @@
 package wulan.engine.aggregation;
 
+import wulan.engine.index.DocSet;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.Column;
+import wulan.engine.document.SchemaField;
 import java.io.IOException;
 import wulan.api.aggregation.ValueSource;
 
@@ -19,14 +23,36 @@ final class MissingCollector extends FixedBucketsCollector {
   }
 
   @Override
+  public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
+    SchemaField field = reader.findPlainField();
+    if (field == null) {
+      return false;
+    }
+    Column column = segment.getIndex().findColumn(field.getPath());
+    DocSet missingDocs = context.workspace.acquireCopy(docs);
+    if (column != null) {
+      DocSet presentDocs = context.workspace.acquireCopy(docs);
+      column.retainPresent(presentDocs);
+      missingDocs.subtractSet(presentDocs);
+      context.workspace.returnSet(presentDocs);
+    }
+    int count = missingDocs.countDocs();
+    counts = context.growArray(counts, 1);
+    counts[0] += count;
+    children.collectSet(segment, missingDocs, count);
+    context.workspace.returnSet(missingDocs);
+    return true;
+  }
+
+  @Override
   void assignBuckets(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
     int next = 0;
     for (int entry = 0; entry < batch.size; entry++) {
-      while (next < valueCount && reader.entries[next] < entry) {
+      while (next < valueCount && reader.getEntries()[next] < entry) {
         next++;
       }
-      if (next == valueCount || reader.entries[next] != entry) {
+      if (next == valueCount || reader.getEntries()[next] != entry) {
         addToBucket(batch, entry, 0, batch.docs[entry]);
       }
     }

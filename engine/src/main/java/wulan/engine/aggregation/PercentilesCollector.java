@@ -37,12 +37,13 @@ final class PercentilesCollector extends MetricCollector<PercentilesCollector.Di
   }
 
   @Override
-  void addValue(Digest digest, long value) {
-    if (digest.bufferedCount == MAX_BUFFERED_COUNT) {
+  void addValues(Digest digest, long[] values, int start, int end) {
+    if (digest.bufferedCount >= MAX_BUFFERED_COUNT) {
       mergeBuffer(digest);
     }
-    digest.buffer = context.growArray(digest.buffer, digest.bufferedCount + 1L);
-    digest.buffer[digest.bufferedCount++] = value;
+    digest.buffer = context.growArray(digest.buffer, (long) digest.bufferedCount + end - start);
+    System.arraycopy(values, start, digest.buffer, digest.bufferedCount, end - start);
+    digest.bufferedCount += end - start;
   }
 
   @Override

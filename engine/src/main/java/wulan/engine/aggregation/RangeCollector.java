@@ -94,13 +94,13 @@ final class RangeCollector extends FixedBucketsCollector {
   void assignBuckets(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
     for (int i = 0; i < valueCount; i++) {
-      int entry = reader.entries[i];
-      long value = reader.values[i];
-      boolean isFirstValue = i == 0 || reader.entries[i - 1] != entry;
+      int entry = reader.getEntries()[i];
+      long value = reader.getValues()[i];
+      boolean isFirstValue = i == 0 || reader.getEntries()[i - 1] != entry;
       for (int index = 0; index < ranges.length; index++) {
         // A document's values ascend, so it is already in each range that has its previous value.
         if (containsValue(index, value)
-            && (isFirstValue || !containsValue(index, reader.values[i - 1]))) {
+            && (isFirstValue || !containsValue(index, reader.getValues()[i - 1]))) {
           addToBucket(batch, entry, index, batch.docs[entry]);
         }
       }

@@ -13,15 +13,14 @@ import wulan.engine.store.ShardSnapshot;
  * One segment of one shard.
  *
  * @param searcherFactory called at most once for each shard and filter aggregation
- * @param shard gives the segment's columns; without it, values are read through Lucene's doc values
  */
 public record Segment(
     int shardOrdinal,
     ShardSnapshot snapshot,
     Supplier<IndexSearcher> searcherFactory,
     LeafReaderContext leaf,
-    @Nullable SearchShard shard) {
+    SearchShard shard) {
   @Nullable Column findColumn(String field) throws IOException {
-    return shard == null ? null : shard.getSegments()[leaf.ord].getIndex().findColumn(field);
+    return shard.getSegments()[leaf.ord].getIndex().findColumn(field);
   }
 }

@@ -22,17 +22,18 @@ final class StatsCollector implements BucketCollector {
 
   private final AggregationContext context;
   private final ValueReader reader;
+  private final boolean onlyCounts;
   private double[] state = {};
 
   StatsCollector(AggregationContext context, ValueSource source, String typeName) {
     this.context = context;
+    onlyCounts = typeName.equals("value_count");
     reader =
         new ValueReader(
             context,
             source,
             typeName,
-            typeName.equals("value_count")
-                ? ValueReader.Usage.PRESENCE
+            onlyCounts ? ValueReader.Usage.PRESENCE
                 : ValueReader.Usage.NUMBERS);
   }
 
@@ -43,36 +44,77 @@ final class StatsCollector implements BucketCollector {
 
   @Override
   public void collectBatch(DocumentBatch batch) throws IOException {
-    long minLength = (long) batch.bucketCount * STRIDE;
-    if (state.length < minLength) {
-      state = Arrays.copyOf(state, context.reserveCapacity(state.length, minLength, Double.BYTES));
-    }
+    state = context.growArray(state, (long) batch.bucketCount * STRIDE);
     int valueCount = reader.readValues(batch);
+    int[] entries = reader.getEntries();
+    if (onlyCounts) {
+      for (int i = 0; i < valueCount; i++) {
+        state[batch.buckets[entries[i]] * STRIDE + COUNT]++;
+      }
+      return;
+    }
+    double[] values = reader.getDoubles(valueCount);
+    if (batch.bucketCount == 1 && valueCount > 0) {
+      addToFirstBucket(values, valueCount);
+      return;
+    }
     for (int i = 0; i < valueCount; i++) {
-      double value = reader.toDouble(reader.values[i]);
-      int base = batch.buckets[reader.entries[i]] * STRIDE;
-      boolean isFirst = state[base + COUNT]++ == 0;
-      if (isFirst || value < state[base + MIN]) {
-        state[base + MIN] = value;
-      }
-      if (isFirst || value > state[base + MAX]) {
-        state[base + MAX] = value;
-      }
+      double value = values[i];
+      int base = batch.buckets[entries[i]] * STRIDE;
+      addExtremes(base, 1, value, value);
       addToSum(base + SUM, value);
       addToSum(base + SUM_OF_SQUARES, value * value);
     }
+  }
+
+  /** Keeps the running numbers in registers. */
+  private void addToFirstBucket(double[] values, int count) {
+    double min = values[0];
+    double max = values[0];
+    double sum = state[SUM];
+    double sumError = 0;
+    double squares = state[SUM_OF_SQUARES];
+    double squaresError = 0;
+    for (int i = 0; i < count; i++) {
+      double value = values[i];
+      min = value < min ? value : min;
+      max = value > max ? value : max;
+      sumError += computeRoundingError(sum, value);
+      sum += value;
+      squaresError += computeRoundingError(squares, value * value);
+      squares += value * value;
+    }
+    addExtremes(0, count, min, max);
+    state[SUM] = sum;
+    state[SUM + 1] += sumError;
+    state[SUM_OF_SQUARES] = squares;
+    state[SUM_OF_SQUARES + 1] += squaresError;
+  }
+
+  private void addExtremes(int base, int count, double min, double max) {
+    boolean isFirst = state[base + COUNT] == 0;
+    state[base + COUNT] += count;
+    if (isFirst || min < state[base + MIN]) {
+      state[base + MIN] = min;
+    }
+    if (isFirst || max > state[base + MAX]) {
+      state[base + MAX] = max;
+    }
+  }
+
+  private void addToSum(int index, double value) {
+    state[index + 1] += computeRoundingError(state[index], value);
+    state[index] += value;
   }
 
   /**
    * Knuth's two-sum gives the exact rounding error of each addition, which keeps the order of the
    * documents out of the result.
    */
-  private void addToSum(int index, double value) {
-    double sum = state[index];
+  private static double computeRoundingError(double sum, double value) {
     double newSum = sum + value;
     double addedPart = newSum - sum;
-    state[index + 1] += (sum - (newSum - addedPart)) + (value - addedPart);
-    state[index] = newSum;
+    return (sum - (newSum - addedPart)) + (value - addedPart);
   }
 
   private double getSum(int index) {
@@ -80,7 +122,7 @@ final class StatsCollector implements BucketCollector {
   }
 
   @Override
-  public AggregationResult buildResult(int parent) {
+  public AggregationResult.Stats buildResult(int parent) {
     if ((parent + 1L) * STRIDE > state.length || state[parent * STRIDE + COUNT] == 0) {
       return AggregationResult.Stats.createEmpty(reader.format);
     }

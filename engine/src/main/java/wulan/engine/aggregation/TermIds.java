@@ -1,42 +1,75 @@
 package wulan.engine.aggregation;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import org.apache.lucene.util.BytesRef;
+import wulan.engine.index.TermTable;
+import wulan.engine.store.tail.TermDictionary;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.index.Column;
-import wulan.engine.index.TermTable;
+import static java.util.Objects.requireNonNull;
+/** One search's access to a {@link Vocabulary}. Used by one thread. */
+final class TermIds implements TermValues {
+  private final AggregationContext context;
+  private final Vocabulary vocabulary;
+  private final BytesRefBuilder buffer = new BytesRefBuilder();
+  private final BytesRef leftTerm = new BytesRef();
+  private final BytesRef rightTerm = new BytesRef();
+  private TermDictionary.@Nullable View terms;
+  private @Nullable TermTable table;
+  private int[] ids = {};
 
-/**
- * The terms of one segment's keyword column with few distinct values, as IDs of a {@link
- * Vocabulary}. Immutable.
- */
-record TermIds(Vocabulary vocabulary, int[] idsByOrdinal) {
-  private static final TermIds UNSUITABLE = new TermIds(new Vocabulary(), new int[0]);
-
-  /** An entry lives as long as its segment's table of terms. */
-  private static final Cache<TermTable, TermIds> BY_TABLE =
-      Caffeine.newBuilder().weakKeys().build();
-
-  /** Returns null if the column has numbers, or too many or too long terms. */
-  static @Nullable TermIds findIds(String field, Column column) {
-    TermTable terms = column.getTerms();
-    if (terms == null || terms.getTermCount() > Vocabulary.MAX_SEGMENT_TERM_COUNT) {
-      return null;
-    }
-    TermIds ids = BY_TABLE.get(terms, _ -> createIds(Vocabulary.getCurrent(field), terms));
-    return ids == UNSUITABLE ? null : ids;
+  TermIds(AggregationContext context, String field) {
+    this.context = context;
+    vocabulary = Vocabulary.getCurrent(context.compiler.getIndexName(), field);
   }
 
-  private static TermIds createIds(Vocabulary vocabulary, TermTable terms) {
-    BytesRefBuilder buffer = new BytesRefBuilder();
-    int[] ids = new int[terms.getTermCount()];
-    for (int ordinal = 0; ordinal < ids.length; ordinal++) {
-      ids[ordinal] = vocabulary.addTerm(terms.readTerm(ordinal, buffer));
-      if (ids[ordinal] == 0) {
-        return UNSUITABLE;
-      }
+  @Override
+  public void bindTable(TermTable newTable) {
+    table = newTable;
+    ids = vocabulary.getIds(context, newTable);
+  }
+
+  @Override
+  public void convertOrdinals(long[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      values[i] = convertOrdinal((int) values[i]);
     }
-    return new TermIds(vocabulary, ids);
+  }
+
+  int convertOrdinal(int ordinal) {
+    int stored = ids[ordinal];
+    return stored != 0 ? stored - 1 : storeId(ordinal);
+  }
+
+  private int storeId(int ordinal) {
+    int id = vocabulary.addTerm(context, requireNonNull(table).readTerm(ordinal, buffer));
+    ids[ordinal] = id + 1;
+    return id;
+  }
+
+  @Override
+  public long convertTerm(BytesRef term) {
+    return vocabulary.addTerm(context, term);
+  }
+
+  /** Returns the ID of {@code term}, or -1 if no search has matched it. */
+  int findId(BytesRef term) {
+    return vocabulary.getTerms().findTerm(term);
+  }
+
+  /** Returns the term with {@code id}, which is valid until the next call of this object. */
+  BytesRef getTerm(long id) {
+    return getTerms(id).getTerm((int) id, leftTerm);
+  }
+
+  int compareTerms(long leftId, long rightId) {
+    TermDictionary.View view = getTerms(Math.max(leftId, rightId));
+    return view.getTerm((int) leftId, leftTerm).compareTo(view.getTerm((int) rightId, rightTerm));
+  }
+
+  private TermDictionary.View getTerms(long maxId) {
+    if (terms == null || maxId >= terms.getTermCount()) {
+      terms = vocabulary.getTerms();
+    }
+    return terms;
   }
 }

@@ -1,6 +1,6 @@
 package wulan.engine.aggregation;
 
-import java.util.BitSet;
+import org.apache.lucene.util.UnicodeUtil;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -24,11 +24,7 @@ final class TermPredicate implements LongPredicate {
   private final @Nullable Automaton excludePattern;
   private final @Nullable Set<Object> includedKeys;
   private final Set<Object> excludedKeys;
-
-  /** For strings, whose values are small consecutive numbers, the decisions made so far. */
-  private final BitSet tested = new BitSet();
-
-  private final BitSet accepted = new BitSet();
+  private final UnicodeUtil.UTF8CodePoint character = new UnicodeUtil.UTF8CodePoint();
 
   TermPredicate(AggregationType.TermFilter filter, ValueReader reader) {
     this.filter = filter;
@@ -42,25 +38,33 @@ final class TermPredicate implements LongPredicate {
 
   @Override
   public boolean test(long value) {
-    if (!reader.hasStringKeys()) {
-      return acceptsKey(reader.toKey(value));
-    } else if (!tested.get((int) value)) {
-      tested.set((int) value);
-      accepted.set((int) value, acceptsKey(reader.toKey(value)));
+    if (!matchesPattern(includePattern, value, true)
+        || matchesPattern(excludePattern, value, false)) {
+      return false;
+    } else if (includedKeys == null && excludedKeys.isEmpty() && filter.partitionCount() == 1) {
+      return true;
     }
-    return accepted.get((int) value);
-  }
-
-  private boolean acceptsKey(Object key) {
+    Object key = reader.toKey(value);
     return (includedKeys == null || includedKeys.contains(key))
         && !excludedKeys.contains(key)
-        && (includePattern == null || Operations.run(includePattern, key.toString()))
-        && (excludePattern == null || !Operations.run(excludePattern, key.toString()))
         && (filter.partitionCount() == 1
             || Math.floorMod(
                     StringHelper.murmurhash3_x86_32(new BytesRef(key.toString()), 31),
                     filter.partitionCount())
                 == filter.partition());
+  }
+
+  /** Returns {@code defaultResult} without a pattern. Decodes only the characters that it needs. */
+  private boolean matchesPattern(@Nullable Automaton pattern, long value, boolean defaultResult) {
+    if (pattern == null) {
+      return defaultResult;
+    }
+    BytesRef term = reader.getTermIds().getTerm(value);
+    int state = pattern.getNumStates() == 0 ? -1 : 0;
+    for (int i = term.offset; state >= 0 && i < term.offset + term.length; i += character.numBytes) {
+      state = pattern.step(state, UnicodeUtil.codePointAt(term.bytes, i, character).codePoint);
+    }
+    return state >= 0 && pattern.isAccept(state);
   }
 
   /** A text names the rounded number of indexed values, and the exact one of {@code missing}. */

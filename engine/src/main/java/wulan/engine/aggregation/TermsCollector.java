@@ -1,56 +1,71 @@
 package wulan.engine.aggregation;
 
-import static java.util.Objects.requireNonNull;
-
+import wulan.api.aggregation.BucketComparators;
+import java.util.Set;
+import wulan.engine.document.SchemaField;
+import wulan.api.aggregation.MetricOrder;
+import java.util.HashSet;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.function.LongPredicate;
+import wulan.engine.column.SearchSegment;
+import wulan.api.aggregation.Bucket;
 import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
-import wulan.api.aggregation.Bucket;
-import wulan.api.aggregation.BucketComparators;
+import java.util.function.LongPredicate;
 import wulan.api.aggregation.BucketOrder;
-import wulan.api.aggregation.TermsRefinement;
-import wulan.engine.column.SearchSegment;
-import wulan.engine.document.SchemaField;
+import wulan.api.aggregation.Aggregation;
 import wulan.engine.index.DocSet;
+import java.util.List;
 import wulan.state.mapping.FieldType;
+import wulan.engine.aggregation.TermsSelection.Candidate;
 
 /** Computes {@code terms}. */
 final class TermsCollector implements BucketCollector {
   private final AggregationContext context;
   private final AggregationType.Terms type;
   private final CollectorGroup children;
+  private final DeferredChildren deferredChildren;
   private final ValueReader reader;
   private final BucketTable table;
   private final @Nullable LongPredicate filter;
+  private final @Nullable MetricOrder metricOrder;
+
+  /** 1 or -1 if the node selects the highest or lowest counts, and 0 if it selects by key. */
+  private final int countSign;
 
   /** With {@code min_doc_count: 0}, every value of the field, under parent 0. */
   private final @Nullable BucketTable allValues;
 
   private final @Nullable KeywordCounter counter;
 
-  private record Candidate(Object key, long count, int ordinal) {}
+  /** By parent, if the buckets had to be selected before their children were collected. */
+  private final List<TermsSelection> selections = new ArrayList<>(0);
 
-  TermsCollector(AggregationContext context, AggregationType.Terms type, CollectorGroup children) {
+  private @Nullable LongPredicate isRequired;
+
+  TermsCollector(AggregationContext context, Aggregation aggregation, CollectorGroup children) {
     this.context = context;
-    this.type = type;
     this.children = children;
+    type = (AggregationType.Terms) aggregation.type();
     reader = new ValueReader(context, type.source(), "terms", ValueReader.Usage.KEYS);
     table = new BucketTable(context);
     filter = type.filter() == null ? null : new TermPredicate(type.filter(), reader);
+    metricOrder = MetricOrder.findOrder(aggregation);
+    BucketOrder first = type.order().getFirst();
+    countSign =
+        switch (first.path()) {
+          case BucketOrder.KEY -> 0;
+          case BucketOrder.COUNT -> first.ascending() ? -1 : 1;
+          default -> 1;
+        };
+    deferredChildren = new DeferredChildren(context, children, metricOrder == null);
     allValues = type.minDocCount() == 0 ? new BucketTable(context) : null;
     SchemaField field = reader.findPlainField();
-    boolean onlyCounts =
-        field != null && field.getType() == FieldType.KEYWORD && children.isEmpty();
     counter =
-        onlyCounts ? new KeywordCounter(requireNonNull(field).getPath(), this::addCount) : null;
+        field != null && field.getType() == FieldType.KEYWORD && children.isEmpty()
+            ? new KeywordCounter(context, field, reader.getTermIds(), table)
+            : null;
   }
 
   @Override
@@ -60,132 +75,125 @@ final class TermsCollector implements BucketCollector {
       reader.visitAllValues(segment, value -> values.addDocuments(0, value, 0));
     }
     reader.beginSegment(segment);
-    children.beginSegment(segment);
+    deferredChildren.beginSegment(segment);
   }
 
   @Override
   public void collectBatch(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
+    long[] values = reader.getValues();
+    int[] entries = reader.getEntries();
+    boolean hasChildren = !children.isEmpty();
     for (int i = 0; i < valueCount; i++) {
-      int entry = reader.entries[i];
-      long value = reader.values[i];
-      boolean isRepeated = i > 0 && reader.entries[i - 1] == entry && reader.values[i - 1] == value;
-      if (!isRepeated && (filter == null || filter.test(value))) {
-        children.addEntry(batch, entry, table.addDocuments(batch.buckets[entry], value, 1));
+      int entry = entries[i];
+      if (i == 0 || entries[i - 1] != entry || values[i - 1] != values[i]) {
+        int ordinal = table.addDocuments(batch.buckets[entry], values[i], 1);
+        if (hasChildren) {
+          deferredChildren.addEntry(batch, entry, ordinal);
+        }
       }
     }
-    children.flushEntries();
+    deferredChildren.flushEntries(table.getSize(), (long) type.nodeSize() * batch.bucketCount);
   }
 
   @Override
   public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
-    return counter != null && counter.countTerms(segment, docs);
-  }
-
-  private void addCount(String term, long docCount) {
-    long value = reader.internString(term);
-    if (filter == null || filter.test(value)) {
-      table.addDocuments(0, value, docCount);
-    }
+    return counter != null && counter.countTerms(segment.getIndex(), docs, matchCount);
   }
 
   @Override
   public AggregationResult buildResult(int parent) throws IOException {
-    if (counter != null) {
-      counter.flushCounts();
-    }
-    Selection selection = new Selection();
-    for (int ordinal : table.listOrdinals(parent)) {
-      selection.offerCandidate(
-          new Candidate(reader.toKey(table.getKey(ordinal)), table.getCount(ordinal), ordinal));
-    }
-    if (allValues != null && parent != GAP_BUCKET) {
-      for (int ordinal : allValues.listOrdinals(0)) {
-        long value = allValues.getKey(ordinal);
-        if (!table.containsBucket(parent, value) && (filter == null || filter.test(value))) {
-          selection.offerCandidate(new Candidate(reader.toKey(value), 0, EMPTY_BUCKET));
+    if (deferredChildren.hasRecordedDocuments()) {
+      for (int each = 0; each < table.getParentCount(); each++) {
+        selections.add(selectBuckets(each));
+        for (Candidate candidate : selections.getLast().listSelected()) {
+          deferredChildren.selectBucket(candidate.ordinal());
         }
       }
+      deferredChildren.replayDocuments();
     }
-    return selection.buildResult();
+    TermsSelection selection =
+        parent < selections.size() ? selections.get(parent) : selectBuckets(parent);
+    List<Candidate> selected = selection.listSelected();
+    long countError = selection.getCountError();
+    List<Bucket> buckets = new ArrayList<>(selected.size());
+    for (Candidate candidate : sortByKey(selected)) {
+      buckets.add(
+          context.createBucket(
+              reader.toKey(candidate.value()),
+              candidate.count(),
+              countError,
+              deferredChildren.buildResults(candidate.ordinal())));
+    }
+    if (countError > 0 && !type.requiredKeys().isEmpty()) {
+      addAbsentKeys(buckets, countError);
+    }
+    List<Bucket> omittedCounts = new ArrayList<>();
+    for (Candidate candidate : sortByKey(new ArrayList<>(selection.listOmitted()))) {
+      omittedCounts.add(
+          context.createBucket(reader.toKey(candidate.value()), candidate.count(), 0, List.of()));
+    }
+    return new AggregationResult.TermBuckets(
+        reader.format,
+        buckets,
+        selection.getOtherDocCount(),
+        countError,
+        omittedCounts,
+        selection.findOmission());
   }
 
-  /** Keeps the best {@code nodeSize} candidates and the required ones. */
-  private final class Selection {
-    private final List<Candidate> selected = new ArrayList<>();
-    private @Nullable PriorityQueue<Candidate> worstFirst;
-    private final Map<Object, Candidate> required = new HashMap<>();
-    private final List<Bucket> omittedCounts = new ArrayList<>();
-    private long otherDocCount;
-    private long countError;
+  private List<Candidate> sortByKey(List<Candidate> candidates) {
+    candidates.sort((left, right) -> reader.compareValues(left.value(), right.value()));
+    return candidates;
+  }
 
-    void offerCandidate(Candidate candidate) {
-      if (type.requiredKeys().contains(candidate.key())) {
-        required.put(candidate.key(), candidate);
-      } else if (selected.size() < type.nodeSize()) {
-        selected.add(candidate);
-      } else {
-        if (worstFirst == null) {
-          worstFirst = new PriorityQueue<>(selected.size() + 1, createComparator().reversed());
-          worstFirst.addAll(selected);
-        }
-        Candidate omitted = candidate;
-        if (requireNonNull(worstFirst.comparator()).compare(candidate, worstFirst.element()) > 0) {
-          omitted = worstFirst.remove();
-          worstFirst.add(candidate);
-        }
-        otherDocCount += omitted.count();
-        if (type.minDocCount() > 1 && omittedCounts.size() <= TermsRefinement.getMaxNodeSize()) {
-          omittedCounts.add(context.createBucket(omitted.key(), omitted.count(), 0, List.of()));
-        }
-        if (!TermsRefinement.isOrderedByKey(type)) {
-          countError =
-              Math.max(
-                  countError,
-                  Math.max(omitted.count(), TermsRefinement.isOrderedByCount(type) ? 0 : 1));
-        }
+  /** A count of 0 tells the coordinator that this node's error does not apply to a required key. */
+  private void addAbsentKeys(List<Bucket> buckets, long countError) throws IOException {
+    Set<Object> absentKeys = new HashSet<>(type.requiredKeys());
+    buckets.forEach(bucket -> absentKeys.remove(bucket.key()));
+    for (Object key : absentKeys) {
+      if (key.getClass() == buckets.getFirst().key().getClass()) {
+        buckets.add(context.createBucket(key, 0, countError, children.buildResults(EMPTY_BUCKET)));
       }
     }
+    buckets.sort((left, right) -> BucketComparators.compareKeys(left.key(), right.key()));
+  }
 
-    AggregationResult buildResult() throws IOException {
-      List<Candidate> candidates = new ArrayList<>(worstFirst == null ? selected : worstFirst);
-      candidates.addAll(required.values());
-      if (countError > 0) {
-        // A count of 0 tells the coordinator that this node's error does not apply to the key.
-        for (Object key : type.requiredKeys()) {
-          if (!required.containsKey(key)
-              && key.getClass() == candidates.getFirst().key().getClass()) {
-            candidates.add(new Candidate(key, 0, EMPTY_BUCKET));
-          }
-        }
-      }
-      candidates.sort((left, right) -> BucketComparators.compareKeys(left.key(), right.key()));
-      List<Bucket> buckets = new ArrayList<>(candidates.size());
-      for (Candidate candidate : candidates) {
-        buckets.add(
-            context.createBucket(
-                candidate.key(),
-                candidate.count(),
-                countError,
-                children.buildResults(candidate.ordinal())));
-      }
-      if (omittedCounts.size() > TermsRefinement.getMaxNodeSize()) {
-        omittedCounts.clear();
-      }
-      omittedCounts.sort((left, right) -> BucketComparators.compareKeys(left.key(), right.key()));
-      return new AggregationResult.TermBuckets(
-          reader.format, buckets, otherDocCount, countError, omittedCounts);
+  private TermsSelection selectBuckets(int parent) {
+    if (isRequired == null && !type.requiredKeys().isEmpty()) {
+      isRequired = reader.createKeyPredicate(type.requiredKeys());
     }
+    TermsSelection selection = new TermsSelection(type, reader);
+    table.visitOrdinals(
+        parent,
+        ordinal -> offerBucket(selection, table.getKey(ordinal), table.getCount(ordinal), ordinal));
+    BucketTable values = allValues;
+    if (values != null && parent != GAP_BUCKET) {
+      values.visitOrdinals(
+          0,
+          ordinal -> {
+            if (table.findOrdinal(parent, values.getKey(ordinal)) < 0) {
+              offerBucket(selection, values.getKey(ordinal), 0, EMPTY_BUCKET);
+            }
+          });
+    }
+    return selection;
+  }
 
-    private Comparator<Candidate> createComparator() {
-      Comparator<Candidate> byKey =
-          (left, right) -> BucketComparators.compareKeys(left.key(), right.key());
-      BucketOrder first = type.order().getFirst();
-      if (first.path().equals(BucketOrder.KEY)) {
-        return first.ascending() ? byKey : byKey.reversed();
-      }
-      return Comparator.comparingLong((Candidate candidate) -> -candidate.count())
-          .thenComparing(type.order().getLast().ascending() ? byKey : byKey.reversed());
+  private void offerBucket(TermsSelection selection, long value, long count, int ordinal) {
+    context.cancellation.countSteps(1);
+    if (filter != null && !filter.test(value)) {
+      return;
+    } else if (isRequired != null && isRequired.test(value)) {
+      selection.requireCandidate(new Candidate(value, count, ordinal, 0));
+      return;
     }
+    selection.offerCandidate(
+        value,
+        count,
+        ordinal,
+        metricOrder == null
+            ? (double) (countSign * count)
+            : metricOrder.computeRank(children.getStats(metricOrder.childIndex(), ordinal)));
   }
 }

@@ -1,5 +1,8 @@
 package wulan.engine.aggregation;
 
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -42,7 +45,7 @@ import wulan.state.mapping.GeoPoint;
  */
 final class ValueReader {
   enum Usage {
-    /** A string is an index into this reader's list of distinct strings. */
+    /** A string is an ID of the field's {@link Vocabulary}. */
     KEYS,
     /** A string is a hash that is the same on every node. */
     HASHES,
@@ -57,12 +60,6 @@ final class ValueReader {
 
   final ValueFormat format;
 
-  /** The output of {@link #readValues}; the numbers of one document ascend. */
-  long[] values = {};
-
-  /** For each value, the index of its document in the batch. */
-  int[] entries = {};
-
   private final AggregationContext context;
   private final Usage usage;
   private final @Nullable SchemaField field;
@@ -75,26 +72,18 @@ final class ValueReader {
   /** Whether values become doubles, because the type of the field cannot hold {@code missing}. */
   private final boolean convertsToDouble;
 
-  private final List<String> strings = new ArrayList<>();
-  private final Map<String, Integer> stringIndices = new HashMap<>();
-  private SortedNumericDocValues numbers = DocValues.emptySortedNumeric();
-  private SortedSetDocValues terms = DocValues.emptySortedSet();
+  private final ColumnReader columnReader;
 
-  /** By the segment's ordinal, the value + 1, or 0 if it has not been looked up. */
-  private long[] valuesByOrdinal = {};
+  /** Null if the values are numbers, or only their presence matters. */
+  private final @Nullable TermValues termValues;
+
+  private final @Nullable LongUnaryOperator pointConverter;
 
   /** The current segment, until its values are first read. */
   private @Nullable Segment unopenedSegment;
 
-  /** The current segment's numbers, or its terms if they have {@link #termIds}. */
   private @Nullable Column column;
-
-  private @Nullable TermIds termIds;
-
-  /** By ID of {@link #vocabulary}, the value + 1, or 0 if it has not been looked up. */
-  private long[] valuesByTermId = {};
-
-  private @Nullable Vocabulary vocabulary;
+  private double[] doubles = {};
 
   ValueReader(AggregationContext context, ValueSource source, String aggregationType, Usage usage) {
     this.context = context;
@@ -136,6 +125,16 @@ final class ValueReader {
             convertsToDouble ? Kind.DOUBLE : kind,
             kind == Kind.UNMAPPED ? null : pattern,
             source.timeZone());
+    columnReader = new ColumnReader(context);
+    pointConverter = geoFunction == null ? null : GeoValues.createConverter(geoFunction);
+    if (!hasStringKeys() || usage == Usage.PRESENCE) {
+      termValues = null;
+    } else {
+      termValues =
+          usage == Usage.KEYS
+              ? new TermIds(context, field == null ? source.field() : field.getPath())
+              : new TermHashes(context);
+    }
     hasMissingValue = missing != null;
     missingValue =
         missing == null
@@ -172,159 +171,144 @@ final class ValueReader {
     unopenedSegment = segment;
   }
 
-  private void openSegment(Segment segment) throws IOException {
-    column = field == null ? null : segment.findColumn(field.getPath());
-    termIds =
-        column != null && field != null && field.getType() == FieldType.KEYWORD
-            ? TermIds.findIds(field.getPath(), column)
-            : null;
-    if (termIds != null) {
-      if (termIds.vocabulary() != vocabulary) {
-        vocabulary = termIds.vocabulary();
-        Arrays.fill(valuesByTermId, 0);
+  /** Returns the current segment's column, or null if it has no value. */
+  private @Nullable Column openColumn() throws IOException {
+    if (unopenedSegment != null) {
+      column = field == null ? null : unopenedSegment.findColumn(field.getPath());
+      unopenedSegment = null;
+      if (column != null && termValues != null) {
+        termValues.bindTable(requireNonNull(column.getTerms()));
       }
-      valuesByTermId = context.growArray(valuesByTermId, termIds.vocabulary().getSize());
-    } else if (column == null || hasStringKeys() || !column.isSingleValued()) {
-      column = null;
-      openDocValues(segment);
     }
+    return column;
   }
 
-  private void openDocValues(Segment segment) throws IOException {
-    if (field != null && hasStringKeys()) {
-      terms = DocValues.getSortedSet(segment.leaf().reader(), field.getPath());
-      if (usage != Usage.PRESENCE) {
-        valuesByOrdinal = context.growArray(valuesByOrdinal, terms.getValueCount());
-        Arrays.fill(valuesByOrdinal, 0, (int) terms.getValueCount(), 0);
-      }
-    } else if (field != null) {
-      numbers = DocValues.getSortedNumeric(segment.leaf().reader(), field.getPath());
-    }
-  }
-
-  /** Fills {@link #values} and {@link #entries}, and returns their length. */
+  /** Fills {@link #getValues} and {@link #getEntries}, and returns their length. */
   int readValues(DocumentBatch batch) throws IOException {
     if (readsIds) {
       return readIds(requireNonNull(unopenedSegment), batch);
     }
-    if (unopenedSegment != null) {
-      openSegment(unopenedSegment);
-      unopenedSegment = null;
+    Column source = openColumn();
+    int length = 0;
+    if (source != null) {
+      length = columnReader.readColumn(source, batch);
+      convertValues(columnReader.values, length);
+      if (geoFunction != null && !source.isSingleValued()) {
+        columnReader.sortValues(length);
+      }
     }
-    ensureCapacity(batch.size);
-    if (column == null) {
-      return readDocValues(batch);
-    }
-    return termIds == null
-        ? readNumericColumn(column, batch)
-        : readKeywordColumn(column, termIds, batch);
+    return hasMissingValue
+        ? columnReader.insertMissingValues(length, batch.size, missingValue)
+        : length;
   }
 
-  private void ensureCapacity(long minLength) {
-    if (values.length < minLength) {
-      values = context.growArray(values, minLength);
-      entries = context.growArray(entries, values.length);
+  /** Returns the output of {@link #readValues}; the numbers of one document ascend. */
+  long[] getValues() {
+    return columnReader.values;
+  }
+
+  /** Returns, for each value, the index of its document in the batch. */
+  int[] getEntries() {
+    return columnReader.entries;
+  }
+
+  /** Returns {@link #toDouble} of the first {@code count} values. */
+  double[] getDoubles(int count) {
+    doubles = context.growArray(doubles, count);
+    long[] values = columnReader.values;
+    if (hasIntegerValues()) {
+      for (int i = 0; i < count; i++) {
+        doubles[i] = (double) values[i];
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        doubles[i] = toDouble(values[i]);
+      }
+    }
+    return doubles;
+  }
+
+  private void convertValues(long[] values, int count) {
+    if (termValues != null) {
+      termValues.convertOrdinals(values, count);
+    } else if (geoFunction != null || convertsToDouble) {
+      for (int i = 0; i < count; i++) {
+        values[i] = convertNumber(values[i]);
+      }
     }
   }
 
   private int readIds(Segment segment, DocumentBatch batch) throws IOException {
-    ensureCapacity(batch.size);
+    columnReader.ensureCapacity(batch.size);
     for (int entry = 0; entry < batch.size; entry++) {
       int rootDoc = HitFetcher.findRootDoc(segment.snapshot(), segment.leaf(), batch.docs[entry]);
-      values[entry] = convertTerm(new BytesRef(segment.snapshot().getId(segment.leaf(), rootDoc)));
-      entries[entry] = entry;
+      columnReader.values[entry] =
+          convertTerm(new BytesRef(segment.snapshot().getId(segment.leaf(), rootDoc)));
+      columnReader.entries[entry] = entry;
     }
     return batch.size;
   }
 
-  private int readNumericColumn(Column numberColumn, DocumentBatch batch) {
-    int length = 0;
-    for (int entry = 0; entry < batch.size; entry++) {
-      int index = numberColumn.findValueIndex(batch.docs[entry]);
-      boolean hasValue = index != Column.NO_VALUE;
-      if (hasValue || hasMissingValue) {
-        values[length] = hasValue ? convertNumber(numberColumn.getValue(index)) : missingValue;
-        entries[length++] = entry;
-      }
-    }
-    return length;
-  }
-
-  private int readKeywordColumn(Column termColumn, TermIds ids, DocumentBatch batch) {
-    int length = 0;
-    for (int entry = 0; entry < batch.size; entry++) {
-      int doc = batch.docs[entry];
-      int start = termColumn.findValueIndex(doc);
-      int count = start == Column.NO_VALUE ? 0 : termColumn.getValueCount(doc);
-      ensureCapacity(length + count + 1L);
-      for (int index = start; index < start + count; index++) {
-        int id = ids.idsByOrdinal()[(int) termColumn.getValue(index)];
-        if (valuesByTermId[id] == 0) {
-          valuesByTermId[id] = convertTerm(new BytesRef(ids.vocabulary().getTerm(id))) + 1;
-        }
-        values[length] = valuesByTermId[id] - 1;
-        entries[length++] = entry;
-      }
-      if (count == 0 && hasMissingValue) {
-        values[length] = missingValue;
-        entries[length++] = entry;
-      }
-    }
-    return length;
-  }
-
-  private int readDocValues(DocumentBatch batch) throws IOException {
-    boolean readsTerms = hasStringKeys();
-    int length = 0;
-    int previousStart = 0;
-    for (int entry = 0; entry < batch.size; entry++) {
-      int doc = batch.docs[entry];
-      boolean isRepeated = entry > 0 && batch.docs[entry - 1] == doc;
-      int count;
-      if (isRepeated) {
-        count = length - previousStart;
-      } else if (readsTerms) {
-        count = terms.advanceExact(doc) ? terms.docValueCount() : 0;
-      } else {
-        count = numbers.advanceExact(doc) ? numbers.docValueCount() : 0;
-      }
-      ensureCapacity(length + count + 1L);
-      int start = length;
-      for (int i = 0; i < count; i++) {
-        values[length] =
-            isRepeated
-                ? values[previousStart + i]
-                : readsTerms ? lookUpTerm(terms.nextOrd()) : convertNumber(numbers.nextValue());
-        entries[length++] = entry;
-      }
-      if (geoFunction != null) {
-        Arrays.sort(values, start, length);
-      }
-      if (count == 0 && hasMissingValue) {
-        values[length] = missingValue;
-        entries[length++] = entry;
-      }
-      previousStart = start;
-    }
-    return length;
-  }
-
   /** Passes every value of the segment to {@code consumer}; {@link #beginSegment} must follow. */
   void visitAllValues(Segment segment, LongConsumer consumer) throws IOException {
-    openDocValues(segment);
-    for (long ordinal = 0; ordinal < terms.getValueCount(); ordinal++) {
-      consumer.accept(lookUpTerm(ordinal));
-    }
-    while (field != null
-        && !hasStringKeys()
-        && numbers.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-      for (int i = 0; i < numbers.docValueCount(); i++) {
-        consumer.accept(convertNumber(numbers.nextValue()));
+    beginSegment(segment);
+    Column source = openColumn();
+    if (source != null && source.getTerms() != null) {
+      for (int ordinal = 0; ordinal < source.getTerms().getTermCount(); ordinal++) {
+        context.cancellation.countSteps(1);
+        consumer.accept(getTermIds().convertOrdinal(ordinal));
+      }
+    } else if (source != null) {
+      for (int doc = source.findNextDoc(0);
+          doc != DocIdSetIterator.NO_MORE_DOCS;
+          doc = source.findNextDoc(doc + 1)) {
+        context.cancellation.countSteps(1);
+        int index = source.findValueIndex(doc);
+        for (int end = index + source.getValueCount(doc); index < end; index++) {
+          consumer.accept(convertNumber(source.getValue(index)));
+        }
       }
     }
     if (hasMissingValue && !readsIds) {
       consumer.accept(missingValue);
     }
+  }
+
+  /** Requires {@link #hasStringKeys} and {@link Usage#KEYS}. */
+  TermIds getTermIds() {
+    return (TermIds) requireNonNull(termValues);
+  }
+
+  /** Compares two values in the order of their keys. */
+  int compareValues(long left, long right) {
+    return termValues instanceof TermIds ids
+        ? ids.compareTerms(left, right)
+        : Long.compare(left, right);
+  }
+
+  /** Returns the test of whether the key of a value that has been read is among {@code keys}. */
+  LongPredicate createKeyPredicate(Set<Object> keys) {
+    if (!hasStringKeys()) {
+      return value -> keys.contains(toKey(value));
+    }
+    BucketTable ids = new BucketTable(context);
+    for (Object key : keys) {
+      BytesRef term = findTerm(key);
+      if (term != null) {
+        ids.addDocuments(0, getTermIds().findId(term), 0);
+      }
+    }
+    return value -> ids.findOrdinal(0, value) >= 0;
+  }
+
+  /** Returns the term of a string key, or null if {@code key} is of another type of field. */
+  @Nullable BytesRef findTerm(Object key) {
+    if (!(key instanceof String text)) {
+      return null;
+    } else if (format.kind() != Kind.IP) {
+      return new BytesRef(text);
+    }
+    return text.matches("\\p{XDigit}{32}") ? new BytesRef(HexFormat.of().parseHex(text)) : null;
   }
 
   double toDouble(long value) {
@@ -339,7 +323,7 @@ final class ValueReader {
   /** Returns the key of a bucket; see {@link ValueFormat.Kind}. */
   Object toKey(long value) {
     if (hasStringKeys()) {
-      return strings.get((int) value);
+      return formatTerm(getTermIds().getTerm(value));
     }
     return format.kind() == Kind.DOUBLE ? (Object) toDouble(value) : (Object) value;
   }
@@ -365,7 +349,9 @@ final class ValueReader {
     return switch (format.kind()) {
       case LONG -> Objects.<Object>requireNonNullElse(findInteger(value), parseNumber(value, 0));
       case DOUBLE -> parseNumber(value, 0);
-      default -> toKey(parseValue(value));
+      case STRING, UNMAPPED -> formatTerm(new BytesRef(value.toString()));
+      case IP -> formatTerm(SchemaField.encodeAddress(value.toString()));
+      case DATE, BOOLEAN -> parseValue(value);
     };
   }
 
@@ -435,41 +421,21 @@ final class ValueReader {
   }
 
   private long convertNumber(long value) {
-    if (geoFunction != null) {
-      return GeoValues.applyFunction(geoFunction, value);
+    if (pointConverter != null) {
+      return pointConverter.applyAsLong(value);
     }
     return convertsToDouble
         ? NumericUtils.doubleToSortableLong(requireNonNull(field).toDouble(value))
         : value;
   }
 
-  private long lookUpTerm(long ordinal) throws IOException {
-    if (usage == Usage.PRESENCE) {
-      return 0;
-    } else if (valuesByOrdinal[(int) ordinal] == 0) {
-      valuesByOrdinal[(int) ordinal] = convertTerm(terms.lookupOrd(ordinal)) + 1;
-    }
-    return valuesByOrdinal[(int) ordinal] - 1;
-  }
-
   private long convertTerm(BytesRef term) {
-    if (usage != Usage.KEYS) {
-      return StringHelper.murmurhash3_x64_128(term.bytes, term.offset, term.length, 0)[0];
-    }
-    return internString(
-        format.kind() == Kind.IP
-            ? HexFormat.of().formatHex(term.bytes, term.offset, term.offset + term.length)
-            : term.utf8ToString());
+    return termValues == null ? 0 : termValues.convertTerm(term);
   }
 
-  /** Returns the value that stands for the string {@code key}. */
-  long internString(String key) {
-    Integer index = stringIndices.putIfAbsent(key, strings.size());
-    if (index != null) {
-      return index;
-    }
-    context.reserveBytes(100L + key.length());
-    strings.add(key);
-    return strings.size() - 1L;
+  private String formatTerm(BytesRef term) {
+    return format.kind() == Kind.IP
+        ? HexFormat.of().formatHex(term.bytes, term.offset, term.offset + term.length)
+        : term.utf8ToString();
   }
 }

@@ -1,69 +1,107 @@
 package wulan.engine.aggregation;
 
+import org.apache.lucene.util.BytesRef;
+import wulan.engine.store.tail.TermDictionary;
+import wulan.engine.index.TermTable;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.lucene.util.BytesRef;
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Small IDs for the terms of one field name, shared by all segments and shards of the process, so
- * that a facet counts into one array. Append-only and thread-safe. The ID 0 means no term.
+ * Consecutive IDs for the terms of one field, shared by all segments and shards of an index on this
+ * node, so that an aggregation counts by ID and decodes only the terms that it returns. A term gets
+ * its ID when a search first matches it, so a refresh or a merge rebuilds nothing. Thread-safe.
  */
 final class Vocabulary {
-  /** A segment with more terms, or a longer one, is read through its doc values. */
-  static final int MAX_SEGMENT_TERM_COUNT = 1024;
+  private record Key(String index, String field) {}
 
-  static final int MAX_TERM_BYTES = 128;
+  /** The vocabularies, and likewise the {@link TermHashes}, take at most this much of the heap. */
+  static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  /** A larger vocabulary is replaced; existing columns keep the one that they were built with. */
-  private static final int MAX_SIZE = 4 * MAX_SEGMENT_TERM_COUNT;
+  private static final int FIXED_BYTES = 1024;
 
-  private static final Cache<String, Vocabulary> BY_FIELD =
-      Caffeine.newBuilder().weakValues().build();
+  /** An evicted vocabulary lives on until the searches that use it have ended. */
+  private static final Cache<Key, Vocabulary> BY_FIELD =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_BYTES)
+          .weigher((Key _, Vocabulary vocabulary) -> vocabulary.computeWeight())
+          .executor(Runnable::run)
+          .build();
 
-  private final Map<BytesRef, Integer> ids = new ConcurrentHashMap<>();
-  private volatile String[] terms = new String[64];
-  private volatile int size = 1;
+  private final Key key;
+  private final TermDictionary dictionary = new TermDictionary();
+  private final AtomicLong byteCount = new AtomicLong(FIXED_BYTES);
 
-  /** Returns the field's current vocabulary, which lives as long as a column or search uses it. */
-  static Vocabulary getCurrent(String field) {
-    return BY_FIELD
-        .asMap()
-        .compute(
-            field,
-            (_, current) ->
-                current == null || current.size > MAX_SIZE ? new Vocabulary() : current);
+  /** An entry lives as long as its segment's table of terms. */
+  private final Cache<TermTable, int[]> idsByTable =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .evictionListener(
+              (TermTable _, int @Nullable [] ids, RemovalCause _) ->
+                  byteCount.addAndGet(-(long) Integer.BYTES * requireNonNull(ids).length))
+          .executor(Runnable::run)
+          .build();
+
+  private Vocabulary(Key key) {
+    this.key = key;
   }
 
-  /** Returns one more than the highest ID. */
-  int getSize() {
-    return size;
-  }
-
-  String getTerm(int id) {
-    return terms[id];
+  static Vocabulary getCurrent(String index, String field) {
+    return BY_FIELD.get(new Key(index, field), Vocabulary::new);
   }
 
   /**
-   * Returns the ID of {@code term}, adding it if needed; 0 if it is too long or IDs have run out.
+   * Returns, by ordinal of {@code table}, the term's ID + 1, or 0 if no search has stored it yet.
+   * All threads store the same values, so they need no lock.
    */
-  int addTerm(BytesRef term) {
-    Integer id = ids.get(term);
-    return id != null ? id : appendTerm(term);
+  int[] getIds(AggregationContext context, TermTable table) {
+    int[] ids = idsByTable.getIfPresent(table);
+    if (ids == null) {
+      long addedBytes = (long) Integer.BYTES * table.getTermCount();
+      context.reserveBytes(addedBytes);
+      context.markGrown(this);
+      ids =
+          idsByTable.get(
+              table,
+              _ -> {
+                byteCount.addAndGet(addedBytes);
+                return new int[table.getTermCount()];
+              });
+    }
+    return ids;
   }
 
-  private synchronized int appendTerm(BytesRef term) {
-    int id = size;
-    if (ids.containsKey(term) || id > 2 * MAX_SIZE || term.length > MAX_TERM_BYTES) {
-      return ids.getOrDefault(term, 0);
+  /** Returns the ID of {@code term}, and charges any growth to the search that adds it. */
+  int addTerm(AggregationContext context, BytesRef term) {
+    int id;
+    long addedBytes;
+    synchronized (this) {
+      long oldBytes = dictionary.getMemoryBytes();
+      id = dictionary.addTerm(term);
+      addedBytes = dictionary.getMemoryBytes() - oldBytes;
     }
-    String[] grown = id < terms.length ? terms : Arrays.copyOf(terms, 2 * id);
-    grown[id] = term.utf8ToString();
-    terms = grown;
-    size = id + 1;
-    ids.put(BytesRef.deepCopyOf(term), id);
+    if (addedBytes > 0) {
+      byteCount.addAndGet(addedBytes);
+      context.markGrown(this);
+      context.reserveBytes(addedBytes);
+    }
     return id;
+  }
+
+  /** Returns at least the terms whose IDs the calling thread has seen. */
+  synchronized TermDictionary.View getTerms() {
+    return dictionary.createView();
+  }
+
+  /** Reports the growth to the cache, which then evicts what exceeds its bound. */
+  void updateWeight() {
+    BY_FIELD.asMap().replace(key, this, this);
+  }
+
+  private int computeWeight() {
+    return Math.clamp(byteCount.get(), 0, Integer.MAX_VALUE);
   }
 }

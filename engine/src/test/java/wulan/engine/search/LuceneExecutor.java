@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.column.SearchShard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +78,7 @@ final class LuceneExecutor implements SearchExecutor {
       for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
         if (aggregator != null) {
           aggregator.beginSegment(
-              new Segment(shard.ordinal(), snapshot, () -> createSearcher(snapshot), leaf, null));
+              new Segment(shard.ordinal(), snapshot, () -> createSearcher(snapshot), leaf, SearchShard.getShard(snapshot)));
           for (Match match : listMatches(snapshot, leaf, query, endSeqNo)) {
             aggregator.collectScores(new int[] {match.doc()}, new float[] {match.score()}, 1);
           }

@@ -65,11 +65,10 @@ final class TermsParser {
     long nodeSize = Math.max(options.getInt("shard_size", 1, 1), size * 3L / 2 + 10);
     if (TermsRefinement.isOrderedByKey(terms)) {
       nodeSize = size;
-    } else if (TermsRefinement.isOrderedByCount(terms)) {
-      nodeSize =
-          Math.max(nodeSize, children.isEmpty() ? MIN_NODE_SIZE : MIN_NODE_SIZE_WITH_CHILDREN);
     } else {
-      nodeSize = TermsRefinement.getMaxNodeSize();
+      boolean hasExpensiveBuckets = !children.isEmpty() && TermsRefinement.isOrderedByCount(terms);
+      nodeSize =
+          Math.max(nodeSize, hasExpensiveBuckets ? MIN_NODE_SIZE_WITH_CHILDREN : MIN_NODE_SIZE);
     }
     // One more than the limit is enough to detect that the response would exceed it.
     return terms.withRefinement(

@@ -42,6 +42,8 @@ class RecordCodecTest {
       @Since(2) Unit unit,
       @Since(3) List<String> tags) {}
 
+  record Page(String title, @Since(value = 2, droppable = true) long sizeHint) {}
+
   private static final Codec<Listing> LISTINGS = RecordCodec.getCodec(Listing.class);
 
   @TypeId(1)
@@ -61,6 +63,14 @@ class RecordCodecTest {
             values,
             Unit.SECONDS);
     assertThat(TREES.decodeValue(TREES.encodeValue(tree))).isEqualTo(tree);
+  }
+
+  @Test
+  void writesEarlierVersionWithoutDroppableComponent() {
+    Codec<Page> codec = RecordCodec.getCodec(Page.class);
+    Page page = new Page("cars", 7);
+    assertThat(codec.decodeValue(codec.encodeValue(page, 1), 1)).isEqualTo(new Page("cars", 0));
+    assertThat(codec.decodeValue(codec.encodeValue(page, 2), 2)).isEqualTo(page);
   }
 
   @Test

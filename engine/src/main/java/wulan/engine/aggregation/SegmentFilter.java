@@ -1,0 +1,33 @@
+package wulan.engine.aggregation;
+
+import wulan.engine.plan.QueryPlan;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import org.apache.lucene.search.Query;
+
+/** A query that an aggregation evaluates on sets of top-level documents. */
+final class SegmentFilter {
+  private final Query query;
+  private @Nullable QueryPlan plan;
+  private @Nullable Segment boundSegment;
+
+  SegmentFilter(Query query) {
+    this.query = query;
+  }
+
+  /** Returns the query's plan, bound to the shard of {@code segment}. */
+  QueryPlan bindPlan(Segment segment) throws IOException {
+    boolean isNewShard = boundSegment == null || boundSegment.shard() != segment.shard();
+    boundSegment = segment;
+    if (plan == null) {
+      plan =
+          new QueryPlan(
+              query, false, null, _ -> requireNonNull(boundSegment).searcherFactory().get());
+    }
+    if (isNewShard) {
+      plan.bindShard(segment.shard());
+    }
+    return plan;
+  }
+}

@@ -1,0 +1,130 @@
+package wulan.engine.aggregation;
+
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.BucketOrder;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+import java.util.ArrayList;
+import wulan.api.aggregation.TermsRefinement;
+import wulan.api.aggregation.AggregationResult;
+/**
+ * Selects the buckets that a node returns for one parent of a {@code terms} aggregation: the best
+ * {@code nodeSize} and the required ones. It also sums up what it omits.
+ */
+final class TermsSelection {
+  /** A bucket. A higher {@code rank} is better, and keys decide between equal ranks. */
+  record Candidate(long value, long count, int ordinal, double rank) {}
+
+  private final AggregationType.Terms type;
+  private final Comparator<Candidate> bestFirst;
+
+  /** Is cut back to the best {@code nodeSize} whenever it has twice as many. */
+  private Candidate[] buffer = new Candidate[16];
+
+  private int bufferedCount;
+
+  /** The worst candidate that the last cut kept. */
+  private @Nullable Candidate threshold;
+
+  private final List<Candidate> required = new ArrayList<>(0);
+
+  /** With a {@code min_doc_count} above 1, until they are too many to list. */
+  private final List<Candidate> omitted = new ArrayList<>(0);
+
+  private long omittedCount;
+  private long otherDocCount;
+  private long maxOmittedDocCount;
+  private double bestOmittedRank = Double.NEGATIVE_INFINITY;
+
+  TermsSelection(AggregationType.Terms type, ValueReader reader) {
+    this.type = type;
+    BucketOrder first = type.order().getFirst();
+    BucketOrder keyOrder = first.path().equals(BucketOrder.KEY) ? first : type.order().getLast();
+    int keySign = keyOrder.ascending() ? 1 : -1;
+    bestFirst =
+        (left, right) ->
+            left.rank() != right.rank()
+                ? Double.compare(right.rank(), left.rank())
+                : keySign * reader.compareValues(left.value(), right.value());
+  }
+
+  void requireCandidate(Candidate candidate) {
+    required.add(candidate);
+  }
+
+  void offerCandidate(long value, long count, int ordinal, double rank) {
+    if (threshold != null && rank < threshold.rank() && type.minDocCount() <= 1) {
+      countOmitted(count, rank);
+      return;
+    }
+    Candidate candidate = new Candidate(value, count, ordinal, rank);
+    if (threshold != null && bestFirst.compare(candidate, threshold) > 0) {
+      omitCandidate(candidate);
+      return;
+    }
+    buffer = ArrayUtil.grow(buffer, bufferedCount + 1);
+    buffer[bufferedCount++] = candidate;
+    if (bufferedCount == 2 * type.nodeSize()) {
+      cutBuffer();
+    }
+  }
+
+  /** Returns the selected candidates in any order. No more may be offered afterwards. */
+  List<Candidate> listSelected() {
+    if (bufferedCount > type.nodeSize()) {
+      cutBuffer();
+    }
+    List<Candidate> selected = new ArrayList<>(Arrays.asList(buffer).subList(0, bufferedCount));
+    selected.addAll(required);
+    return selected;
+  }
+
+  List<Candidate> listOmitted() {
+    return omittedCount > TermsRefinement.getMaxNodeSize() ? List.of() : omitted;
+  }
+
+  long getOtherDocCount() {
+    return otherDocCount;
+  }
+
+  /** See {@link AggregationResult.TermBuckets#countError}. */
+  long getCountError() {
+    if (omittedCount == 0 || TermsRefinement.isOrderedByKey(type)) {
+      return 0;
+    }
+    return Math.max(maxOmittedDocCount, TermsRefinement.isOrderedByCount(type) ? 0 : 1);
+  }
+
+  AggregationResult.@Nullable Omission findOmission() {
+    return getCountError() == 0
+        ? null
+        : new AggregationResult.Omission(1, omittedCount, bestOmittedRank);
+  }
+
+  private void cutBuffer() {
+    ArrayUtil.select(buffer, 0, bufferedCount, type.nodeSize() - 1, bestFirst);
+    threshold = buffer[type.nodeSize() - 1];
+    while (bufferedCount > type.nodeSize()) {
+      omitCandidate(buffer[--bufferedCount]);
+    }
+  }
+
+  private void omitCandidate(Candidate candidate) {
+    countOmitted(candidate.count(), candidate.rank());
+    if (type.minDocCount() > 1 && omittedCount <= TermsRefinement.getMaxNodeSize()) {
+      omitted.add(candidate);
+    }
+  }
+
+  private void countOmitted(long count, double rank) {
+    omittedCount++;
+    otherDocCount += count;
+    maxOmittedDocCount = Math.max(maxOmittedDocCount, count);
+    if (rank > bestOmittedRank) {
+      bestOmittedRank = rank;
+    }
+  }
+}
