@@ -126,7 +126,8 @@ final class FeaturesCommand implements Callable<Integer> {
     }
     clients.forEach(index::resetWrites);
     PrintWriter out = spec.commandLine().getOut();
-    out.println("| area | feature | rounds | median ms | p90 ms | peer median | peer p90 | ratio |");
+    out.println(
+        "| area | feature | rounds | median ms | p90 ms | peer median | peer p90 | ratio |");
     out.println("|---|---|---|---|---|---|---|---|");
     List<Double> ratios = new ArrayList<>();
     List<String> failures = new ArrayList<>();

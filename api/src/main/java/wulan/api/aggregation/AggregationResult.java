@@ -1,9 +1,9 @@
 package wulan.api.aggregation;
 
-import wulan.runtime.codec.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /** The immutable result of one aggregation over some shards; see {@link AggregationReducer}. */

@@ -1,12 +1,12 @@
 package wulan.api.aggregation;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult.Stats;
 
 /**
- * The first order of a {@code terms} aggregation, if it is a statistic of a direct child. A bucket's
- * <em>rank</em> is that statistic, with the sign by which higher is better.
+ * The first order of a {@code terms} aggregation, if it is a statistic of a direct child. A
+ * bucket's <em>rank</em> is that statistic, with the sign by which higher is better.
  */
 public record MetricOrder(int childIndex, String metric, boolean ascending) {
   /** Returns null if the first order is the count, the key or any other sub-aggregation. */

@@ -1,9 +1,9 @@
 package wulan.api.aggregation;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import wulan.api.aggregation.AggregationResult.FixedBuckets;
 import wulan.api.aggregation.AggregationResult.HistogramBuckets;
 import wulan.api.aggregation.AggregationResult.RangeBuckets;
@@ -89,7 +89,8 @@ final class ResultFinisher {
     for (Bucket bucket : topBuckets) {
       otherDocCount -= bucket.docCount();
     }
-    boolean isExact = terms.countError() == 0 || new TermsBounds(aggregation, terms, topBuckets).isExact();
+    boolean isExact =
+        terms.countError() == 0 || new TermsBounds(aggregation, terms, topBuckets).isExact();
     return new TermBuckets(
         terms.format(),
         finishBuckets(aggregation, topBuckets),

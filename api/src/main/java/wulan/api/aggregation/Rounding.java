@@ -58,7 +58,9 @@ public sealed interface Rounding {
       return (double) (start + offsetMillis);
     }
 
-    /** Returns the length of the shortest bucket, apart from unusual changes of the zone's offset. */
+    /**
+     * Returns the length of the shortest bucket, apart from unusual changes of the zone's offset.
+     */
     public long getMinMillis() {
       return unit == null ? intervalMillis : unit.minMillis;
     }

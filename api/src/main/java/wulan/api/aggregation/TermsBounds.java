@@ -8,8 +8,8 @@ import wulan.api.aggregation.AggregationType.Terms;
 
 /**
  * What a merged terms result proves about its top buckets. A <em>rank</em> is a count, or that of a
- * {@link MetricOrder}. A node that omits buckets reports the best rank among them, which bounds what
- * they can add to a key.
+ * {@link MetricOrder}. A node that omits buckets reports the best rank among them, which bounds
+ * what they can add to a key.
  */
 final class TermsBounds {
   private final TermBuckets terms;

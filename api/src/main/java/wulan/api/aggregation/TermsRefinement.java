@@ -1,13 +1,13 @@
 package wulan.api.aggregation;
 
-import java.util.Set;
-import wulan.runtime.Limit;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import wulan.api.aggregation.AggregationResult.Omission;
 import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationType.Terms;
+import wulan.runtime.Limit;
 
 /**
  * Decides what to request if {@link TermsBounds} cannot prove that a merged terms result is exact.

@@ -2,7 +2,6 @@ package wulan.bench.feature;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,7 +21,12 @@ import java.util.regex.Pattern;
  * @param ignoredKeys the keys of the responses that are not compared
  */
 public record Feature(
-    String area, String name, List<Step> steps, double tolerance, int exactShardSize, Set<String> ignoredKeys) {
+    String area,
+    String name,
+    List<Step> steps,
+    double tolerance,
+    int exactShardSize,
+    Set<String> ignoredKeys) {
   static final double DEFAULT_TOLERANCE = 1e-5;
 
   /** One request, with placeholders in {@code path} and {@code body}. */

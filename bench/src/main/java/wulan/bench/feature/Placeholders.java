@@ -31,7 +31,9 @@ final class Placeholders {
     listing = listings.createSource(new SplittableRandom(seed).nextInt(index.getListingCount()));
   }
 
-  /** Replaces the placeholders of {@code template}; {@code responses} are those of earlier steps. */
+  /**
+   * Replaces the placeholders of {@code template}; {@code responses} are those of earlier steps.
+   */
   String expandTemplate(String template, List<JsonNode> responses) {
     return PLACEHOLDER
         .matcher(template)
@@ -53,7 +55,8 @@ final class Placeholders {
       case "prefix" -> getWord(argument).substring(0, 3);
       case "typo" -> getWord(argument).substring(0, 2) + "x" + getWord(argument).substring(3);
       case "sentence" -> String.join(" ", splitWords("description").subList(0, 3));
-      case "random" -> Integer.toString(new SplittableRandom(seed).nextInt(Integer.parseInt(argument)));
+      case "random" ->
+          Integer.toString(new SplittableRandom(seed).nextInt(Integer.parseInt(argument)));
       case "response" -> formatValue(responses.getLast().requiredAt(argument));
       case "ids" -> joinSamples(argument, ",", Placeholders::quoteId);
       case "sellers" ->
@@ -91,7 +94,9 @@ final class Placeholders {
   /** Adds days to a date, and else adds to a number or, after {@code *}, multiplies it. */
   private static String addOffset(JsonNode value, String offset) {
     if (value.isTextual()) {
-      return Instant.parse(value.asText()).plus(Integer.parseInt(offset), ChronoUnit.DAYS).toString();
+      return Instant.parse(value.asText())
+          .plus(Integer.parseInt(offset), ChronoUnit.DAYS)
+          .toString();
     }
     return offset.startsWith("*")
         ? Long.toString(Math.round(value.asDouble() * Double.parseDouble(offset.substring(1))))

@@ -1,16 +1,16 @@
 package wulan.engine.aggregation;
 
-import java.util.Set;
-import java.util.HashSet;
-import wulan.engine.index.Workspace;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.ArrayUtil;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.Bucket;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.Workspace;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.MemoryPool;
 

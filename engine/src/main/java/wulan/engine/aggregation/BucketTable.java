@@ -1,7 +1,8 @@
 package wulan.engine.aggregation;
 
-import java.util.function.IntConsumer;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+
 /**
  * Assigns consecutive ordinals to pairs of a parent bucket and a key, and counts their documents.
  */

@@ -1,8 +1,9 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.index.DocSet;
 import java.util.Arrays;
 import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+
 /** Copies the values of a batch of documents from a column, as they are stored. */
 final class ColumnReader {
   /** With more blocks than this for each document, a set of those with a value costs too much. */
@@ -102,7 +103,9 @@ final class ColumnReader {
     }
   }
 
-  /** Gives {@code value} to each of {@code entryCount} documents without one; returns the length. */
+  /**
+   * Gives {@code value} to each of {@code entryCount} documents without one; returns the length.
+   */
   int insertMissingValues(int length, int entryCount, long value) {
     identityLength = 0;
     int newLength = length + entryCount;

@@ -1,22 +1,21 @@
 package wulan.engine.aggregation;
 
-import java.util.Map;
-import wulan.api.aggregation.AggregationType;
-import wulan.api.aggregation.AggregationResult;
-import java.util.TreeMap;
-import java.util.ArrayList;
-import wulan.api.aggregation.Aggregation;
-import wulan.engine.index.DocSet;
-import java.util.List;
 import java.io.IOException;
-import wulan.engine.column.SearchSegment;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
-import wulan.api.aggregation.Bucket;
-import org.jspecify.annotations.Nullable;
-import wulan.api.aggregation.TermsRefinement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import wulan.api.aggregation.AggregationType.CompositeSource;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.Bucket;
+import wulan.api.aggregation.TermsRefinement;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
 
 /**
  * Computes {@code composite}. It keeps only the first {@code size} keys seen so far. A key that has
@@ -130,8 +129,8 @@ final class CompositeCollector implements BucketCollector {
   }
 
   /**
-   * Adds a document to the bucket of each combination of its values that extends {@code prefix}, the
-   * node of the trie for the first {@code depth} sources.
+   * Adds a document to the bucket of each combination of its values that extends {@code prefix},
+   * the node of the trie for the first {@code depth} sources.
    */
   private void addCombinations(DocumentBatch batch, int entry, int depth, int prefix) {
     if (depth < sources.length) {

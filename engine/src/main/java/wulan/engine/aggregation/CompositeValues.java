@@ -1,16 +1,17 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.document.SchemaField;
-import wulan.api.aggregation.ValueFormat;
-import wulan.engine.index.DocSet;
-import java.io.IOException;
-import wulan.engine.index.TermTable;
-import wulan.engine.index.SegmentIndex;
-import wulan.engine.index.Column;
-import wulan.api.aggregation.Rounding;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationType.CompositeSource;
+import wulan.api.aggregation.Rounding;
+import wulan.api.aggregation.ValueFormat;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.TermTable;
 
 /** Iterates over the distinct values that one source of a {@code composite} gives a document. */
 final class CompositeValues {

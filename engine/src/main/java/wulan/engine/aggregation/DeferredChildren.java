@@ -1,15 +1,17 @@
 package wulan.engine.aggregation;
 
-import java.util.List;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import wulan.api.aggregation.AggregationResult;
 import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.AggregationResult;
+
 /**
- * The sub-aggregations of a {@code terms} aggregation. Once it has far more buckets than it returns,
- * the documents of further buckets are only recorded, and those of the selected buckets are
- * collected at the end.
+ * The sub-aggregations of a {@code terms} aggregation. Once it has far more buckets than it
+ * returns, the documents of further buckets are only recorded, and those of the selected buckets
+ * are collected at the end.
  */
 final class DeferredChildren {
   private record RecordedBatch(Segment segment, DocumentBatch batch) {}
@@ -55,14 +57,17 @@ final class DeferredChildren {
     }
   }
 
-  /** Ends a batch. The parent has {@code bucketCount} buckets, and returns {@code returnedCount}. */
+  /**
+   * Ends a batch. The parent has {@code bucketCount} buckets, and returns {@code returnedCount}.
+   */
   void flushEntries(int bucketCount, long returnedCount) throws IOException {
     children.flushEntries();
     if (pending.size > 0) {
       recorded.add(new RecordedBatch(requireNonNull(segment), pending.copyEntries(context)));
       recordedCount += pending.size;
       pending.size = 0;
-      if (recordedCount > Math.max(MAX_RECORDED_COUNT, (long) DOCS_PER_BUCKET_STATE * bucketCount)) {
+      if (recordedCount
+          > Math.max(MAX_RECORDED_COUNT, (long) DOCS_PER_BUCKET_STATE * bucketCount)) {
         // The last recorded batch leaves the children in the current segment.
         firstDeferred = Integer.MAX_VALUE;
         replayDocuments();
@@ -73,7 +78,9 @@ final class DeferredChildren {
     }
   }
 
-  /** Returns whether {@link #selectBucket} and {@link #replayDocuments} must precede the results. */
+  /**
+   * Returns whether {@link #selectBucket} and {@link #replayDocuments} must precede the results.
+   */
   boolean hasRecordedDocuments() {
     return !recorded.isEmpty();
   }

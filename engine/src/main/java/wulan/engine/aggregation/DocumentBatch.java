@@ -1,12 +1,12 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.index.DocSet;
-import wulan.engine.index.DocCursor;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import wulan.engine.index.Workspace;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.DocCursor;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 
 /**
  * Documents of one segment, each with the ordinal of the parent bucket that it falls into. Doc IDs

@@ -3,7 +3,6 @@ package wulan.engine.aggregation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -11,10 +10,7 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchSegment;
-import wulan.engine.column.SearchShard;
 import wulan.engine.index.DocSet;
-import wulan.engine.index.Workspace;
-import wulan.engine.plan.QueryPlan;
 import wulan.engine.query.DocumentFilter;
 import wulan.engine.store.ShardSnapshot;
 

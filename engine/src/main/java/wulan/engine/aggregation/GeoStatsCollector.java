@@ -1,14 +1,14 @@
 package wulan.engine.aggregation;
 
 import org.apache.lucene.geo.GeoEncodingUtils;
-import wulan.api.aggregation.ValueFormat;
-import wulan.api.aggregation.ValueSource;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationResult.Stats;
+import wulan.api.aggregation.ValueFormat;
+import wulan.api.aggregation.ValueSource;
 
 /**
- * Computes {@code geo_bounds} and {@code geo_centroid}. It sums encoded coordinates, so the order of
- * the documents does not change the result.
+ * Computes {@code geo_bounds} and {@code geo_centroid}. It sums encoded coordinates, so the order
+ * of the documents does not change the result.
  */
 final class GeoStatsCollector extends MetricCollector<GeoStatsCollector.Coordinates> {
   static final class Coordinates {

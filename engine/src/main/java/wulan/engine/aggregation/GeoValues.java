@@ -1,12 +1,12 @@
 package wulan.engine.aggregation;
 
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.SloppyMath;
+import wulan.api.aggregation.GeoFunction;
 import wulan.api.search.SortKey;
 import wulan.engine.column.EncodedPoints;
-import wulan.api.aggregation.GeoFunction;
-import java.util.Arrays;
-import org.apache.lucene.util.SloppyMath;
-import java.util.function.LongUnaryOperator;
 
 /** Converts the doc values of a geo point field. */
 final class GeoValues {

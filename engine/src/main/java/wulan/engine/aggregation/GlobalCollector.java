@@ -1,10 +1,11 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.index.DocSet;
-import java.util.List;
 import java.io.IOException;
-import wulan.engine.column.SearchSegment;
+import java.util.List;
 import wulan.api.aggregation.AggregationResult;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
+
 /**
  * Computes {@code global}, a top-level aggregation: it collects each segment whole as it begins.
  */

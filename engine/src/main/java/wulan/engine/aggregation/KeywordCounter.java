@@ -1,13 +1,15 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.index.DocSet;
-import java.io.IOException;
-import wulan.engine.index.SegmentIndex;
-import wulan.engine.index.Column;
-import wulan.engine.document.SchemaField;
-import wulan.engine.index.TermTable;
-import org.apache.lucene.util.BytesRefBuilder;
 import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import org.apache.lucene.util.BytesRefBuilder;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.TermTable;
+
 /** Counts the terms of whole document sets: the fast path of a terms facet on a keyword field. */
 final class KeywordCounter {
   /** With more terms than this for each match, counting by ordinal first saves nothing. */

@@ -1,11 +1,11 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.index.DocSet;
-import wulan.engine.column.SearchSegment;
-import wulan.engine.index.Column;
-import wulan.engine.document.SchemaField;
 import java.io.IOException;
 import wulan.api.aggregation.ValueSource;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
 
 /** Computes {@code missing}. */
 final class MissingCollector extends FixedBucketsCollector {

@@ -1,6 +1,7 @@
 package wulan.engine.aggregation;
 
 import wulan.api.aggregation.Rounding;
+
 /**
  * Applies a {@link Rounding} to the values of one collector. Calendars are slow, so time is divided
  * into slots that are no longer than a bucket, and each slot's two buckets are computed once.

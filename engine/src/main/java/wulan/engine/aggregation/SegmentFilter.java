@@ -1,10 +1,11 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.plan.QueryPlan;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.plan.QueryPlan;
 
 /** A query that an aggregation evaluates on sets of top-level documents. */
 final class SegmentFilter {

@@ -1,7 +1,6 @@
 package wulan.engine.aggregation;
 
 import java.io.IOException;
-import java.util.Arrays;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ValueSource;
 
@@ -33,8 +32,7 @@ final class StatsCollector implements BucketCollector {
             context,
             source,
             typeName,
-            onlyCounts ? ValueReader.Usage.PRESENCE
-                : ValueReader.Usage.NUMBERS);
+            onlyCounts ? ValueReader.Usage.PRESENCE : ValueReader.Usage.NUMBERS);
   }
 
   @Override

@@ -1,13 +1,14 @@
 package wulan.engine.aggregation;
 
-import org.apache.lucene.util.BytesRef;
-import wulan.engine.index.TermTable;
-import org.apache.lucene.util.BytesRefBuilder;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.util.StringHelper;
 import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.TermTable;
 
 /** Converts ordinals to hashes that are the same on every node. Used by one thread. */
 final class TermHashes implements TermValues {

@@ -1,11 +1,13 @@
 package wulan.engine.aggregation;
 
+import static java.util.Objects.requireNonNull;
+
 import org.apache.lucene.util.BytesRef;
-import wulan.engine.index.TermTable;
-import wulan.engine.store.tail.TermDictionary;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+import wulan.engine.index.TermTable;
+import wulan.engine.store.tail.TermDictionary;
+
 /** One search's access to a {@link Vocabulary}. Used by one thread. */
 final class TermIds implements TermValues {
   private final AggregationContext context;

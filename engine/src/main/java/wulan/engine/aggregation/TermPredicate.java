@@ -1,6 +1,5 @@
 package wulan.engine.aggregation;
 
-import org.apache.lucene.util.UnicodeUtil;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -8,8 +7,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.UnicodeUtil;
 import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.ValueFormat;
@@ -61,7 +60,9 @@ final class TermPredicate implements LongPredicate {
     }
     BytesRef term = reader.getTermIds().getTerm(value);
     int state = pattern.getNumStates() == 0 ? -1 : 0;
-    for (int i = term.offset; state >= 0 && i < term.offset + term.length; i += character.numBytes) {
+    for (int i = term.offset;
+        state >= 0 && i < term.offset + term.length;
+        i += character.numBytes) {
       state = pattern.step(state, UnicodeUtil.codePointAt(term.bytes, i, character).codePoint);
     }
     return state >= 0 && pattern.isAccept(state);

@@ -2,6 +2,7 @@ package wulan.engine.aggregation;
 
 import org.apache.lucene.util.BytesRef;
 import wulan.engine.index.TermTable;
+
 /** Converts a field's terms to longs that mean the same in every segment. */
 sealed interface TermValues permits TermHashes, TermIds {
   /** Selects the segment whose ordinals {@link #convertOrdinals} gets. */

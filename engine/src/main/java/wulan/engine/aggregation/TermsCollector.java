@@ -1,24 +1,24 @@
 package wulan.engine.aggregation;
 
-import wulan.api.aggregation.BucketComparators;
-import java.util.Set;
-import wulan.engine.document.SchemaField;
-import wulan.api.aggregation.MetricOrder;
-import java.util.HashSet;
 import java.io.IOException;
-import wulan.engine.column.SearchSegment;
-import wulan.api.aggregation.Bucket;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
-import java.util.function.LongPredicate;
+import wulan.api.aggregation.Bucket;
+import wulan.api.aggregation.BucketComparators;
 import wulan.api.aggregation.BucketOrder;
-import wulan.api.aggregation.Aggregation;
-import wulan.engine.index.DocSet;
-import java.util.List;
-import wulan.state.mapping.FieldType;
+import wulan.api.aggregation.MetricOrder;
 import wulan.engine.aggregation.TermsSelection.Candidate;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.DocSet;
+import wulan.state.mapping.FieldType;
 
 /** Computes {@code terms}. */
 final class TermsCollector implements BucketCollector {

@@ -1,15 +1,16 @@
 package wulan.engine.aggregation;
 
-import wulan.api.aggregation.AggregationType;
-import wulan.api.aggregation.BucketOrder;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
-import java.util.ArrayList;
-import wulan.api.aggregation.TermsRefinement;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.BucketOrder;
+import wulan.api.aggregation.TermsRefinement;
+
 /**
  * Selects the buckets that a node returns for one parent of a {@code terms} aggregation: the best
  * {@code nodeSize} and the required ones. It also sums up what it omits.

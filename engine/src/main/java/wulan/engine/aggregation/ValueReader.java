@@ -1,27 +1,18 @@
 package wulan.engine.aggregation;
 
-import java.util.Set;
-import java.util.function.LongUnaryOperator;
-import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.SortedNumericDocValues;
-import org.apache.lucene.index.SortedSetDocValues;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.GeoFunction;
 import wulan.api.aggregation.ValueFormat;

@@ -1,14 +1,15 @@
 package wulan.engine.aggregation;
 
-import org.apache.lucene.util.BytesRef;
-import wulan.engine.store.tail.TermDictionary;
-import wulan.engine.index.TermTable;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.TermTable;
+import wulan.engine.store.tail.TermDictionary;
 
 /**
  * Consecutive IDs for the terms of one field, shared by all segments and shards of an index on this

@@ -1,37 +1,37 @@
 package wulan.engine.aggregation;
 
-import java.util.LongSummaryStatistics;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import java.util.Comparator;
-import org.junit.jupiter.params.ParameterizedTest;
-import wulan.runtime.Json;
-import java.util.List;
-import wulan.engine.cases.LocalIndices;
-import org.junit.jupiter.api.Test;
-import wulan.engine.cases.Scenario;
-import wulan.api.aggregation.BucketComparators;
-import java.util.TreeMap;
-import java.nio.file.Path;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.stream.IntStream;
-import java.io.IOException;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.aggregation.BucketComparators;
+import wulan.engine.cases.LocalIndices;
+import wulan.engine.cases.Scenario;
+import wulan.runtime.Json;
 
 /** Compares aggregations with far more buckets than a node returns with those of a full scan. */
 class ManyBucketsTest {
@@ -72,8 +72,17 @@ class ManyBucketsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "avg, desc, 1", "avg, asc, 1", "avg, desc, 4", "sum, desc, 1", "sum, asc, 1", "max, desc, 1",
-    "max, asc, 1", "min, desc, 1", "min, asc, 1", "count, desc, 1", "count, asc, 1"
+    "avg, desc, 1",
+    "avg, asc, 1",
+    "avg, desc, 4",
+    "sum, desc, 1",
+    "sum, asc, 1",
+    "max, desc, 1",
+    "max, asc, 1",
+    "min, desc, 1",
+    "min, asc, 1",
+    "count, desc, 1",
+    "count, asc, 1"
   })
   void orderByMetricIsExact(String metric, String direction, int minDocCount) throws IOException {
     JsonNode terms =
@@ -103,7 +112,9 @@ class ManyBucketsTest {
             rankSellers(LISTINGS, listings -> sign * getMetric.applyAsDouble(listings))
                 .filter(listings -> listings.size() >= minDocCount)
                 .limit(10)
-                .map(listings -> listings.getFirst().seller + " " + getMetric.applyAsDouble(listings))
+                .map(
+                    listings ->
+                        listings.getFirst().seller + " " + getMetric.applyAsDouble(listings))
                 .toList());
   }
 
@@ -215,7 +226,9 @@ class ManyBucketsTest {
     assertThat(actual)
         .isEqualTo(
             expected.entrySet().stream()
-                .map(each -> getKey.apply(each.getKey()) + each.getKey().city + " " + each.getValue())
+                .map(
+                    each ->
+                        getKey.apply(each.getKey()) + each.getKey().city + " " + each.getValue())
                 .toList());
   }
 
@@ -225,7 +238,9 @@ class ManyBucketsTest {
     try (LocalIndices unique = createIndex(directory, "unique", 1)) {
       unique.putDocuments(
           "unique",
-          IntStream.range(0, 70_000).mapToObj(i -> Json.createObject().put("id", "d" + i)).toList());
+          IntStream.range(0, 70_000)
+              .mapToObj(i -> Json.createObject().put("id", "d" + i))
+              .toList());
       JsonNode terms = runAggregation(unique, "{\"terms\": {\"field\": \"id\", \"size\": 3}}");
       assertThat(terms.get("buckets"))
           .map(bucket -> bucket.get("key").asText())

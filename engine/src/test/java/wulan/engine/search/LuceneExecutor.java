@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.column.SearchShard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +27,7 @@ import wulan.api.search.SearchBody;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.engine.aggregation.Aggregator;
 import wulan.engine.aggregation.Segment;
+import wulan.engine.column.SearchShard;
 import wulan.engine.store.ShardSnapshot;
 
 /**
@@ -78,7 +78,12 @@ final class LuceneExecutor implements SearchExecutor {
       for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
         if (aggregator != null) {
           aggregator.beginSegment(
-              new Segment(shard.ordinal(), snapshot, () -> createSearcher(snapshot), leaf, SearchShard.getShard(snapshot)));
+              new Segment(
+                  shard.ordinal(),
+                  snapshot,
+                  () -> createSearcher(snapshot),
+                  leaf,
+                  SearchShard.getShard(snapshot)));
           for (Match match : listMatches(snapshot, leaf, query, endSeqNo)) {
             aggregator.collectScores(new int[] {match.doc()}, new float[] {match.score()}, 1);
           }
