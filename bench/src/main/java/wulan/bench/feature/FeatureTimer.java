@@ -77,7 +77,7 @@ public final class FeatureTimer {
       }
       return new Timing(feature, latencies, comparesAnswers ? compareAnswers(feature) : null);
     } catch (UncheckedIOException exception) {
-      return new Timing(feature, latencies, exception.getCause().getMessage());
+      return new Timing(feature, latencies, exception.getMessage());
     }
   }
 
@@ -145,7 +145,8 @@ public final class FeatureTimer {
         || response.at("/_shards/failed").asInt() > 0
         || response.path("timed_out").asBoolean()
         || response.path("errors").asBoolean()) {
-      throw new UncheckedIOException(new IOException(request + " failed: " + result));
+      String message = request + " failed: " + result;
+      throw new UncheckedIOException(message, new IOException(message));
     }
     return response;
   }
