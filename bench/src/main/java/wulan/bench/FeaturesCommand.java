@@ -36,8 +36,7 @@ final class FeaturesCommand implements Callable<Integer> {
     ALL
   }
 
-  /** The features take turns during the warm-up, so that none is compiled for alone. */
-  private static final Duration WARMUP_TURN = Duration.ofMillis(100);
+  private static final int WRITE_TIME_DIVISOR = 4;
 
   @Spec
   @SuppressWarnings("NullAway.Init") // Injected by picocli.
@@ -75,15 +74,15 @@ final class FeaturesCommand implements Callable<Integer> {
       names = "--warmup",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "Unmeasured requests of all features, for each cluster. Default: 10m.")
+      description = "Unmeasured requests before the reads; the writes get a quarter. Default: 10m.")
   Duration warmup = Duration.ofMinutes(10);
 
   @Option(
       names = "--duration",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "The measured time of each feature. Default: 2s.")
-  Duration duration = Duration.ofSeconds(2);
+      description = "The measured time of the reads; the writes get a quarter. Default: 4m.")
+  Duration duration = Duration.ofMinutes(4);
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: a new one for each run.")
   long seed = System.nanoTime();
@@ -120,24 +119,35 @@ final class FeaturesCommand implements Callable<Integer> {
 
   private int runFeatures(List<Feature> features, FeatureIndex index, List<HttpClient> clients) {
     FeatureTimer timer = new FeatureTimer(index, clients, seed);
-    clients.forEach(index::resetWrites);
-    for (long turn = 0; turn < warmup.dividedBy(WARMUP_TURN); turn++) {
-      timer.warmUp(features.get((int) (turn % features.size())), WARMUP_TURN);
+    List<FeatureTimer.Timing> timings = new ArrayList<>();
+    // The writes run apart, so that their merges do not slow the reads.
+    for (boolean writes : List.of(false, true)) {
+      List<Feature> group =
+          features.stream().filter(feature -> feature.isWrite() == writes).toList();
+      if (!group.isEmpty()) {
+        int divisor = writes ? WRITE_TIME_DIVISOR : 1;
+        clients.forEach(index::resetWrites);
+        timer.warmUp(group, warmup.dividedBy(divisor));
+        clients.forEach(index::resetWrites);
+        timings.addAll(timer.timeFeatures(group, duration.dividedBy(divisor)));
+      }
     }
-    clients.forEach(index::resetWrites);
     PrintWriter out = spec.commandLine().getOut();
     out.println(
         "| area | feature | rounds | median ms | p90 ms | peer median | peer p90 | ratio |");
     out.println("|---|---|---|---|---|---|---|---|");
     List<Double> ratios = new ArrayList<>();
     List<String> failures = new ArrayList<>();
-    for (Feature feature : features) {
-      FeatureTimer.Timing timing =
-          timer.timeFeature(feature, duration, clients.size() > 1 && !skipsComparison);
+    for (FeatureTimer.Timing timing : timings) {
+      Feature feature = timing.feature();
       Histogram own = timing.latencies().getFirst();
       Histogram peer = timing.latencies().getLast();
-      if (timing.failure() != null) {
-        failures.add(feature.name() + ": " + timing.failure());
+      String failure =
+          timing.failure() == null && clients.size() > 1 && !skipsComparison
+              ? timer.compareAnswers(feature)
+              : timing.failure();
+      if (failure != null) {
+        failures.add(feature.name() + ": " + failure);
       }
       out.printf(
           "| %s | %s | %d | %s |",

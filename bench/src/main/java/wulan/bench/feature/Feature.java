@@ -37,6 +37,11 @@ public record Feature(
       Pattern.compile("(untimed )?(GET|HEAD|PUT|POST|DELETE) (/\\S*)");
   private static final String SEARCH_LINE = "POST /${index}/_search?request_cache=false";
 
+  /** Returns whether the feature uses another index than the one that is only read. */
+  public boolean isWrite() {
+    return steps.stream().anyMatch(step -> (step.path() + step.body()).contains("${index}-"));
+  }
+
   /** Returns all features, in the order of the file. */
   public static List<Feature> readFeatures() {
     List<Feature> features = new ArrayList<>();

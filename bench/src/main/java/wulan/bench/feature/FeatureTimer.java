@@ -16,14 +16,14 @@ import wulan.bench.http.HttpClient;
 import wulan.bench.http.HttpResult;
 
 /**
- * Runs rounds of a feature, one request at a time. Each round has new values, and goes to every
- * cluster, in alternating order.
+ * Runs rounds of features, one request at a time. Each round has new values. The features take
+ * short turns, so that a cluster cannot adapt to one of them, and all see the same noise.
  */
 public final class FeatureTimer {
   /**
    * The latencies of one feature in nanoseconds, with one histogram for each cluster.
    *
-   * @param failure the first error response, or the first difference between the clusters' answers
+   * @param failure the error response that ended the feature's rounds
    */
   public record Timing(Feature feature, List<Histogram> latencies, @Nullable String failure) {}
 
@@ -31,7 +31,7 @@ public final class FeatureTimer {
 
   private record TimedResult(long nanos, HttpResult result) {}
 
-  private static final int MIN_ROUND_COUNT = 7;
+  private static final long TURN_NANOS = Duration.ofMillis(20).toNanos();
   private static final int COMPARED_ROUND_COUNT = 3;
 
   private final FeatureIndex index;
@@ -45,43 +45,59 @@ public final class FeatureTimer {
     seeds = new SplittableRandom(seed);
   }
 
-  /** Sends rounds of {@code feature} to each cluster in turn, each for {@code duration}. */
-  public void warmUp(Feature feature, Duration duration) {
+  /** Sends rounds to all clusters at the same time, to each as many as it answers. */
+  public void warmUp(List<Feature> features, Duration duration) {
     long seed = seeds.nextLong();
-    for (HttpClient client : clients) {
-      SplittableRandom roundSeeds = new SplittableRandom(seed);
-      long endNanos = System.nanoTime() + duration.toNanos();
-      try {
-        do {
-          runRound(client, feature, roundSeeds.nextLong(), false);
-        } while (System.nanoTime() - endNanos < 0);
-      } catch (UncheckedIOException _) {
-        // timeFeature reports the failure.
-      }
-    }
+    clients.parallelStream()
+        .forEach(
+            client ->
+                new FeatureTimer(index, List.of(client), seed).timeFeatures(features, duration));
   }
 
-  /** Times rounds of {@code feature} for {@code duration}, and compares the answers of others. */
-  public Timing timeFeature(Feature feature, Duration duration, boolean comparesAnswers) {
-    List<Histogram> latencies = clients.stream().map(_ -> new Histogram(3)).toList();
+  /**
+   * Sends each round to every cluster, in alternating order, until {@code duration} has passed.
+   * Each feature gets at least one turn.
+   */
+  public List<Timing> timeFeatures(List<Feature> features, Duration duration) {
+    List<Timing> timings = new ArrayList<>();
+    for (Feature feature : features) {
+      timings.add(new Timing(feature, clients.stream().map(_ -> new Histogram(3)).toList(), null));
+    }
+    long endNanos = System.nanoTime() + duration.toNanos();
+    do {
+      timings.replaceAll(timing -> timing.failure() == null ? runTurn(timing) : timing);
+    } while (System.nanoTime() - endNanos < 0);
+    return timings;
+  }
+
+  private Timing runTurn(Timing timing) {
+    long endNanos = System.nanoTime() + TURN_NANOS;
     try {
-      long endNanos = System.nanoTime() + duration.toNanos();
-      for (int round = 0; round < MIN_ROUND_COUNT || System.nanoTime() - endNanos < 0; round++) {
+      do {
         long seed = seeds.nextLong();
+        long roundCount = timing.latencies().getFirst().getTotalCount();
         for (int step = 0; step < clients.size(); step++) {
-          int cluster = (round + step) % clients.size();
-          latencies
-              .get(cluster)
-              .recordValue(runRound(clients.get(cluster), feature, seed, false).nanos());
+          int cluster = (int) ((roundCount + step) % clients.size());
+          Round round = runRound(clients.get(cluster), timing.feature(), seed, false);
+          timing.latencies().get(cluster).recordValue(round.nanos());
         }
-      }
-      return new Timing(feature, latencies, comparesAnswers ? compareAnswers(feature) : null);
+      } while (System.nanoTime() - endNanos < 0);
+      return timing;
     } catch (UncheckedIOException exception) {
-      return new Timing(feature, latencies, exception.getMessage());
+      return new Timing(timing.feature(), timing.latencies(), exception.getMessage());
     }
   }
 
-  private @Nullable String compareAnswers(Feature feature) {
+  /** Returns the first error response or difference between the two clusters in further rounds. */
+  public @Nullable String compareAnswers(Feature feature) {
+    try {
+      return findDifference(feature);
+    } catch (UncheckedIOException exception) {
+      return exception.getMessage();
+    }
+  }
+
+  private @Nullable String findDifference(Feature feature) {
     for (int round = 0; round < COMPARED_ROUND_COUNT; round++) {
       long seed = seeds.nextLong();
       List<JsonNode> actual = runRound(clients.getFirst(), feature, seed, false).responses();

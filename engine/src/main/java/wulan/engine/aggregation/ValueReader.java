@@ -52,7 +52,6 @@ final class ValueReader {
   final ValueFormat format;
 
   private final AggregationContext context;
-  private final Usage usage;
   private final @Nullable SchemaField field;
   private final boolean hasMissingValue;
   private final boolean readsIds;
@@ -78,7 +77,6 @@ final class ValueReader {
 
   ValueReader(AggregationContext context, ValueSource source, String aggregationType, Usage usage) {
     this.context = context;
-    this.usage = usage;
     geoFunction = source.geoFunction();
     boolean readsPoints = geoFunction != null || usage == Usage.POINTS;
     field =

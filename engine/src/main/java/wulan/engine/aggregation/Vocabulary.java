@@ -41,7 +41,7 @@ final class Vocabulary {
       Caffeine.newBuilder()
           .weakKeys()
           .evictionListener(
-              (TermTable _, int @Nullable [] ids, RemovalCause _) ->
+              (@Nullable TermTable _, int @Nullable [] ids, RemovalCause _) ->
                   byteCount.addAndGet(-(long) Integer.BYTES * requireNonNull(ids).length))
           .executor(Runnable::run)
           .build();
