@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.state.AcknowledgedVersion;
 import java.io.IOException;
 import wulan.replication.log.NodeLog;
 import wulan.runtime.BlockingExecutor;
@@ -89,8 +90,8 @@ final class ReplicationContext {
             scheduler, runtime.getExecutor(NodeRuntime.Pool.REFRESH, scheduler), 0);
     this.lookupExecutor = new BatchingExecutor(scheduler, writeExecutor, MAX_INLINE_LOOKUPS);
     this.pacer = new WritePacer(scheduler);
-    this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient);
     this.peerProber = new PeerProber(runtime);
+    this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient, () -> {});
     this.refreshTimer = new AlignedTimer(scheduler);
     this.throttle = new RecoveryThrottle(scheduler);
     this.fileCopies = new FileCopyAdmission(clusterView);

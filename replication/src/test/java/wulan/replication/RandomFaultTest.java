@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -27,6 +29,9 @@ final class RandomFaultTest {
   private final long[] acknowledgedCounts = new long[WRITER_COUNT];
   private final long[] refreshedCounts = new long[WRITER_COUNT];
   private boolean stopping;
+
+  /** The names of the nodes whose disks have been full. */
+  private final Set<String> filledNodeNames = new HashSet<>();
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("wulan.firstSeed", 0);
@@ -102,7 +107,10 @@ final class RandomFaultTest {
           fixture.addCopy(node, copies.size() == copyCount ? primary : null);
         }
       }
-      case 9 -> node.machine.getDisk().setFull(true);
+      case 9 -> {
+        node.machine.getDisk().setFull(true);
+        filledNodeNames.add(node.getAddress().host());
+      }
       default -> fixture.simulation.getNetwork().healPartitions();
     }
   }
@@ -142,6 +150,8 @@ final class RandomFaultTest {
             // A full disk has refused the retry for good. If any attempt took effect all the same,
             // the version of the next write shows it.
             assertThat(failed.failure().status()).isEqualTo(429);
+            assertThat(failed.failure().type()).isEqualTo("cluster_block_exception");
+            assertThat(filledNodeNames).anyMatch(name -> failed.failure().reason().contains("[" + name + "]"));
             startWrite(
                 writer,
                 fixture.createRequestId(),

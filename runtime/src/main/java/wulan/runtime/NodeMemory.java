@@ -92,6 +92,16 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
     return heapBytes / 5;
   }
 
+  /** Returns the most heap that indexing one committed document can take. */
+  public long getDocumentIndexingBytes() {
+    return heapBytes / 2;
+  }
+
+  /** Returns the most heap for the characters that a character filter adds to one text. */
+  public long getCharFilterBytes() {
+    return heapBytes / 16;
+  }
+
   /** Returns the limit of the logged operations that are not yet in a store. */
   public long getBacklogBytes() {
     return Math.min(MAX_BACKLOG_BYTES, heapBytes / 12);

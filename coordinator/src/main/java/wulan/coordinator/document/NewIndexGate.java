@@ -1,5 +1,6 @@
 package wulan.coordinator.document;
 
+import wulan.state.AcknowledgedVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,36 +22,24 @@ import wulan.state.MasterClient;
  * asked as soon as an index appears, so that writes do not depend on it later. Data loop only.
  */
 final class NewIndexGate {
-  private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(30);
-  private static final long RETRY_NANOS = Nanos.ofMillis(100);
   private static final long MIN_WAIT_NANOS = Nanos.ofSeconds(1);
 
   private final Scheduler scheduler;
   private final ClusterView clusterView;
-  private final MasterClient masterClient;
+  private final AcknowledgedVersion acknowledgedVersion;
 
   /** Each waiting request's next check, and its timeout. */
   private final Map<Runnable, Cancellable> waiters = new LinkedHashMap<>();
 
-  private long latestCreationVersion;
-  private long acknowledgedVersion;
-  private boolean requestInFlight;
 
   NewIndexGate(Scheduler scheduler, ClusterView clusterView, MasterClient masterClient) {
     this.scheduler = scheduler;
     this.clusterView = clusterView;
-    this.masterClient = masterClient;
+    this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient, this::checkWaiters);
     clusterView.addListener(
         (previous, current, _) -> {
           if (previous.indexNames() != current.indexNames()) {
-            current
-                .indices()
-                .values()
-                .forEach(
-                    index ->
-                        latestCreationVersion =
-                            Math.max(latestCreationVersion, index.createdVersion()));
-            requestAcknowledgement();
+acknowledgedVersion.requestVersion(current.indices().values().stream().mapToLong(IndexState::createdVersion).max().orElse(0));
           }
         });
   }
@@ -60,7 +49,7 @@ final class NewIndexGate {
    */
   void awaitKnownIndices(List<DocumentWrite> writes, long deadlineNanos, Callback<Unit> callback) {
     DocumentWrite blocked =
-        acknowledgedVersion >= latestCreationVersion
+acknowledgedVersion.isCurrent()
             ? null
             : writes.stream().filter(this::addressesNewIndex).findFirst().orElse(null);
     if (blocked == null) {
@@ -88,32 +77,13 @@ final class NewIndexGate {
     ClusterState state = clusterView.getState();
     IndexState index = state.getIndex(write.index());
     return (index != null ? List.of(index) : state.getAliasedIndices(write.index()))
-        .stream().anyMatch(target -> target.createdVersion() > acknowledgedVersion);
+        .stream().anyMatch(target -> !acknowledgedVersion.isAcknowledged(target.createdVersion()));
   }
 
-  private void requestAcknowledgement() {
-    if (requestInFlight || acknowledgedVersion >= latestCreationVersion) {
-      return;
-    }
-    requestInFlight = true;
-    long version = latestCreationVersion;
-    Runnable finishRequest =
-        () -> {
-          requestInFlight = false;
-          requestAcknowledgement();
-        };
-    masterClient.awaitAcknowledgement(
-        version,
-        REQUEST_TIMEOUT_NANOS,
-        Callback.createCallback(
-            _ -> {
-              acknowledgedVersion = version;
-              finishRequest.run();
-              waiters.values().forEach(Cancellable::cancelTask);
-              List<Runnable> checks = List.copyOf(waiters.keySet());
-              waiters.clear();
-              checks.forEach(Runnable::run);
-            },
-            _ -> scheduler.scheduleTask(RETRY_NANOS, finishRequest)));
+  private void checkWaiters() {
+    waiters.values().forEach(Cancellable::cancelTask);
+    List<Runnable> checks = List.copyOf(waiters.keySet());
+    waiters.clear();
+    checks.forEach(Runnable::run);
   }
 }

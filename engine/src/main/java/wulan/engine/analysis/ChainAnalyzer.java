@@ -32,8 +32,6 @@ final class ChainAnalyzer extends Analyzer {
   private static final Set<String> SEQUENCE_TYPES =
       Set.of("shingle", "unique", "fingerprint", "limit");
 
-  /** The length of text whose filtered form is small enough to hold without a check. */
-  private static final int GROWTH_CHUNK_LENGTH = 1024;
 
   private final List<Stage<Reader>> charFilters;
   private final String tokenizerName;
@@ -68,28 +66,6 @@ final class ChainAnalyzer extends Analyzer {
     return new ChainAnalyzer(charFilters, tokenizerName, tokenizerFactory, newTokenFilters);
   }
 
-  /** Filters chunks of {@code text}, because {@code pattern_replace} buffers its whole output. */
-  void estimateCharFilterGrowth(String text, LongConsumer growthConsumer) {
-    // The one filter that is not normalizing, html_strip, only shortens a text.
-    if (text.length() <= GROWTH_CHUNK_LENGTH
-        || charFilters.stream().noneMatch(Stage::normalizing)) {
-      return;
-    }
-    for (int start = 0; start < text.length(); start += GROWTH_CHUNK_LENGTH) {
-      String chunk = text.substring(start, Math.min(text.length(), start + GROWTH_CHUNK_LENGTH));
-      long filteredLength;
-      try (Reader filtered = applyStages(charFilters, new StringReader(chunk), true)) {
-        filteredLength = filtered.transferTo(Writer.nullWriter());
-      } catch (IOException
-          | IllegalArgumentException
-          | IndexOutOfBoundsException
-          | StackOverflowError _) {
-        // The analysis of the whole text reports the failure.
-        return;
-      }
-      growthConsumer.accept(Math.max(0, filteredLength - chunk.length()));
-    }
-  }
 
   boolean hasShingles() {
     return findLastFilter(Set.of("shingle")) >= 0;

@@ -1,5 +1,8 @@
 package wulan.engine.analysis;
 
+import wulan.runtime.NodeMemory;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
@@ -11,13 +14,30 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
 
 /**
- * Stops a character filter before its output exhausts the heap, in queries as in documents. Lucene
- * keeps at least 10 bytes for each added character, so the limit is a fraction of the heap.
+ * Counts the characters that character filters add to a text, in queries as in documents. It stops
+ * a filter before its output exhausts the heap, and reports the growth to an observer.
  */
-final class ExpansionLimits {
-  static final long MAX_ADDED_CHARACTER_COUNT = Runtime.getRuntime().maxMemory() / 128;
+public final class ExpansionLimits {
+  /** The heap that Lucene keeps for each added character. */
+  private static final int CHARACTER_BYTES = 8;
+
+  private static final long MAX_ADDED_CHARACTER_COUNT =
+      NodeMemory.measureProcess().getCharFilterBytes() / CHARACTER_BYTES;
+
+  /** Growth is reported in steps of at least this many characters. */
+  private static final int REPORT_STEP_LENGTH = 4096;
+
+  private static final ScopedValue<LongConsumer> GROWTH_OBSERVER = ScopedValue.newInstance();
 
   private ExpansionLimits() {}
+
+  /**
+   * Runs {@code analysis}, and reports to {@code observer} in steps how many characters its filters
+   * add. The observer can throw to stop the analysis.
+   */
+  public static <T> T observeGrowth(LongConsumer observer, Supplier<T> analysis) {
+    return ScopedValue.where(GROWTH_OBSERVER, observer).call(analysis::get);
+  }
 
   /** Applies {@code filter}, which streams its output, and counts what it adds. */
   static Reader limitOutput(Reader input, UnaryOperator<Reader> filter) {
@@ -43,23 +63,36 @@ final class ExpansionLimits {
   }
 
   private static void checkReplacements(String text, Pattern pattern, String replacement) {
-    if ((text.length() + 1L) * replacement.length() <= MAX_ADDED_CHARACTER_COUNT) {
+    if ((text.length() + 1L) * replacement.length() < REPORT_STEP_LENGTH) {
       return;
     }
     long referenceCount = replacement.chars().filter(character -> character == '$').count();
+    Growth growth = new Growth();
     long addedCount = 0;
     for (Matcher matcher = pattern.matcher(text); matcher.find(); ) {
       addedCount += replacement.length() + (referenceCount - 1) * (matcher.end() - matcher.start());
-      checkAddedCount(addedCount);
+      growth.recordTotal(addedCount);
     }
   }
 
-  private static void checkAddedCount(long addedCount) {
-    if (addedCount > MAX_ADDED_CHARACTER_COUNT) {
-      throw WulanException.createIllegalArgument(
-          "a character filter adds more than "
-              + MAX_ADDED_CHARACTER_COUNT
-              + " characters to one text, which this node's heap cannot hold");
+  /** The characters that one filter has added to one text. */
+  private static final class Growth {
+    private long reportedCount;
+
+    void recordTotal(long addedCount) {
+      if (addedCount - reportedCount < REPORT_STEP_LENGTH) {
+        return;
+      }
+      if (GROWTH_OBSERVER.isBound()) {
+        GROWTH_OBSERVER.get().accept(addedCount - reportedCount);
+      }
+      reportedCount = addedCount;
+      if (addedCount > MAX_ADDED_CHARACTER_COUNT) {
+        throw WulanException.createIllegalArgument(
+            "a character filter adds more than "
+                + MAX_ADDED_CHARACTER_COUNT
+                + " characters to one text, which this node's heap cannot hold");
+      }
     }
   }
 
@@ -77,6 +110,7 @@ final class ExpansionLimits {
   /** Counts characters, and limits their excess over those of {@code source}, if there is one. */
   private static final class CountingFilter extends PassThroughFilter {
     private final @Nullable CountingFilter source;
+    private final Growth growth = new Growth();
     private long characterCount;
 
     CountingFilter(Reader input, @Nullable CountingFilter source) {
@@ -89,7 +123,7 @@ final class ExpansionLimits {
       int count = input.read(buffer, offset, length);
       characterCount += Math.max(0, count);
       if (source != null) {
-        checkAddedCount(characterCount - source.characterCount);
+        growth.recordTotal(characterCount - source.characterCount);
       }
       return count;
     }

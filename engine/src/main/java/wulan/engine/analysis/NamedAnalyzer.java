@@ -17,14 +17,4 @@ public record NamedAnalyzer(
     Analyzer analyzer,
     Predicate<String> knownIndexable,
     int expansionFactor,
-    int positionIncrementGap) {
-  /**
-   * Reports in steps about how many characters the character filters add to {@code text}, without
-   * holding them. {@code growthConsumer} can throw to stop the estimate.
-   */
-  public void estimateCharFilterGrowth(String text, LongConsumer growthConsumer) {
-    if (analyzer instanceof ChainAnalyzer chain) {
-      chain.estimateCharFilterGrowth(text, growthConsumer);
-    }
-  }
-}
+    int positionIncrementGap) {}

@@ -164,7 +164,7 @@ public final class IndexSchema {
         operation.id(),
         requireNonNull(operation.source()),
         operation.isFormat1(),
-        SourceIndexer.getMaxDocumentBytes());
+        SourceIndexer.MAX_DOCUMENT_BYTES);
   }
 
   /**

@@ -1,5 +1,7 @@
 package wulan.engine.document;
 
+import wulan.engine.analysis.ExpansionLimits;
+import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -123,13 +125,12 @@ final class IndexingCost {
   }
 
   /**
-   * Adds the characters that character filters add to {@code text}; one token can hold them all.
+   * Runs {@code analysis}, and adds the characters that character filters add during it, because
+   * one token can hold them all.
    */
-  void addCharFilterGrowth(SchemaField field, String text) {
-    field
-        .getIndexAnalyzer()
-        .estimateCharFilterGrowth(
-            text, characterCount -> addEntry(characterCount * CHARACTER_BYTES));
+  <T> T countCharFilterGrowth(Supplier<T> analysis) {
+    return ExpansionLimits.observeGrowth(
+        characterCount -> addEntry(characterCount * CHARACTER_BYTES), analysis);
   }
 
   void addToken(SchemaField field, BytesRef term) {

@@ -1,5 +1,6 @@
 package wulan.engine.document;
 
+import wulan.runtime.NodeMemory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,12 +16,10 @@ import wulan.runtime.WulanException;
 final class SourceIndexer {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceIndexer.class);
 
-  private SourceIndexer() {}
+  /** The most heap that this process spends on one committed document. */
+  static final long MAX_DOCUMENT_BYTES = NodeMemory.measureProcess().getDocumentIndexingBytes();
 
-  /** Returns the most heap that this process spends on one committed document. */
-  static long getMaxDocumentBytes() {
-    return Runtime.getRuntime().maxMemory() / 2;
-  }
+  private SourceIndexer() {}
 
   /**
    * Returns the nested documents, followed by the root. See {@link ValueParser} for {@code

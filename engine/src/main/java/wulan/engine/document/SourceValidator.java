@@ -114,7 +114,7 @@ final class SourceValidator {
    * {@code storedSource}, so that a series of edits cannot extend a large field without bound.
    */
   private @Nullable Walk tryWalkEdit(byte[] storedSource) {
-    IndexingCost storedCost = IndexingCost.createMeasurement(SourceIndexer.getMaxDocumentBytes());
+    IndexingCost storedCost = IndexingCost.createMeasurement(SourceIndexer.MAX_DOCUMENT_BYTES);
     try {
       SourceIndexer.walkStoredSource(schema, storedSource, storedCost);
     } catch (IndexingCost.ExceededException _) {

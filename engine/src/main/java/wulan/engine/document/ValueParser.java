@@ -136,9 +136,7 @@ final class ValueParser {
     if (tokenCost.tryAddText(field, text)) {
       positionCount += text.length();
     } else {
-      tokenCost.addCharFilterGrowth(field, text);
-      positionCount +=
-          TokenChecker.checkTokens(field, text, term -> tokenCost.addToken(field, term));
+positionCount += tokenCost.countCharFilterGrowth(() -> TokenChecker.checkTokens(field, text, term -> tokenCost.addToken(field, term)));
     }
     if (positionCount > IndexWriter.MAX_POSITION) {
       throw WulanException.createIllegalArgument(
@@ -162,10 +160,7 @@ final class ValueParser {
         && text.length() <= IndexWriter.MAX_TERM_LENGTH / UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR) {
       countValue(field, text.length());
     } else {
-      if (cost != null && field.normalized) {
-        cost.addCharFilterGrowth(field, text);
-      }
-      BytesRef term = field.toTerm(text);
+BytesRef term = cost != null && field.normalized ? cost.countCharFilterGrowth(() -> field.toTerm(text)) : field.toTerm(text);
       TokenChecker.checkTermLength(field, term);
       countValue(field, term.length);
       if (document != null) {

@@ -1,36 +1,44 @@
-package wulan.replication;
+package wulan.state;
 
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
-import wulan.state.MasterClient;
 
 /**
  * The highest state version that this node knows to be acknowledged: no node serves clients from an
- * earlier one. All primaries of the node share one request to the master. Data loop only.
+ * earlier one. At most one request to the master is in flight. Data loop only.
  */
-final class AcknowledgedVersion {
+public final class AcknowledgedVersion {
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+  private static final long RETRY_NANOS = Nanos.ofMillis(100);
 
   private final Scheduler scheduler;
   private final MasterClient masterClient;
+  private final Runnable onAdvanced;
   private long acknowledgedVersion;
   private long requestedVersion;
   private boolean requestInFlight;
 
-  AcknowledgedVersion(Scheduler scheduler, MasterClient masterClient) {
+  /** {@code onAdvanced} runs whenever the acknowledged version has risen. */
+  public AcknowledgedVersion(Scheduler scheduler, MasterClient masterClient, Runnable onAdvanced) {
+ this.onAdvanced = onAdvanced;
     this.scheduler = scheduler;
     this.masterClient = masterClient;
   }
 
-  boolean isAcknowledged(long version) {
+  public boolean isAcknowledged(long version) {
     return acknowledgedVersion >= version;
+  }
+
+  /** Returns whether every version given to {@link #requestVersion} is acknowledged. */
+  public boolean isCurrent() {
+    return isAcknowledged(requestedVersion);
   }
 
   /**
    * Asks the master, until it answers, for the acknowledgement of the committed {@code version}.
    */
-  void requestVersion(long version) {
+  public void requestVersion(long version) {
     requestedVersion = Math.max(requestedVersion, version);
     if (!requestInFlight) {
       sendRequest();
@@ -47,9 +55,10 @@ final class AcknowledgedVersion {
           Callback.createCallback(
               _ -> {
                 acknowledgedVersion = version;
-                sendRequest();
+ sendRequest();
+ onAdvanced.run();
               },
-              _ -> scheduler.scheduleTask(ReplicationContext.TICK_NANOS, this::sendRequest)));
+              _ -> scheduler.scheduleTask(RETRY_NANOS, this::sendRequest)));
     }
   }
 }
