@@ -19,6 +19,14 @@ public interface DocumentProcessor {
       IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource);
 
   /**
+   * Returns true if {@code partial} alone shows that {@link #validateDocument} would return null
+   * for {@code merged}, its merge into the source of {@code stored}. False leaves that undecided.
+   */
+  default boolean isValidEdit(IndexMetadata index, Operation stored, byte[] partial, byte[] merged) {
+    return false;
+  }
+
+  /**
    * Returns a generous estimate of the bytes that indexing {@code operation} allocates, which is
    * also a measure of the time that it takes.
    */

@@ -358,8 +358,13 @@ final class WriteResolver {
         @Nullable String routing,
         @Nullable PartialSource source,
         @Nullable Operation previousHead) {
+      boolean validEdit =
+          source != null
+              && previousHead != null
+              && item.action() instanceof WriteItem.Update update
+              && documents.isValidEdit(patchedIndex, previousHead, update.partial(), source.json());
       JsonNode patch =
-          source == null
+          source == null || validEdit
               ? null
               : documents.validateDocument(
                   patchedIndex, item.id(), source.json(), () -> findLiveSource(item.id()));

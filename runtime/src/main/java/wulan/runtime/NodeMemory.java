@@ -21,6 +21,7 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
 
   public static final long MIN_BLOCK_CACHE_BYTES = 32 << 20;
   private static final long MAX_BACKLOG_BYTES = 48 << 20;
+  private static final long MAX_WORD_CACHE_BYTES = 64 << 20;
 
   /** Static, as the heap belongs to the process. */
   private static final AtomicLong RESERVED_BYTES = new AtomicLong();
@@ -90,6 +91,11 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
   /** Returns the limit of the unanswered writes on the node's primaries. */
   public long getInFlightWriteBytes() {
     return heapBytes / 5;
+  }
+
+  /** Returns the most heap that the tokens of recently analyzed words can take. */
+  public long getWordCacheBytes() {
+    return Math.min(MAX_WORD_CACHE_BYTES, heapBytes / 32);
   }
 
   /** Returns the most heap that indexing one committed document can take. */

@@ -67,6 +67,19 @@ final class ChainAnalyzer extends Analyzer {
   }
 
 
+  ChainAnalyzer removeCharFilters() {
+    return charFilters.isEmpty()
+        ? this
+        : new ChainAnalyzer(List.of(), tokenizerName, tokenizerFactory, tokenFilters);
+  }
+
+  /** Returns whether the token filters lowercase an ASCII token, and do nothing else to it. */
+  boolean lowercasesAscii() {
+    return findLastFilter(Set.of("lowercase")) >= 0
+        && tokenFilters.stream()
+            .allMatch(stage -> stage.type().equals("lowercase") || stage.type().equals("asciifolding"));
+  }
+
   boolean hasShingles() {
     return findLastFilter(Set.of("shingle")) >= 0;
   }

@@ -130,7 +130,7 @@ public final class IndexAnalyzers {
                     options.getStopWords("stopwords", language.getStopWords(), false),
                     new CharArraySet(options.getList("stem_exclusion"), false));
             yield new NamedAnalyzer(
-                name, languageAnalyzer, _ -> true, 1, DEFAULT_POSITION_INCREMENT_GAP);
+                name, languageAnalyzer, new WordTermSource(languageAnalyzer, false), false, _ -> true, 1, DEFAULT_POSITION_INCREMENT_GAP);
           }
         };
     int gap = options.getInt("position_increment_gap", DEFAULT_POSITION_INCREMENT_GAP);
@@ -140,7 +140,7 @@ public final class IndexAnalyzers {
     }
     options.checkFullyRead();
     return new NamedAnalyzer(
-        name, analyzer.analyzer(), analyzer.knownIndexable(), analyzer.expansionFactor(), gap);
+        name, analyzer.analyzer(), analyzer.terms(), analyzer.lowercasesAscii(), analyzer.knownIndexable(), analyzer.expansionFactor(), gap);
   }
 
   private NamedAnalyzer createBuiltIn(
@@ -271,6 +271,8 @@ public final class IndexAnalyzers {
       return new NamedAnalyzer(
           name,
           analyzer,
+          createTermSource(analyzer, settings.resolveDefinition("tokenizer", tokenizer), triggerCharacters),
+          readerStages.isEmpty() && analyzer.lowercasesAscii(),
           alwaysIndexable ? text -> containsNone(text, triggerCharacters) : _ -> false,
           Expansion.estimateFactor(settings, tokenizer, tokenFilters),
           DEFAULT_POSITION_INCREMENT_GAP);
@@ -278,6 +280,24 @@ public final class IndexAnalyzers {
       throw WulanException.createIllegalArgument(
           "failed to build [" + name + "]: " + exception.getMessage());
     }
+  }
+
+  private static TermSource createTermSource(
+      ChainAnalyzer chain, JsonNode tokenizer, BitSet triggerCharacters) {
+    String tokenizerType = tokenizer.path("type").asText();
+    TermSource wholeText = TermSource.wrapAnalyzer(chain);
+    if (tokenizer.has("max_token_length")
+        || !WordTermSource.supportsChain(
+            tokenizerType, chain.getTokenFilters().stream().map(ChainAnalyzer.Stage::type).toList())) {
+      return wholeText;
+    }
+    TermSource words =
+        new WordTermSource(
+            chain.removeCharFilters(), tokenizerType.equals("standard") && chain.lowercasesAscii());
+    return chain.getCharFilters().isEmpty()
+        ? words
+        : (text, consumer) ->
+            (containsNone(text, triggerCharacters) ? words : wholeText).emitTerms(text, consumer);
   }
 
   private <T> T createComponent(
@@ -300,8 +320,8 @@ public final class IndexAnalyzers {
         return false;
       }
     }
-    // A pattern can also match the empty text.
-    return !text.isEmpty();
+    // A pattern can also match the empty text, and html_strip drops text before a final surrogate.
+    return !text.isEmpty() && !Character.isHighSurrogate(text.charAt(text.length() - 1));
   }
 
   private static String getComponentName(JsonNode reference) {

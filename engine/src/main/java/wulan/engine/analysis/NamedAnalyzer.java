@@ -1,5 +1,8 @@
 package wulan.engine.analysis;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import org.apache.lucene.util.BytesRef;
+import java.util.Locale;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
@@ -7,6 +10,8 @@ import org.apache.lucene.analysis.Analyzer;
 /**
  * An analyzer or normalizer of an index.
  *
+ * @param terms gives the terms and positions of {@code analyzer}, usually faster
+ * @param lowercasesAscii whether normalizing an ASCII text only lowercases it
  * @param knownIndexable tells, without analyzing a text, that Lucene accepts its tokens: terms are
  *     short, offsets never go backwards, and there is at most one position for each character
  * @param expansionFactor how many times its tokens repeat a character of the text: an upper bound
@@ -15,6 +20,23 @@ import org.apache.lucene.analysis.Analyzer;
 public record NamedAnalyzer(
     String name,
     Analyzer analyzer,
+ TermSource terms,
+ boolean lowercasesAscii,
     Predicate<String> knownIndexable,
     int expansionFactor,
-    int positionIncrementGap) {}
+    int positionIncrementGap) {
+  /** Returns the term of {@code text} under this normalizer. */
+  public BytesRef normalizeText(String text) {
+    return lowercasesAscii && isAscii(text)
+        ? new BytesRef(text.toLowerCase(Locale.ROOT).getBytes(US_ASCII))
+        : analyzer.normalize("", text);
+  }
+
+  private static boolean isAscii(String text) {
+    int bits = 0;
+    for (int index = 0; index < text.length(); index++) {
+      bits |= text.charAt(index);
+    }
+    return bits < 0x80;
+  }
+}

@@ -66,7 +66,7 @@ final class LuceneFields {
       terms.forEach(term -> document.add(new SortedSetDocValuesField(field.getPath(), term)));
     }
     if (field.isIndexed()) {
-      document.add(new Field(field.getPath(), text, field.postingsType));
+      document.add(new AnalyzedField(field, text));
     }
   }
 

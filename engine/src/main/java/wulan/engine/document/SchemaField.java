@@ -247,7 +247,7 @@ public final class SchemaField {
       case BOOLEAN -> new BytesRef(toSortableLong(text) == 1 ? "T" : "F");
       case IP -> encodeAddress(text);
       case STRING, INTEGRAL, FLOATING_POINT, DATE, BINARY, GEO_POINT, CONTAINER, ALIAS ->
-          normalized ? indexAnalyzer.analyzer().normalize(getPath(), text) : new BytesRef(text);
+          normalized ? indexAnalyzer.normalizeText(text) : new BytesRef(text);
     };
   }
 

@@ -16,6 +16,15 @@ final class SourceCostTable {
   /** The length of the shortest value or nested object, with its comma. */
   private static final int MIN_VALUE_LENGTH = 2;
 
+  /**
+   * A source up to this length takes a few megabytes at most, unless the mapping has a factor above
+   * the second limit. It gets the factor of an ordinary listing, without a walk.
+   */
+  private static final int MAX_SHORT_LENGTH = 2048;
+
+  private static final long MAX_SHORT_FACTOR = 2048;
+  private static final long SHORT_SOURCE_FACTOR = 256;
+
   private final SchemaField root;
   private final Map<String, SchemaField> fieldsByPath;
 
@@ -37,6 +46,9 @@ final class SourceCostTable {
 
   /** Returns an estimate from the lengths of the members, including the omitted values. */
   long estimateBytes(PartialSource source) {
+    if (source.isWhole() && source.json().length <= MAX_SHORT_LENGTH && maxFactor <= MAX_SHORT_FACTOR) {
+      return source.json().length * Math.min(maxFactor, SHORT_SOURCE_FACTOR);
+    }
     return (long) estimateObject(source, root, 0); // The conversion saturates.
   }
 

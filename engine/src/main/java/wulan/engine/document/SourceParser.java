@@ -1,5 +1,6 @@
 package wulan.engine.document;
 
+import com.fasterxml.jackson.core.StreamReadFeature;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -105,6 +106,8 @@ final class SourceParser {
         Json.MAPPER,
         source,
         parser -> {
+          // The primary has refused duplicate keys.
+          parser.disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION.mappedFeature());
           SourceParser walk =
               new SourceParser(schema, id, source, parser, valueParser, _ -> true, null, budgets);
           walk.parseObject(schema.getRoot(), new Scope(null, root, null));

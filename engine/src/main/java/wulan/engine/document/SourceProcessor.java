@@ -25,6 +25,15 @@ public final class SourceProcessor implements DocumentProcessor {
   }
 
   @Override
+  public boolean isValidEdit(IndexMetadata index, Operation stored, byte[] partial, byte[] merged) {
+    // The other values have passed the same checks when they were stored.
+    return stored.mappingVersion() == index.mapping().version()
+        && !stored.isFormat1()
+        && new SourceValidator(schemas.getSchema(index), stored.id(), partial, () -> null)
+            .isValidPart(merged.length);
+  }
+
+  @Override
   public ValueSelector selectIndexedValues(IndexMetadata index) {
     return schemas.getSchema(index).selectIndexedValues(index.mapping().version());
   }

@@ -69,6 +69,28 @@ final class SourceValidator {
     return walk.dynamicFields().createPatch();
   }
 
+  /**
+   * Returns whether the source is valid without a new field, and can replace its members in any
+   * valid document, if the result has {@code wholeLength} bytes.
+   */
+  boolean isValidPart(int wholeLength) {
+    if (schema.getCostTable().estimateBytes(wholeLength) > maxBytes
+        || (schema.hasNestedFields()
+            && wholeLength / "{}".length() > schema.getMaxNestedObjectCount())) {
+      return false;
+    }
+    try {
+      Walk walk = tryWalk(() -> IndexingCost.createUpperBound(maxBytes, schema.getMaxFieldCount()));
+      // The members of a point are merged, so only the result shows whether it is valid.
+      return walk != null
+          && !walk.values().hasPoint()
+          && walk.values().getMisreadableValues().isEmpty()
+          && walk.dynamicFields().createPatch() == null;
+    } catch (WulanException _) {
+      return false;
+    }
+  }
+
   private Walk walkSkippingStoredRefusals() {
     try {
       return walkWithinLimit();

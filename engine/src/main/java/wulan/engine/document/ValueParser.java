@@ -34,6 +34,8 @@ final class ValueParser {
   /** An upper bound on the positions of any one field so far. */
   private long positionCount;
 
+  private boolean hasPoint;
+
   /**
    * With {@code format1}, numbers and dates are read by the rules of format 1, so that a copy that
    * replays an operation of that format equals a copy that has already indexed it.
@@ -50,6 +52,10 @@ final class ValueParser {
   Map<FieldValue, String> getMisreadableValues() {
     return misreadableValues;
   }
+
+  boolean hasPoint() {
+ return hasPoint;
+ }
 
   void startSourceField(SchemaField field) {
     if (cost != null) {
@@ -98,7 +104,8 @@ final class ValueParser {
           case BOOLEAN -> addNumber(parseBoolean(parser), field, document);
           case BINARY -> checkBase64(parser.getText(), field);
           case GEO_POINT -> {
-            parsePoints(parser, field, document);
+            hasPoint = true;
+ parsePoints(parser, field, document);
             yield false; // Each point has added the field's name.
           }
           case OBJECT, NESTED, ALIAS -> throw field.createTypeMismatch("a value");

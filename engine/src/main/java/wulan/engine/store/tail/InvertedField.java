@@ -1,5 +1,7 @@
 package wulan.engine.store.tail;
 
+import wulan.engine.document.AnalyzedField;
+import wulan.engine.analysis.TermSource;
 import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -61,23 +63,19 @@ final class InvertedField {
       addOccurrence(doc, term, TermDictionary.computeHash(term), countToken(1));
       return;
     }
-    try (TokenStream stream = field.tokenStream(analyzer, null)) {
-      TermToBytesRefAttribute term = stream.getAttribute(TermToBytesRefAttribute.class);
-      PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
-      stream.reset();
-      while (stream.incrementToken()) {
-        batch.addToken(term.getBytesRef(), countToken(increment.getPositionIncrement()));
-        if (batch.count == TokenBatch.CAPACITY) {
-          drainBatch(doc, batch);
-        }
-      }
-      drainBatch(doc, batch);
-      stream.end();
-      advancePosition(increment.getPositionIncrement());
-    }
-    if (field.fieldType().tokenized()) {
-      advancePosition(analyzer.getPositionIncrementGap(name));
-    }
+    TermSource.TermConsumer consumer =
+        (term, positionIncrement) -> {
+          batch.addToken(term, countToken(positionIncrement));
+          if (batch.count == TokenBatch.CAPACITY) {
+            drainBatch(doc, batch);
+          }
+        };
+    advancePosition(
+        field instanceof AnalyzedField text
+            ? text.emitTerms(consumer)
+            : (long) TermSource.drainStream(field.tokenStream(analyzer, null), consumer)
+                + (field.fieldType().tokenized() ? analyzer.getPositionIncrementGap(name) : 0));
+    drainBatch(doc, batch);
   }
 
   private void drainBatch(int doc, TokenBatch batch) {
@@ -106,8 +104,8 @@ final class InvertedField {
   }
 
   /** Saturates, because an operation is already committed and must not fail here. */
-  private void advancePosition(int increment) {
-    position = (int) Math.min((long) position + increment, IndexWriter.MAX_POSITION);
+  private void advancePosition(long increment) {
+    position = (int) Math.min(position + increment, IndexWriter.MAX_POSITION);
   }
 
   void finishDocument(int doc) {

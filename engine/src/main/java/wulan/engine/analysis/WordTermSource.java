@@ -1,0 +1,126 @@
+package wulan.engine.analysis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Analyzes a text word by word, for an analyzer whose tokens depend only on the run of characters
+ * between two spaces. Lucene analyzes each distinct word, and a {@link WordCache} repeats the result.
+ * See journal/word-analysis.md.
+ */
+final class WordTermSource implements TermSource {
+  /** The tokenizers that end every token at a space, a tab or a line break. */
+  private static final Set<String> WORD_TOKENIZER_TYPES =
+      Set.of("standard", "whitespace", "letter", "lowercase");
+
+  /** Beside the normalizing ones, the filters that change each token by itself, and remove none. */
+  private static final Set<String> CHANGING_TYPES =
+      Set.of(
+          "stemmer",
+          "snowball",
+          "porter_stem",
+          "kstem",
+          "keyword_marker",
+          "keyword_repeat",
+          "stemmer_override",
+          "reverse",
+          "apostrophe");
+
+  private static final Set<String> REMOVING_TYPES = Set.of("stop", "length", "keep");
+
+  /** At the end of a text, these discard the positions of tokens that earlier filters removed. */
+  private static final Set<String> NGRAM_TYPES = Set.of("edge_ngram", "ngram");
+
+  /** A longer text is streamed, so that it is not copied. */
+  private static final int MAX_TEXT_LENGTH = 64 << 10;
+
+  private final TermSource analyzer;
+  private final WordCache cache;
+  private final boolean lowercasesAlphanumerics;
+
+  /**
+   * @param analyzer has no character filter
+   * @param lowercasesAlphanumerics whether a word of ASCII letters and digits is one token, its
+   *     lowercase form
+   */
+  WordTermSource(Analyzer analyzer, boolean lowercasesAlphanumerics) {
+    this.analyzer = TermSource.wrapAnalyzer(analyzer);
+    this.cache = new WordCache(this.analyzer);
+    this.lowercasesAlphanumerics = lowercasesAlphanumerics;
+  }
+
+  /** Returns whether a chain of these types gives a text the tokens of its words. */
+  static boolean supportsChain(String tokenizerType, List<String> filterTypes) {
+    boolean removesTokens = false;
+    for (String type : filterTypes) {
+      if (REMOVING_TYPES.contains(type) || (NGRAM_TYPES.contains(type) && !removesTokens)) {
+        removesTokens = true;
+      } else if (!CHANGING_TYPES.contains(type) && !TokenFilters.NORMALIZING_TYPES.contains(type)) {
+        return false;
+      }
+    }
+    return WORD_TOKENIZER_TYPES.contains(tokenizerType);
+  }
+
+  @Override
+  public int emitTerms(String text, TermConsumer consumer) throws IOException {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      return analyzer.emitTerms(text, consumer);
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    if (!isSplittable(text, bytes)) {
+      return analyzer.emitTerms(text, consumer);
+    }
+    BytesRef term = new BytesRef();
+    int pendingIncrement = 0;
+    for (int start = 0, end; start < bytes.length; start = end + 1) {
+      boolean alphanumeric = lowercasesAlphanumerics;
+      for (end = start; end < bytes.length && !isSeparator(bytes[end]); end++) {
+        alphanumeric &= isAlphanumeric(bytes[end]);
+      }
+      if (end > start && alphanumeric) {
+        for (int offset = start; offset < end; offset++) {
+          bytes[offset] |= 0x20; // The case bit, which digits have too.
+        }
+        term.bytes = bytes;
+        term.offset = start;
+        term.length = end - start;
+        consumer.acceptTerm(term, pendingIncrement + 1);
+        pendingIncrement = 0;
+      } else if (end > start) {
+        pendingIncrement = cache.emitWord(bytes, start, end, pendingIncrement, term, consumer);
+      }
+    }
+    return pendingIncrement;
+  }
+
+  /**
+   * Returns false for a text with a long word, as in scripts without spaces, or with an unpaired
+   * surrogate, for which {@code bytes} has a question mark.
+   */
+  private static boolean isSplittable(String text, byte[] bytes) {
+    int wordStart = 0;
+    boolean hasQuestionMark = false;
+    for (int offset = 0; offset < bytes.length; offset++) {
+      if (offset - wordStart >= WordCache.MAX_WORD_BYTES) {
+        return false;
+      }
+      wordStart = isSeparator(bytes[offset]) ? offset + 1 : wordStart;
+      hasQuestionMark |= bytes[offset] == '?';
+    }
+    return !hasQuestionMark || new String(bytes, UTF_8).equals(text);
+  }
+
+  private static boolean isSeparator(byte character) {
+    return character == ' ' || character == '\n' || character == '\r' || character == '\t';
+  }
+
+  private static boolean isAlphanumeric(byte character) {
+    return (char) ((character | 0x20) - 'a') < 26 || (char) (character - '0') < 10;
+  }
+}

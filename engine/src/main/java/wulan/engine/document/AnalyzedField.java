@@ -1,0 +1,21 @@
+package wulan.engine.document;
+
+import java.io.IOException;
+import org.apache.lucene.document.Field;
+import wulan.engine.analysis.TermSource;
+
+/** A value of a text field, which can produce its terms without a token stream. */
+public final class AnalyzedField extends Field {
+  private final SchemaField field;
+
+  AnalyzedField(SchemaField field, String text) {
+    super(field.getPath(), text, field.postingsType);
+    this.field = field;
+  }
+
+  /** Passes on the tokens, and returns the position increment before the field's next value. */
+  public long emitTerms(TermSource.TermConsumer consumer) throws IOException {
+    return (long) field.getIndexAnalyzer().terms().emitTerms(stringValue(), consumer)
+        + field.getPositionIncrementGap();
+  }
+}
