@@ -18,6 +18,7 @@ final class PendingWrite {
   final WriteCall call;
   WriteRequest.Shard request;
   long bytes;
+  long arrivalNanos;
 
   /**
    * The results so far: of the items before {@link #nextItemIndex}, of those that another attempt
@@ -83,19 +84,14 @@ final class PendingWrite {
     onOutcome.accept(outcome);
   }
 
+  static long estimateBytes(WriteItem item) {
+    return ITEM_OVERHEAD_BYTES + item.action().countSourceBytes();
+  }
+
   static long estimateBytes(WriteRequest.Shard request) {
     long bytes = 0;
     for (WriteItem item : request.items()) {
-      bytes +=
-          ITEM_OVERHEAD_BYTES
-              + switch (item.action()) {
-                case WriteItem.Index(byte[] source) -> source.length;
-                case WriteItem.Create(byte[] source) -> source.length;
-                case WriteItem.Update update ->
-                    update.partial().length
-                        + (update.upsert() == null ? 0 : update.upsert().length);
-                case WriteItem.Delete _ -> 0;
-              };
+      bytes += estimateBytes(item);
     }
     return bytes;
   }

@@ -122,7 +122,7 @@ final class Primary {
     long seqNo = latestSeqNo;
     store.runTask(
         request.ids().size() <= MAX_SHARED_TASK_IDS
-            ? context.lookupExecutor
+            ? context.batchingExecutor
             : context.writeExecutor,
         shardStore -> lookUpDocuments(shardStore, request, budget, unapplied),
         Callback.createCallback(

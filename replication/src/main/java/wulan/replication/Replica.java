@@ -143,6 +143,7 @@ final class Replica {
   private void applyTargets(StreamMessage.Targets targets) {
     commitLimit = Math.max(commitLimit, targets.commitLimit());
     awaitedSeqNo = Math.max(awaitedSeqNo, targets.awaitedSeqNo());
+    store.applier.recordImport(targets.importSeqNo());
     log.advanceCommitPoint(commitLimit);
     if (targets.mayServe() && !store.applier.isServing()) {
       store.applier.startServing(targets.forcedSeqNo());

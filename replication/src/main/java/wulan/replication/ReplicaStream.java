@@ -150,6 +150,7 @@ final class ReplicaStream {
         Math.min(inSync.computeCommitLimit(progress), progress.getNextSeqNo() - 1),
         Math.max(term.getForcedSeqNo(), joinSeqNo),
         Math.max(term.getAwaitedSeqNo(), joinSeqNo),
-        required && term.isEstablished());
+        required && term.isEstablished(),
+ Math.min(term.getImportSeqNo(), progress.getNextSeqNo() - 1));
   }
 }

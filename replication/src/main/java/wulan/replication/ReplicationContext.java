@@ -19,7 +19,6 @@ final class ReplicationContext {
   /** The period of the one timer that drives retransmissions and timeouts of all copies. */
   static final long TICK_NANOS = Nanos.ofMillis(100);
 
-  private static final int MAX_INLINE_LOOKUPS = 8;
 
   final NodeIdentity identity;
   final Scheduler scheduler;
@@ -44,8 +43,8 @@ final class ReplicationContext {
   /** Like {@link #batchingExecutor}, in the refresh pool. */
   final BlockingExecutor refreshExecutor;
 
-  /** Like {@link #batchingExecutor}, for lookups, of which a few can run on the loop. */
-  final BlockingExecutor lookupExecutor;
+  final BlockingExecutor importExecutor;
+  final ImportWindow importWindow;
 
   final WritePacer pacer;
   final AcknowledgedVersion acknowledgedVersion;
@@ -56,6 +55,7 @@ final class ReplicationContext {
   final PeerProber peerProber;
 
   long inFlightWriteBytes;
+  long inFlightImportBytes;
   long writtenOperationCount;
   long rejectedWriteCount;
 
@@ -84,11 +84,12 @@ final class ReplicationContext {
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
     this.copyExecutor = runtime.getExecutor(NodeRuntime.Pool.COPY, scheduler);
-    this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor, 0);
+    this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor);
     this.refreshExecutor =
         new BatchingExecutor(
-            scheduler, runtime.getExecutor(NodeRuntime.Pool.REFRESH, scheduler), 0);
-    this.lookupExecutor = new BatchingExecutor(scheduler, writeExecutor, MAX_INLINE_LOOKUPS);
+            scheduler, runtime.getExecutor(NodeRuntime.Pool.REFRESH, scheduler));
+    this.importExecutor = runtime.getExecutor(NodeRuntime.Pool.IMPORT, scheduler);
+    this.importWindow = new ImportWindow(scheduler);
     this.pacer = new WritePacer(scheduler);
     this.peerProber = new PeerProber(runtime);
     this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient, () -> {});

@@ -126,7 +126,11 @@ final class ReplicationGroup {
   }
 
   /** Appends entries to the local log. They are sent to the other copies after their fsync. */
-  void appendEntries(List<LogEntry> entries) {
+  void appendEntries(List<LogEntry> entries, boolean imported) {
+    if (imported) {
+      term.recordImport(entries.getLast().operation().seqNo());
+      store.applier.recordImport(term.getImportSeqNo());
+    }
     log.appendEntries(entries, 0, this::updateProgress);
   }
 

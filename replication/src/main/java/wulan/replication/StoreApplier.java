@@ -78,6 +78,7 @@ final class StoreApplier {
   private long servingSeqNo = NOT_SERVING;
 
   private long searchedUntilNanos = Long.MIN_VALUE;
+  private long importSeqNo = -1;
   private long applyTarget = -1;
   private long refreshTarget = -1;
   private long missingMappingVersion;
@@ -180,6 +181,14 @@ final class StoreApplier {
     advanceStore();
   }
 
+  /**
+   * Records that the operations up to {@code seqNo} include an import. They are indexed at a low
+   * priority, so they count as a long backlog, for which no search waits.
+   */
+  void recordImport(long seqNo) {
+    importSeqNo = Math.max(importSeqNo, seqNo);
+  }
+
   void requestApply(long seqNo) {
     applyTarget = Math.max(applyTarget, seqNo);
     advanceStore();
@@ -212,7 +221,7 @@ final class StoreApplier {
     closed = true;
   }
 
-  private boolean isRecentlySearched() {
+  boolean isRecentlySearched() {
     return context.scheduler.getNanos() < searchedUntilNanos;
   }
 
@@ -221,7 +230,7 @@ final class StoreApplier {
   }
 
   private boolean isBacklogLong() {
-    return log.getCachedBytes() > SHORT_BACKLOG_BYTES || !log.isCached(appliedSeqNo + 1);
+    return importSeqNo > appliedSeqNo || log.getCachedBytes() > SHORT_BACKLOG_BYTES || !log.isCached(appliedSeqNo + 1);
   }
 
   private void advanceVisibleSeqNo() {
@@ -286,10 +295,13 @@ final class StoreApplier {
         Callback.createCallback(this::finishBatch, owner::reportFailure));
   }
 
-  /** Searches must not wait for the bulk requests of other shards, which fill the write pool. */
+  /** Searches must not wait for the bulk requests of other shards, nor small writes for imports. */
   private BlockingExecutor chooseExecutor(long firstSeqNo, long lastSeqNo) {
     if (lastSeqNo <= shortBacklogSeqNo && isAwaitedBySearches()) {
       return context.refreshExecutor;
+    }
+    if (importSeqNo >= firstSeqNo && !(isAwaitedBySearches() && lastSeqNo <= visibleSeqNo)) {
+      return context.importExecutor;
     }
     boolean shared =
         refreshIntervalNanos >= 0

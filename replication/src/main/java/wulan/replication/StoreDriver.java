@@ -171,9 +171,9 @@ final class StoreDriver implements StoreApplier.Owner {
       return;
     }
     taskCount++;
-    // The lookup executor can run a task on the loop, which must not wait for the disk.
+    // Reads of large values mostly wait for the disk, so they do not share a thread.
     BlockingExecutor selected =
-        executor == context.lookupExecutor && store.hasLargeValues()
+        executor == context.batchingExecutor && store.hasLargeValues()
             ? context.writeExecutor
             : executor;
     selected.submitTask(

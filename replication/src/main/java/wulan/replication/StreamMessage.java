@@ -53,8 +53,9 @@ sealed interface StreamMessage extends Message {
    * @param awaitedSeqNo the copy reports its refreshes until it has passed this
    * @param mayServe whether the term is established and requires the copy. The copy may then answer
    *     searches while it is in sync, once it has refreshed up to {@code forcedSeqNo}
+   * @param importSeqNo the last operation of an import among those sent, or a later one
    */
-  record Targets(long commitLimit, long forcedSeqNo, long awaitedSeqNo, boolean mayServe) {}
+  record Targets(long commitLimit, long forcedSeqNo, long awaitedSeqNo, boolean mayServe, long importSeqNo) {}
 
   /** Tells a copy that commits do not require to recover from the primary's store. */
   @TypeId(610)

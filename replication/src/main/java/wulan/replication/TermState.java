@@ -27,6 +27,7 @@ final class TermState {
   private long announcedSeqNo = -1;
   private long forcedSeqNo = -1;
   private long awaitedSeqNo = -1;
+  private long importSeqNo = -1;
   private boolean established;
 
   TermState(Scheduler scheduler, ShardId shardId, long primaryTerm, ShardLog log) {
@@ -79,6 +80,15 @@ final class TermState {
     if (forced) {
       forcedSeqNo = Math.max(forcedSeqNo, seqNo);
     }
+  }
+
+  /** Returns the last operation that an import has written in this term, or -1. */
+  long getImportSeqNo() {
+    return importSeqNo;
+  }
+
+  void recordImport(long seqNo) {
+    importSeqNo = seqNo;
   }
 
   /** Records that a copy was sent {@code commitLimit}, and may commit up to it on its own. */

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.replication.protocol.WriteRequest;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.WulanException;
@@ -7,11 +8,13 @@ import wulan.runtime.WulanException;
 /**
  * Bounds the bytes of one primary's unanswered writes. A shard gets at most half of the node's
  * budget, so that a stalled one leaves room. Only other requests count against a request, so an
- * idle node rejects none. Data loop only.
+ * idle node rejects none. Imports cannot take the last quarter of a budget from small writes. Data
+ * loop only.
  */
 final class WriteAdmission {
   private final ReplicationContext context;
   private long inFlightBytes;
+  private long importBytes;
 
   WriteAdmission(ReplicationContext context) {
     this.context = context;
@@ -21,8 +24,14 @@ final class WriteAdmission {
   @Nullable Failure admitWrite(PendingWrite write) {
     long limit = context.options.maxInFlightBytes();
     long callBytes = write.call.inFlightBytes;
-    if (exceedsBudget(context.inFlightWriteBytes - callBytes, callBytes + write.bytes, limit)
-        || exceedsBudget(inFlightBytes, write.bytes, limit / 2)) {
+    long nodeBytes = context.inFlightWriteBytes - callBytes;
+    long shardBytes = inFlightBytes;
+    if (!write.call.imported) {
+      nodeBytes -= WriteRequest.computeExcessImportBytes(context.inFlightImportBytes, limit);
+      shardBytes -= WriteRequest.computeExcessImportBytes(importBytes, limit / 2);
+    }
+    if (exceedsBudget(nodeBytes, callBytes + write.bytes, limit)
+        || exceedsBudget(shardBytes, write.bytes, limit / 2)) {
       context.rejectedWriteCount++;
       return WulanException.createRejection(
               "a write of %d bytes was rejected: the shard has %d bytes in flight, and the node %d of at most %d"
@@ -41,6 +50,7 @@ final class WriteAdmission {
     inFlightBytes += byteCount;
     write.call.inFlightBytes += byteCount;
     context.inFlightWriteBytes += byteCount;
+ if (write.call.imported) { importBytes += byteCount; context.inFlightImportBytes += byteCount; }
   }
 
   private static boolean exceedsBudget(long usedBytes, long requestedBytes, long limit) {

@@ -12,6 +12,7 @@ final class WriteCall {
   final long requestId;
   final RefreshPolicy refresh;
   final int requiredCopyCount;
+  final boolean imported;
   final long deadlineNanos;
 
   /** No further part of a request starts after this, so that it has the time to be committed. */
@@ -25,6 +26,7 @@ final class WriteCall {
 
   WriteCall(WriteRequest request, long deadlineNanos) {
     this.requestId = request.requestId();
+    this.imported = request.imported();
     this.refresh = request.refresh();
     this.requiredCopyCount = request.requiredCopyCount();
     this.deadlineNanos = deadlineNanos;

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.runtime.Nanos;
 import java.util.ArrayList;
 import java.util.List;
 import wulan.runtime.Scheduler;
@@ -29,6 +30,7 @@ final class WritePacer {
   private final Scheduler scheduler;
   private List<Runnable> tasks = new ArrayList<>();
   private long maxIntervalNanos;
+  private long maxQueueDelayNanos;
   private long lastStartNanos;
   private int inFlightCount;
   private boolean pacing;
@@ -52,6 +54,13 @@ final class WritePacer {
             ClusterSettings.MAX_WRITE_BATCH_DELAY.getValue(state),
             0,
             ReplicationContext.TICK_NANOS);
+    maxQueueDelayNanos =
+        Math.min(ClusterSettings.MAX_WRITE_QUEUE_DELAY.getValue(state), Nanos.ofSeconds(3600));
+  }
+
+  /** Returns how long an import can wait on an overloaded primary; negative for no limit. */
+  long getMaxQueueDelayNanos() {
+    return maxQueueDelayNanos;
   }
 
   void recordArrival() {

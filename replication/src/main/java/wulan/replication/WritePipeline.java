@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,14 +30,17 @@ import wulan.state.NodeInfo;
 /**
  * Executes the writes of one primary. One batch of requests is resolved at a time, off the loop;
  * any number of resolved requests wait for the commit point. A request that reads more stored
- * documents than a batch can hold is executed in parts, between which other requests run. Data loop
- * only.
+ * documents than a batch can hold is executed in parts, between which other requests run. So is an
+ * import, whose parts the node's {@link ImportWindow} schedules. Data loop only.
  */
 final class WritePipeline {
   private static final long MAX_SHARED_TASK_BYTES = 16 << 10;
 
-  /** The size of the stored sources that one batch reads, which its requests' size omits. */
-  private static final long MAX_BATCH_READ_BYTES = 4 << 20;
+  /** The size of the items and the stored sources that a batch of small writes processes. */
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+
+  /** Small writes can wait this many times as long as imports, before overload rejects them. */
+  private static final int SMALL_WRITE_DELAY_FACTOR = 20;
 
   private static final long MEMORY_POLL_NANOS = Nanos.ofMillis(10);
 
@@ -50,7 +54,13 @@ final class WritePipeline {
   private final MappingUpdater mappingUpdater;
   private final WriteAcknowledger acknowledger;
   private final UnappliedOperations unapplied = new UnappliedOperations();
-  private final Deque<PendingWrite> queue = new ArrayDeque<>();
+  private final WriteQueue smallWrites;
+  private final WriteQueue imports;
+
+  /** The part that the next batch of imports uses. */
+  private ImportWindow.@Nullable Part grantedPart;
+
+  private boolean partRequested;
   private boolean batchScheduled;
   private boolean resolving;
   private boolean awaitingCapacity;
@@ -62,6 +72,8 @@ final class WritePipeline {
     this.log = group.log;
     this.store = store;
     this.clock = new ShardClock(context.scheduler.getNanos());
+    this.smallWrites = new WriteQueue(context.scheduler.getNanos(), log.getLastSeqNo() >= 0);
+    this.imports = new WriteQueue(context.scheduler.getNanos(), log.getLastSeqNo() >= 0);
     this.admission = new WriteAdmission(context);
     this.retryFilter = new RetryFilter(group.shardId, log);
     this.mappingUpdater = new MappingUpdater(context, group.shardId.index());
@@ -76,9 +88,15 @@ final class WritePipeline {
       write.completeWrite(new WriteResponse.NotExecuted(rejection));
       return;
     }
-    context.pacer.recordArrival();
-    queue.add(write);
-    if (write.bytes > MAX_SHARED_TASK_BYTES) {
+    write.arrivalNanos = context.scheduler.getNanos();
+    getQueue(write).addLast(write);
+    if (!write.call.imported) {
+      context.pacer.recordArrival();
+    }
+    if (!write.call.imported || store.applier.isRecentlySearched()) {
+      context.importWindow.recordInteractiveRequest();
+    }
+    if (write.call.imported || write.bytes > MAX_SHARED_TASK_BYTES) {
       resolveNextBatch();
     } else {
       scheduleNextBatch();
@@ -122,13 +140,20 @@ final class WritePipeline {
 
   /** Refuses the queued writes whose deadline is at or before {@code nowNanos}. */
   void refuseExpired(long nowNanos, String reason) {
-    if (queue.isEmpty()) {
-      return;
+    context.importWindow.releaseExpiredParts();
+    for (WriteQueue queue : List.of(smallWrites, imports)) {
+      queue
+          .removeMatching(write -> write.call.deadlineNanos <= nowNanos)
+          .forEach(write -> refuseAsNotPrimary(write, reason));
     }
-    List<PendingWrite> expired =
-        queue.stream().filter(write -> write.call.deadlineNanos <= nowNanos).toList();
-    queue.removeIf(write -> write.call.deadlineNanos <= nowNanos);
-    expired.forEach(write -> refuseAsNotPrimary(write, reason));
+  }
+
+  private WriteQueue getQueue(PendingWrite write) {
+    return write.call.imported ? imports : smallWrites;
+  }
+
+  private boolean isIdle() {
+    return smallWrites.isEmpty() && imports.isEmpty();
   }
 
   private boolean hasCapacity() {
@@ -151,16 +176,54 @@ final class WritePipeline {
     }
   }
 
+  /** An import goes first if it has a part, because the window already limits its share. */
   private void resolveNextBatch() {
-    if (resolving || awaitingCapacity || paused || queue.isEmpty() || group.isClosed()) {
+    if (resolving) {
       return;
     }
-    if (!hasCapacity()) {
+    ImportWindow.Part part = grantedPart;
+    grantedPart = null;
+    boolean runnable = !awaitingCapacity && !paused && !isIdle() && !group.isClosed();
+    if (runnable && !hasCapacity()) {
+      runnable = false;
       awaitCapacity();
-      return;
     }
+    if (part != null && runnable && !imports.isEmpty()) {
+      resolveBatch(imports, part);
+    } else {
+      if (runnable && areSmallWritesDue()) {
+        resolveBatch(smallWrites, null);
+      }
+      if (part != null) {
+        part.releasePart();
+      } else if (runnable && !imports.isEmpty()) {
+        requestPart();
+      }
+    }
+  }
+
+  private boolean areSmallWritesDue() {
+    return !smallWrites.isEmpty()
+        && (!batchScheduled || smallWrites.getFirst().bytes > MAX_SHARED_TASK_BYTES);
+  }
+
+  private void requestPart() {
+    if (!partRequested && grantedPart == null) {
+      partRequested = true;
+      context.importWindow.requestPart(
+          part -> {
+            partRequested = false;
+            grantedPart = part;
+            resolveNextBatch();
+          });
+    }
+  }
+
+  /** {@code part} is null for small writes. */
+  private void resolveBatch(WriteQueue queue, ImportWindow.@Nullable Part part) {
     resolving = true;
-    List<PendingWrite> batch = takeBatch();
+    shedLoad(queue);
+    List<PendingWrite> batch = takeBatch(queue, part == null ? ShardLog.BATCH_BYTES : part.maxBytes);
     long bytes = 0;
     boolean filtered = false;
     Map<String, Operation> latestOperations = new HashMap<>();
@@ -173,9 +236,15 @@ final class WritePipeline {
     long nextSeqNo = log.getLastSeqNo() + 1;
     long nowNanos = context.scheduler.getNanos();
     MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
+    long maxBytes =
+        Math.min(
+            part == null ? MAX_BATCH_BYTES : part.maxBytes, context.options.maxInFlightBytes() / 4);
+    if (part != null) {
+      part.setBytes(Math.min(bytes, maxBytes));
+    }
     store.runTask(
-        bytes <= MAX_SHARED_TASK_BYTES && !filtered
-            ? context.lookupExecutor
+        part != null ? context.importExecutor : bytes <= MAX_SHARED_TASK_BYTES && !filtered
+            ? context.batchingExecutor
             : context.writeExecutor,
         shardStore ->
             new WriteResolver(
@@ -189,12 +258,16 @@ final class WritePipeline {
                         shardStore,
                         latestOperations),
                     nextSeqNo,
-                    Math.min(MAX_BATCH_READ_BYTES, context.options.maxInFlightBytes() / 4),
+                    maxBytes,
                     rewrittenBytes)
                 .resolveBatch(batch),
         Callback.createCallback(
             result -> {
-              finishBatch(batch, result, index.mapping().version());
+              long appendedBytes = log.getAppendedBytes();
+              finishBatch(batch, result, index.mapping().version(), part != null);
+              if (part != null) {
+                awaitIndexing(part, log.getAppendedBytes() - appendedBytes);
+              }
               if (result.indexingBytes() > 0 && store.getAppliedSeqNo() < log.getLastSeqNo()) {
                 unapplied.addIndexingCost(log.getLastSeqNo(), result.indexingBytes());
               }
@@ -203,9 +276,52 @@ final class WritePipeline {
             },
             failure -> {
               rewrittenBytes.close();
+ if (part != null) { part.releasePart(); }
               refuseBatch(batch, failure.getFailure());
               continueAfterBatch(false);
             }));
+  }
+
+  /** Holds {@code part} until the operations up to the end of the log are indexed. */
+  private void awaitIndexing(ImportWindow.Part part, long byteCount) {
+    if (byteCount == 0) {
+      part.releasePart();
+      return;
+    }
+    part.setBytes(byteCount);
+    long seqNo = log.getLastSeqNo();
+    long appendNanos = context.scheduler.getNanos();
+    awaitForPart(
+        part,
+        () -> log.getCommitPoint() >= seqNo,
+        () -> {
+          long commitNanos = context.scheduler.getNanos() - appendNanos;
+          awaitForPart(
+              part,
+              () -> store.getAppliedSeqNo() >= seqNo && group.isAcknowledged(seqNo),
+              () -> part.completePart(commitNanos));
+        });
+  }
+
+  private void awaitForPart(ImportWindow.Part part, BooleanSupplier condition, Runnable action) {
+    group.awaitCondition(
+        condition,
+        Long.MAX_VALUE,
+        Callback.createCallback(_ -> action.run(), _ -> part.releasePart()));
+  }
+
+  private void shedLoad(WriteQueue queue) {
+    long nowNanos = context.scheduler.getNanos();
+    long maxDelayNanos = context.pacer.getMaxQueueDelayNanos();
+    for (PendingWrite write :
+        queue.shedLoad(
+            nowNanos, queue == imports ? maxDelayNanos : maxDelayNanos * SMALL_WRITE_DELAY_FACTOR)) {
+      context.rejectedWriteCount++;
+      refuseWrite(
+          write,
+          ShardFailures.createOverloaded(
+              group.shardId, Nanos.toMillis(nowNanos - write.arrivalNanos)));
+    }
   }
 
   private void holdUntilApplied(MemoryPool.Reservation reservation) {
@@ -225,17 +341,15 @@ final class WritePipeline {
     if (memoryExhausted) {
       awaitingCapacity = true;
       context.scheduler.scheduleTask(MEMORY_POLL_NANOS, this::resumeWithCapacity);
-    } else if (!batchScheduled
-        || (!queue.isEmpty() && queue.getFirst().bytes > MAX_SHARED_TASK_BYTES)) {
-      resolveNextBatch();
     }
+    resolveNextBatch();
   }
 
   private void awaitCapacity() {
     awaitingCapacity = true;
     store.requestApply(log.getLastSeqNo());
     group.awaitCondition(
-        () -> queue.isEmpty() || hasCapacity(),
+        () -> isIdle() || hasCapacity(),
         Long.MAX_VALUE,
         // A failure means that the term has ended, which refuses the queue.
         Callback.createCallback(_ -> resumeWithCapacity(), _ -> {}));
@@ -249,14 +363,14 @@ final class WritePipeline {
   /**
    * Two attempts of one request are never in one batch, so the second finds the first's entries.
    */
-  private List<PendingWrite> takeBatch() {
+  private List<PendingWrite> takeBatch(WriteQueue queue, long maxBytes) {
     List<PendingWrite> batch = new ArrayList<>();
     Set<Long> requestIds = new HashSet<>();
     long nowNanos = context.scheduler.getNanos();
     Failure block = findWriteBlock();
     long bytes = 0;
     while (!queue.isEmpty()
-        && bytes < ShardLog.BATCH_BYTES
+        && bytes < maxBytes
         && requestIds.add(queue.getFirst().call.requestId)) {
       PendingWrite write = queue.removeFirst();
       WriteResponse.Outcome outcome = retryFilter.filterAttempt(write, nowNanos);
@@ -312,14 +426,14 @@ final class WritePipeline {
 
   /** Appends the entries of a batch, unless a block has been applied since it was taken. */
   private void finishBatch(
-      List<PendingWrite> batch, WriteResolver.BatchResult result, long mappingVersion) {
+      List<PendingWrite> batch, WriteResolver.BatchResult result, long mappingVersion, boolean imported) {
     if (group.isClosed()) {
       batch.forEach(write -> refuseAsNotPrimary(write, "the term has ended on this node"));
       return;
     }
     List<WriteResolver.Resolution> resolutions =
         findWriteBlock() == null ? result.resolutions() : List.of();
-    batch.subList(resolutions.size(), batch.size()).reversed().forEach(queue::addFirst);
+    batch.subList(resolutions.size(), batch.size()).reversed().forEach(write -> getQueue(write).addFirst(write));
     List<LogEntry> entries = new ArrayList<>();
     for (int i = 0; i < resolutions.size(); i++) {
       if (resolutions.get(i) instanceof WriteResolver.Resolved resolved) {
@@ -329,7 +443,7 @@ final class WritePipeline {
     if (!entries.isEmpty()) {
       entries.forEach(entry -> unapplied.addOperation(entry.operation()));
       context.writtenOperationCount += entries.size();
-      group.appendEntries(entries);
+      group.appendEntries(entries, imported);
     }
     for (int i = 0; i < resolutions.size(); i++) {
       PendingWrite write = batch.get(i);
@@ -344,7 +458,7 @@ final class WritePipeline {
                     "the request's [timeout] ended before this item was executed; send it again")
                 .getFailure());
       } else {
-        queue.addLast(write);
+        getQueue(write).addLast(write);
       }
     }
   }
@@ -360,7 +474,7 @@ final class WritePipeline {
               if (group.isClosed()) {
                 refuseAsNotPrimary(write, "the term has ended on this node");
               } else {
-                queue.addFirst(write);
+                getQueue(write).addFirst(write);
                 resolveNextBatch();
               }
             },
@@ -393,7 +507,7 @@ final class WritePipeline {
 
   private void completeWrite(PendingWrite write, WriteResponse.Outcome outcome) {
     admission.releaseBytes(write, write.bytes);
-    context.pacer.recordCompletion();
+    if (!write.call.imported) { context.pacer.recordCompletion(); }
     write.completeWrite(outcome);
   }
 }

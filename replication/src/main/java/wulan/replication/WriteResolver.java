@@ -79,30 +79,33 @@ final class WriteResolver {
   private final FilterCompiler filters;
   private final ShardView shard;
   private final IndexMetadata index;
-  private final long maxReadBytes;
+  private final long maxBytes;
 
   /** The size of the documents that this batch has updated, which its requests' size omits. */
   private final MemoryPool.Reservation rewrittenBytes;
 
   private long nextSeqNo;
-  private long readBytes;
+
+  /** The size of the items that were resolved, and of the stored sources that were read. */
+  private long processedBytes;
+
   private long indexingBytes;
   private boolean memoryExhausted;
 
-  /** The batch ends once it has read {@code maxReadBytes} of stored sources. */
+  /** The batch ends once its items and the sources that they read reach {@code maxBytes}. */
   WriteResolver(
       DocumentProcessor documents,
       FilterCompiler filters,
       ShardView shard,
       long nextSeqNo,
-      long maxReadBytes,
+      long maxBytes,
       MemoryPool.Reservation rewrittenBytes) {
     this.documents = documents;
     this.filters = filters;
     this.shard = shard;
     this.index = shard.index();
     this.nextSeqNo = nextSeqNo;
-    this.maxReadBytes = maxReadBytes;
+    this.maxBytes = maxBytes;
     this.rewrittenBytes = rewrittenBytes;
   }
 
@@ -123,7 +126,7 @@ final class WriteResolver {
 
   private boolean hasRoom() {
     return !memoryExhausted
-        && readBytes < maxReadBytes
+        && processedBytes < maxBytes
         && indexingBytes < UnappliedOperations.MAX_INDEXING_BYTES;
   }
 
@@ -155,6 +158,7 @@ final class WriteResolver {
         WriteResult result = computeResult(items.get(itemIndex), itemIndex);
         if (result != null) {
           results.add(result);
+ processedBytes += PendingWrite.estimateBytes(items.get(itemIndex));
         }
       }
       if (!patches.isEmpty()) {
@@ -265,7 +269,7 @@ final class WriteResolver {
       if (matcher == null) {
         matcher = filters.compileFilter(index, filter);
       }
-      readBytes +=
+      processedBytes +=
           MATCH_COST_BYTES + (long) MATCH_COST_FACTOR * StoredDocument.countSourceBytes(live);
       return matcher.matchesDocument(live.toOperation(id));
     }
@@ -446,7 +450,7 @@ final class WriteResolver {
 
     private @Nullable Operation countReadBytes(@Nullable Operation operation) {
       byte[] source = operation == null ? null : operation.source();
-      readBytes += source == null ? 0 : source.length;
+      processedBytes += source == null ? 0 : source.length;
       return operation;
     }
   }

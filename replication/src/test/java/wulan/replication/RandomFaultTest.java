@@ -41,8 +41,19 @@ final class RandomFaultTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsAcknowledgedWritesAndAppliesRetriesOnce(long seed) {
+    runFaults(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsTheGuaranteesAmongImports(long seed) {
+    runFaults(seed, true);
+  }
+
+  private void runFaults(long seed, boolean importsOddRequests) {
     int copyCount = 1 + (int) (seed % 3);
     fixture = new ShardFixture(seed, copyCount);
+    fixture.importsOddRequests = importsOddRequests;
     random = fixture.simulation.getRandom().split();
     fixture
         .simulation

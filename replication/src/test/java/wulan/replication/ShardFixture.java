@@ -46,6 +46,9 @@ final class ShardFixture {
   static final ShardId SHARD = new ShardId(new IndexUuid(7), 0);
   static final long TIMEOUT_NANOS = Nanos.ofSeconds(60);
 
+  /** A request of this many items is sent as an import. */
+  static final int IMPORT_ITEM_COUNT = 64;
+
   /** The outcome of a call, null until it arrives or if the transport fails. */
   static final class Reply<T> {
     T value;
@@ -57,6 +60,10 @@ final class ShardFixture {
   final List<DataNode> nodes = new ArrayList<>();
   private final Rpc client;
   private long nextId = 1;
+
+  /** Whether requests with an odd ID are imports too, whatever their size. */
+  boolean importsOddRequests;
+
 
   /**
    * Starts three nodes, and a shard with copies on the first {@code copyCount}; node 0 is primary.
@@ -197,6 +204,7 @@ final class ShardFixture {
             TIMEOUT_NANOS,
             refresh,
             WriteOptions.INDEX_DEFAULT,
+ shard.items().size() >= IMPORT_ITEM_COUNT || (importsOddRequests && requestId % 2 == 1),
             List.of(shard)),
         response -> response.shards().getFirst());
   }
@@ -214,7 +222,7 @@ final class ShardFixture {
     return callNode(
         node,
         new WriteRequest(
-            createRequestId(), state.version(), TIMEOUT_NANOS, RefreshPolicy.NONE, 1, shards),
+            createRequestId(), state.version(), TIMEOUT_NANOS, RefreshPolicy.NONE, 1, false, shards),
         response -> response);
   }
 

@@ -10,8 +10,10 @@ public interface NodeRuntime {
   enum Pool {
     /** Fsync of the WAL, the Raft log and small metadata files; never queues behind other work. */
     SYNC,
-    /** Short CPU-bound tasks on the write path: lookups, validation, indexing and refresh. */
+    /** Short tasks on the write path: lookups, validation, indexing and refresh. */
     WRITE,
+    /** The same tasks for large bulk requests, at a low CPU priority. */
+    IMPORT,
     /** Indexing and refresh of the few operations that searches wait for; never of a bulk load. */
     REFRESH,
     /** Shard searches. */

@@ -84,6 +84,10 @@ public final class ClusterSettings {
   public static final Setting<Long> MAX_WRITE_BATCH_DELAY =
       REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_batch_delay", "10ms"));
 
+  /** How long a large bulk request can wait on an overloaded primary; -1 is no limit. */
+  public static final Setting<Long> MAX_WRITE_QUEUE_DELAY =
+      REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_queue_delay", "100ms"));
+
   // Recovery.
   /** The ceiling of the recovery throttle on each node; 0 is no ceiling. */
   public static final Setting<Long> RECOVERY_MAX_BYTES_PER_SECOND =

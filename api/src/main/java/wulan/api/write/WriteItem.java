@@ -11,7 +11,16 @@ import wulan.runtime.codec.TypeId;
  */
 public record WriteItem(String id, @Nullable String routing, Action action, Condition condition) {
   /** What to write. Sources are JSON objects, which the primary parses and validates. */
-  public sealed interface Action {}
+  public sealed interface Action {
+    default long countSourceBytes() {
+      return switch (this) {
+        case Index index -> index.source.length;
+        case Create create -> create.source.length;
+        case Update update -> update.partial.length + (update.upsert == null ? 0L : update.upsert.length);
+        case Delete _ -> 0;
+      };
+    }
+  }
 
   /** Creates or replaces the document. */
   @TypeId(1)

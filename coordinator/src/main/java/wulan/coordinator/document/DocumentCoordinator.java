@@ -1,5 +1,6 @@
 package wulan.coordinator.document;
 
+import wulan.replication.protocol.WriteRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +39,19 @@ public final class DocumentCoordinator {
   /** An estimate of the heap that an item holds, besides its source, while it is in flight. */
   private static final int ITEM_OVERHEAD_BYTES = 512;
 
+  /** A request of several items with this many items or bytes of sources is an import. */
+  public static final int MIN_IMPORT_ITEM_COUNT = 64;
+
+  private static final int MIN_IMPORT_BYTES = 48 << 10;
+
   private final ClusterView clusterView;
   private final DispatchContext context;
   private final IndexAutoCreator autoCreator;
   private final NewIndexGate newIndexGate;
+  private final ImportLimiter importLimiter;
   private final long maxInFlightBytes;
   private long inFlightBytes;
+  private long importBytes;
 
   public DocumentCoordinator(
       NodeRuntime runtime, ClusterView clusterView, MasterClient masterClient) {
@@ -62,9 +70,25 @@ public final class DocumentCoordinator {
     context = new DispatchContext(lane.scheduler(), lane.rpc(), clusterView, new LinkedHashSet<>());
     autoCreator = new IndexAutoCreator(lane.scheduler(), masterClient);
     newIndexGate = new NewIndexGate(lane.scheduler(), clusterView, masterClient);
+    importLimiter = new ImportLimiter(lane.scheduler());
     clusterView.addListener(
         (_, _, _) ->
             List.copyOf(context.activeDispatches()).forEach(PrimaryDispatch::handleNewState));
+  }
+
+  /**
+   * Throws a 429 if a request of at least {@code itemCount} items and about {@code byteCount} bytes,
+   * whose first item addresses {@code index}, would be rejected as an import. That saves the caller
+   * parsing it. Thread-safe.
+   */
+  public void checkImportCapacity(String index, int itemCount, long byteCount) {
+    if (isImport(itemCount, byteCount)) {
+      importLimiter.checkCapacity(index);
+    }
+  }
+
+  private static boolean isImport(int itemCount, long byteCount) {
+    return itemCount >= MIN_IMPORT_ITEM_COUNT || (itemCount > 1 && byteCount >= MIN_IMPORT_BYTES);
   }
 
   /**
@@ -84,11 +108,20 @@ public final class DocumentCoordinator {
       WriteOptions options,
       Map<String, WriteFilter> filters,
       Callback<List<WriteOutcome>> callback) {
-    long byteCount = 0;
+    long sourceBytes = 0;
     for (DocumentWrite write : writes) {
-      byteCount += ITEM_OVERHEAD_BYTES + countSourceBytes(write.action());
+      sourceBytes += write.action().countSourceBytes();
     }
-    Callback<List<WriteOutcome>> admitted = admitRequest(byteCount, callback);
+    boolean imported = isImport(writes.size(), sourceBytes);
+    Callback<List<WriteOutcome>> limited;
+    try {
+      limited = imported ? importLimiter.admitImport(writes.getFirst().index(), callback) : callback;
+    } catch (WulanException rejection) {
+      callback.onFailure(rejection);
+      return;
+    }
+    Callback<List<WriteOutcome>> admitted =
+        admitRequest(sourceBytes + (long) ITEM_OVERHEAD_BYTES * writes.size(), imported, limited);
     if (admitted == null) {
       return;
     }
@@ -109,14 +142,14 @@ public final class DocumentCoordinator {
                             admitted.onResult(
                                 _ ->
                                     new WriteDispatch(
-                                            context, deadlineNanos, options, filters, admitted)
+                                            context, deadlineNanos, options, imported, filters, admitted)
                                         .startWrites(writes, creationFailures))))));
   }
 
   /** Reads the latest acknowledged value of each document. */
   public void readDocuments(List<DocumentRead> reads, Callback<List<ReadOutcome>> callback) {
     Callback<List<ReadOutcome>> admitted =
-        admitRequest((long) reads.size() * ITEM_OVERHEAD_BYTES, callback);
+        admitRequest((long) reads.size() * ITEM_OVERHEAD_BYTES, false, callback);
     if (admitted != null) {
       long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
       clusterView.awaitLease(
@@ -170,8 +203,9 @@ public final class DocumentCoordinator {
   /**
    * Returns a callback that releases the bytes, or null after failing {@code callback} with a 429.
    */
-  private <T> @Nullable Callback<T> admitRequest(long byteCount, Callback<T> callback) {
-    if (inFlightBytes > 0 && inFlightBytes + byteCount > maxInFlightBytes) {
+  private <T> @Nullable Callback<T> admitRequest(long byteCount, boolean imported, Callback<T> callback) {
+    long usedBytes = inFlightBytes - (imported ? 0 : WriteRequest.computeExcessImportBytes(importBytes, maxInFlightBytes));
+    if (usedBytes > 0 && usedBytes + byteCount > maxInFlightBytes) {
       callback.onFailure(
           WulanException.createRejection(
               "rejected execution of coordinating operation [in_flight_bytes="
@@ -183,25 +217,20 @@ public final class DocumentCoordinator {
                   + "]"));
       return null;
     }
-    inFlightBytes += byteCount;
+    addBytes(byteCount, imported);
     return Callback.createCallback(
         result -> {
-          inFlightBytes -= byteCount;
-          callback.onSuccess(result);
+addBytes(-byteCount, imported);
+ callback.onSuccess(result);
         },
         failure -> {
-          inFlightBytes -= byteCount;
+addBytes(-byteCount, imported);
           callback.onFailure(failure);
         });
   }
 
-  private static long countSourceBytes(WriteItem.Action action) {
-    return switch (action) {
-      case WriteItem.Index index -> index.source().length;
-      case WriteItem.Create create -> create.source().length;
-      case WriteItem.Update update ->
-          update.partial().length + (update.upsert() == null ? 0L : update.upsert().length);
-      case WriteItem.Delete _ -> 0;
-    };
+  private void addBytes(long byteCount, boolean imported) {
+    inFlightBytes += byteCount;
+    importBytes += imported ? byteCount : 0;
   }
 }

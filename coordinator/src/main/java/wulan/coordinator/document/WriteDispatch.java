@@ -41,6 +41,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private final WriteOptions options;
   private final Map<String, WriteFilter> filters;
   private final Callback<List<WriteOutcome>> callback;
+  private final boolean imported;
   private final long requestId;
   private int attemptCount;
   private final long startNanos;
@@ -50,10 +51,12 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       DispatchContext context,
       long deadlineNanos,
       WriteOptions options,
+ boolean imported,
       Map<String, WriteFilter> filters,
       Callback<List<WriteOutcome>> callback) {
     super(context, deadlineNanos);
     this.options = options;
+ this.imported = imported;
     this.filters = filters;
     this.callback = callback;
     requestId = context.scheduler().getRandom().nextLong() | 1;
@@ -171,6 +174,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         timeoutNanos,
         options.refresh(),
         options.requiredCopyCount(),
+ imported,
         shards);
   }
 

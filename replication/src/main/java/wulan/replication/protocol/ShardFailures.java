@@ -1,5 +1,6 @@
 package wulan.replication.protocol;
 
+import wulan.runtime.WulanException;
 import wulan.runtime.Failure;
 import wulan.runtime.ShardId;
 
@@ -17,7 +18,21 @@ public final class ShardFailures {
    */
   public static final String UNKNOWN_OUTCOME = "unknown_write_outcome_exception";
 
+  private static final String QUEUE_DELAY_DETAIL = "queue_delay_millis";
+
   private ShardFailures() {}
+
+  /** Returns the 429 of a write that has waited {@code delayMillis} on an overloaded primary. */
+  public static Failure createOverloaded(ShardId shardId, long delayMillis) {
+    return WulanException.createRejection(
+            "[" + shardId + "] the primary is overloaded; see [cluster.write.max_queue_delay]")
+        .getFailure()
+        .withDetail(QUEUE_DELAY_DETAIL, Long.toString(delayMillis));
+  }
+
+  public static boolean isOverloaded(Failure failure) {
+    return failure.details().containsKey(QUEUE_DELAY_DETAIL);
+  }
 
   public static Failure createNotPrimary(ShardId shardId, String reason) {
     return new Failure(

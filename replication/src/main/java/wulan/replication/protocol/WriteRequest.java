@@ -22,6 +22,7 @@ import wulan.runtime.codec.TypeId;
  * @param timeoutNanos the time left until the client's deadline; the node answers within it, unless
  *     it is waiting for the refresh of committed writes
  * @param requiredCopyCount a value of {@link WriteOptions#requiredCopyCount}
+ * @param imported whether the client's request is an import, which yields to other requests
  */
 @TypeId(618)
 public record WriteRequest(
@@ -30,8 +31,17 @@ public record WriteRequest(
     long timeoutNanos,
     RefreshPolicy refresh,
     int requiredCopyCount,
+    boolean imported,
     List<Shard> shards)
     implements Request<WriteResponse> {
+  /**
+   * Returns the part of {@code importBytes} that does not count against small writes in a budget of
+   * {@code limitBytes}, so that a quarter of it always remains for them.
+   */
+  public static long computeExcessImportBytes(long importBytes, long limitBytes) {
+    return Math.max(0, importBytes - limitBytes / 4 * 3);
+  }
+
   /**
    * The items of one shard, executed in order.
    *

@@ -38,6 +38,7 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   private final Disk incoming;
   private final Map<ShardId, MemoryStore> openStores = new TreeMap<>();
   private StoreModel model;
+  private long applyNanos;
   private boolean valuesSeparated;
   private int operationsUntilFailure = -1;
 
@@ -164,6 +165,17 @@ public class MemoryStoreProvider implements ShardStoreProvider {
 
   int getPaddingBytes(Content content) {
     return content.commit().seqNo() < 0 ? 0 : model.paddingBytes();
+  }
+
+  /** Makes each applied operation delay the result of its pool task. */
+  public void setApplyNanos(long nanos) {
+    applyNanos = nanos;
+  }
+
+  void chargeApply(int operationCount) {
+    if (applyNanos > 0) {
+      machine.prolongCurrentTask(applyNanos * operationCount);
+    }
   }
 
   /** Delays the result of the running pool task by the time that reading {@code bytes} takes. */

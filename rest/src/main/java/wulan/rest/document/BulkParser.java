@@ -1,5 +1,6 @@
 package wulan.rest.document;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -50,7 +51,8 @@ final class BulkParser {
         : body;
   }
 
-  List<BulkItem> parseItems() {
+  /** {@code firstIndexCheck} gets the index of the first item, and can throw to stop early. */
+  List<BulkItem> parseItems(Consumer<String> firstIndexCheck) {
     if (body.length >= 2
         && (body[0] == 0 || body[1] == 0 || body[0] == (byte) 0xFF || body[0] == (byte) 0xFE)) {
       throw WulanException.createIllegalArgument(
@@ -60,6 +62,9 @@ final class BulkParser {
     boolean hasLine = advanceLine();
     while (hasLine) {
       WriteSpec spec = parseActionLine();
+      if (items.isEmpty() && spec.index != null) {
+        firstIndexCheck.accept(spec.index);
+      }
       int actionLineNumber = lineNumber;
       hasLine = advanceLine();
       if (spec.operation.equals("delete")) {

@@ -18,7 +18,7 @@ class ActionLineTest {
         "{'%s':{%s}}\n%s"
             .formatted(operation, parameters, operation.equals("delete") ? "" : "{'doc':{}}\n");
     return new BulkParser(body.replace('\'', '"').getBytes(ISO_8859_1), defaults)
-        .parseItems()
+        .parseItems(_ -> {})
         .getFirst();
   }
 

@@ -29,7 +29,7 @@ class BulkParserTest {
   private static List<BulkItem> parseItems(byte[] body) {
     WriteSpec defaults = new WriteSpec("index");
     defaults.index = "listings";
-    return new BulkParser(body, defaults).parseItems();
+    return new BulkParser(body, defaults).parseItems(_ -> {});
   }
 
   private static List<String> describeItems(String body) {

@@ -81,7 +81,9 @@ public final class ProcessRuntime implements NodeRuntime {
                     : new Lane(scheduler, transport.getNetwork(kind), identity)));
     int processorCount = Runtime.getRuntime().availableProcessors();
     createPool(Pool.SYNC, SYNC_THREAD_COUNT);
-    createPool(Pool.WRITE, Math.max(2, processorCount));
+    // Lookups can wait for the disk, so there are threads to spare on a small machine.
+    createPool(Pool.WRITE, Math.max(4, processorCount));
+    createPool(Pool.IMPORT, Math.max(2, processorCount));
     createPool(Pool.REFRESH, Math.max(2, processorCount / 2));
     createPool(Pool.SEARCH, Math.max(2, processorCount));
     createPool(Pool.BACKGROUND, Math.max(3, processorCount / 2));
@@ -177,7 +179,7 @@ public final class ProcessRuntime implements NodeRuntime {
           Thread thread =
               namingFactory.newThread(
                   () -> {
-                    if (pool == Pool.COPY) {
+                    if (pool == Pool.COPY || pool == Pool.IMPORT) {
                       ThreadPriorities.lowerPriority();
                     }
                     task.run();

@@ -29,7 +29,7 @@ final class ThreadPriorities {
               linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.of(JAVA_INT, JAVA_INT))
           .invoke(NICE_INCREMENT);
     } catch (Throwable failure) {
-      LOG.warn("file copies run at normal priority, because nice() failed", failure);
+      LOG.warn("file copies and imports run at normal priority, because nice() failed", failure);
     }
   }
 }

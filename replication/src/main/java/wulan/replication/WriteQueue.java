@@ -1,0 +1,85 @@
+package wulan.replication;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+import wulan.runtime.Nanos;
+
+/**
+ * The requests of one class, imports or small writes, that wait on one primary. It tells overload,
+ * in which the queue is long although it moves, from the backlog of a failover. Data loop only.
+ */
+final class WriteQueue {
+  /** A pool of at most this many clients that wait for each response is never rejected. */
+  static final int MAX_UNSHED_COUNT = 64;
+
+  /** A queue that has not moved for this long was blocked, as by a silent replica. */
+  private static final long BLOCKED_NANOS = Nanos.ofSeconds(1);
+
+  /** The time that the backlog of a blocked or a promoted primary gets to drain. */
+  private static final long GRACE_NANOS = Nanos.ofSeconds(5);
+
+  private final Deque<PendingWrite> writes = new ArrayDeque<>();
+  private long lastProgressNanos;
+  private long graceEndNanos;
+
+  /** {@code promoted} tells whether requests can have waited elsewhere for this primary. */
+  WriteQueue(long nowNanos, boolean promoted) {
+    graceEndNanos = promoted ? nowNanos + GRACE_NANOS : nowNanos;
+  }
+
+  boolean isEmpty() {
+    return writes.isEmpty();
+  }
+
+  PendingWrite getFirst() {
+    return writes.getFirst();
+  }
+
+  PendingWrite removeFirst() {
+    return writes.removeFirst();
+  }
+
+  void addFirst(PendingWrite write) {
+    writes.addFirst(write);
+  }
+
+  void addLast(PendingWrite write) {
+    writes.addLast(write);
+  }
+
+  /** Removes and returns the writes that match {@code predicate}. */
+  List<PendingWrite> removeMatching(Predicate<PendingWrite> predicate) {
+    if (writes.isEmpty()) {
+      return List.of();
+    }
+    List<PendingWrite> removed = new ArrayList<>();
+    writes.removeIf(write -> predicate.test(write) && removed.add(write));
+    return removed;
+  }
+
+  /**
+   * Records the start of a batch. Under overload, removes and returns the first attempts that have
+   * waited longer than {@code maxDelayNanos} without starting; a negative value turns that off.
+   */
+  List<PendingWrite> shedLoad(long nowNanos, long maxDelayNanos) {
+    long delayNanos = nowNanos - writes.getFirst().arrivalNanos;
+    if (Math.min(delayNanos, nowNanos - lastProgressNanos) > BLOCKED_NANOS) {
+      graceEndNanos = nowNanos + GRACE_NANOS;
+    }
+    lastProgressNanos = nowNanos;
+    if (writes.size() <= MAX_UNSHED_COUNT
+        || maxDelayNanos < 0
+        || delayNanos <= maxDelayNanos
+        || nowNanos < graceEndNanos) {
+      return List.of();
+    }
+    return removeMatching(
+        write ->
+            write.nextItemIndex == 0
+                && !write.request.retry()
+                && nowNanos - write.arrivalNanos > maxDelayNanos);
+  }
+}
