@@ -72,8 +72,8 @@ final class WritePipeline {
     this.log = group.log;
     this.store = store;
     this.clock = new ShardClock(context.scheduler.getNanos());
-    this.smallWrites = new WriteQueue(context.scheduler.getNanos(), log.getLastSeqNo() >= 0);
-    this.imports = new WriteQueue(context.scheduler.getNanos(), log.getLastSeqNo() >= 0);
+    this.smallWrites = new WriteQueue(log, context.scheduler.getNanos());
+    this.imports = new WriteQueue(log, context.scheduler.getNanos());
     this.admission = new WriteAdmission(context);
     this.retryFilter = new RetryFilter(group.shardId, log);
     this.mappingUpdater = new MappingUpdater(context, group.shardId.index());

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.replication.log.ShardLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,25 +10,28 @@ import wulan.runtime.Nanos;
 
 /**
  * The requests of one class, imports or small writes, that wait on one primary. It tells overload,
- * in which the queue is long although it moves, from the backlog of a failover. Data loop only.
+ * in which the queue is long although the log commits, from the backlog of a failover. Data loop only.
  */
 final class WriteQueue {
   /** A pool of at most this many clients that wait for each response is never rejected. */
   static final int MAX_UNSHED_COUNT = 64;
 
-  /** A queue that has not moved for this long was blocked, as by a silent replica. */
+  /** A log that has not committed for this long was blocked, as by a silent replica. */
   private static final long BLOCKED_NANOS = Nanos.ofSeconds(1);
 
   /** The time that the backlog of a blocked or a promoted primary gets to drain. */
   private static final long GRACE_NANOS = Nanos.ofSeconds(5);
 
   private final Deque<PendingWrite> writes = new ArrayDeque<>();
+  private final ShardLog log;
+  private long lastCommitPoint;
   private long lastProgressNanos;
   private long graceEndNanos;
 
-  /** {@code promoted} tells whether requests can have waited elsewhere for this primary. */
-  WriteQueue(long nowNanos, boolean promoted) {
-    graceEndNanos = promoted ? nowNanos + GRACE_NANOS : nowNanos;
+  WriteQueue(ShardLog log, long nowNanos) {
+    this.log = log;
+    // Requests can have waited on their coordinators for the promotion.
+    graceEndNanos = log.getLastSeqNo() >= 0 ? nowNanos + GRACE_NANOS : nowNanos;
   }
 
   boolean isEmpty() {
@@ -65,6 +69,10 @@ final class WriteQueue {
    * waited longer than {@code maxDelayNanos} without starting; a negative value turns that off.
    */
   List<PendingWrite> shedLoad(long nowNanos, long maxDelayNanos) {
+    if (log.getCommitPoint() == lastCommitPoint && lastCommitPoint < log.getLastSeqNo()) {
+      return List.of();
+    }
+    lastCommitPoint = log.getCommitPoint();
     long delayNanos = nowNanos - writes.getFirst().arrivalNanos;
     if (Math.min(delayNanos, nowNanos - lastProgressNanos) > BLOCKED_NANOS) {
       graceEndNanos = nowNanos + GRACE_NANOS;
