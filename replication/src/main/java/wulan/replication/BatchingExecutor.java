@@ -7,9 +7,7 @@ import wulan.runtime.BlockingJob;
 import wulan.runtime.Callback;
 import wulan.runtime.Scheduler;
 
-/**
- * Runs the tasks of one loop iteration as one pool task, which saves thread hand-offs.
- */
+/** Runs the tasks of one loop iteration as one pool task, which saves thread hand-offs. */
 final class BatchingExecutor implements BlockingExecutor {
   private static final int MAX_BATCH_SIZE = 32;
 

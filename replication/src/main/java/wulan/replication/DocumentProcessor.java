@@ -22,7 +22,8 @@ public interface DocumentProcessor {
    * Returns true if {@code partial} alone shows that {@link #validateDocument} would return null
    * for {@code merged}, its merge into the source of {@code stored}. False leaves that undecided.
    */
-  default boolean isValidEdit(IndexMetadata index, Operation stored, byte[] partial, byte[] merged) {
+  default boolean isValidEdit(
+      IndexMetadata index, Operation stored, byte[] partial, byte[] merged) {
     return false;
   }
 

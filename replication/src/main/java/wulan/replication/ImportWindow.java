@@ -119,7 +119,8 @@ final class ImportWindow {
         windowBytes = Math.min(MAX_WINDOW_BYTES, getWindowBytes() + byteCount / 4);
       }
     } else if (scheduler.getNanos() >= nextDecreaseNanos) {
-      windowBytes = (long) (getWindowBytes() * Math.clamp((double) targetNanos / processingNanos, 0.5, 0.8));
+      windowBytes =
+          (long) (getWindowBytes() * Math.clamp((double) targetNanos / processingNanos, 0.5, 0.8));
       // The parts in flight have started under the previous window.
       nextDecreaseNanos = scheduler.getNanos() + processingNanos;
     }

@@ -151,6 +151,6 @@ final class ReplicaStream {
         Math.max(term.getForcedSeqNo(), joinSeqNo),
         Math.max(term.getAwaitedSeqNo(), joinSeqNo),
         required && term.isEstablished(),
- Math.min(term.getImportSeqNo(), progress.getNextSeqNo() - 1));
+        Math.min(term.getImportSeqNo(), progress.getNextSeqNo() - 1));
   }
 }

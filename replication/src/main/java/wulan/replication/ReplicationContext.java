@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.state.AcknowledgedVersion;
 import java.io.IOException;
 import wulan.replication.log.NodeLog;
 import wulan.runtime.BlockingExecutor;
@@ -11,6 +10,7 @@ import wulan.runtime.Network;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
+import wulan.state.AcknowledgedVersion;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 
@@ -18,7 +18,6 @@ import wulan.state.MasterClient;
 final class ReplicationContext {
   /** The period of the one timer that drives retransmissions and timeouts of all copies. */
   static final long TICK_NANOS = Nanos.ofMillis(100);
-
 
   final NodeIdentity identity;
   final Scheduler scheduler;
@@ -86,8 +85,7 @@ final class ReplicationContext {
     this.copyExecutor = runtime.getExecutor(NodeRuntime.Pool.COPY, scheduler);
     this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor);
     this.refreshExecutor =
-        new BatchingExecutor(
-            scheduler, runtime.getExecutor(NodeRuntime.Pool.REFRESH, scheduler));
+        new BatchingExecutor(scheduler, runtime.getExecutor(NodeRuntime.Pool.REFRESH, scheduler));
     this.importExecutor = runtime.getExecutor(NodeRuntime.Pool.IMPORT, scheduler);
     this.importWindow = new ImportWindow(scheduler);
     this.pacer = new WritePacer(scheduler);

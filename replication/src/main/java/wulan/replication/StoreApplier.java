@@ -230,7 +230,9 @@ final class StoreApplier {
   }
 
   private boolean isBacklogLong() {
-    return importSeqNo > appliedSeqNo || log.getCachedBytes() > SHORT_BACKLOG_BYTES || !log.isCached(appliedSeqNo + 1);
+    return importSeqNo > appliedSeqNo
+        || log.getCachedBytes() > SHORT_BACKLOG_BYTES
+        || !log.isCached(appliedSeqNo + 1);
   }
 
   private void advanceVisibleSeqNo() {

@@ -55,7 +55,8 @@ sealed interface StreamMessage extends Message {
    *     searches while it is in sync, once it has refreshed up to {@code forcedSeqNo}
    * @param importSeqNo the last operation of an import among those sent, or a later one
    */
-  record Targets(long commitLimit, long forcedSeqNo, long awaitedSeqNo, boolean mayServe, long importSeqNo) {}
+  record Targets(
+      long commitLimit, long forcedSeqNo, long awaitedSeqNo, boolean mayServe, long importSeqNo) {}
 
   /** Tells a copy that commits do not require to recover from the primary's store. */
   @TypeId(610)

@@ -1,7 +1,7 @@
 package wulan.replication;
 
-import wulan.replication.protocol.WriteRequest;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Failure;
 import wulan.runtime.WulanException;
 
@@ -50,7 +50,10 @@ final class WriteAdmission {
     inFlightBytes += byteCount;
     write.call.inFlightBytes += byteCount;
     context.inFlightWriteBytes += byteCount;
- if (write.call.imported) { importBytes += byteCount; context.inFlightImportBytes += byteCount; }
+    if (write.call.imported) {
+      importBytes += byteCount;
+      context.inFlightImportBytes += byteCount;
+    }
   }
 
   private static boolean exceedsBudget(long usedBytes, long requestedBytes, long limit) {

@@ -1,8 +1,8 @@
 package wulan.replication;
 
-import wulan.runtime.Nanos;
 import java.util.ArrayList;
 import java.util.List;
+import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;

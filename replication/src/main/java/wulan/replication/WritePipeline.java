@@ -1,14 +1,12 @@
 package wulan.replication;
 
-import java.util.function.BooleanSupplier;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
@@ -223,7 +221,8 @@ final class WritePipeline {
   private void resolveBatch(WriteQueue queue, ImportWindow.@Nullable Part part) {
     resolving = true;
     shedLoad(queue);
-    List<PendingWrite> batch = takeBatch(queue, part == null ? ShardLog.BATCH_BYTES : part.maxBytes);
+    List<PendingWrite> batch =
+        takeBatch(queue, part == null ? ShardLog.BATCH_BYTES : part.maxBytes);
     long bytes = 0;
     boolean filtered = false;
     Map<String, Operation> latestOperations = new HashMap<>();
@@ -243,9 +242,11 @@ final class WritePipeline {
       part.setBytes(Math.min(bytes, maxBytes));
     }
     store.runTask(
-        part != null ? context.importExecutor : bytes <= MAX_SHARED_TASK_BYTES && !filtered
-            ? context.batchingExecutor
-            : context.writeExecutor,
+        part != null
+            ? context.importExecutor
+            : bytes <= MAX_SHARED_TASK_BYTES && !filtered
+                ? context.batchingExecutor
+                : context.writeExecutor,
         shardStore ->
             new WriteResolver(
                     context.documents,
@@ -276,7 +277,9 @@ final class WritePipeline {
             },
             failure -> {
               rewrittenBytes.close();
- if (part != null) { part.releasePart(); }
+              if (part != null) {
+                part.releasePart();
+              }
               refuseBatch(batch, failure.getFailure());
               continueAfterBatch(false);
             }));
@@ -315,7 +318,8 @@ final class WritePipeline {
     long maxDelayNanos = context.pacer.getMaxQueueDelayNanos();
     for (PendingWrite write :
         queue.shedLoad(
-            nowNanos, queue == imports ? maxDelayNanos : maxDelayNanos * SMALL_WRITE_DELAY_FACTOR)) {
+            nowNanos,
+            queue == imports ? maxDelayNanos : maxDelayNanos * SMALL_WRITE_DELAY_FACTOR)) {
       context.rejectedWriteCount++;
       refuseWrite(
           write,
@@ -426,14 +430,20 @@ final class WritePipeline {
 
   /** Appends the entries of a batch, unless a block has been applied since it was taken. */
   private void finishBatch(
-      List<PendingWrite> batch, WriteResolver.BatchResult result, long mappingVersion, boolean imported) {
+      List<PendingWrite> batch,
+      WriteResolver.BatchResult result,
+      long mappingVersion,
+      boolean imported) {
     if (group.isClosed()) {
       batch.forEach(write -> refuseAsNotPrimary(write, "the term has ended on this node"));
       return;
     }
     List<WriteResolver.Resolution> resolutions =
         findWriteBlock() == null ? result.resolutions() : List.of();
-    batch.subList(resolutions.size(), batch.size()).reversed().forEach(write -> getQueue(write).addFirst(write));
+    batch
+        .subList(resolutions.size(), batch.size())
+        .reversed()
+        .forEach(write -> getQueue(write).addFirst(write));
     List<LogEntry> entries = new ArrayList<>();
     for (int i = 0; i < resolutions.size(); i++) {
       if (resolutions.get(i) instanceof WriteResolver.Resolved resolved) {
@@ -507,7 +517,9 @@ final class WritePipeline {
 
   private void completeWrite(PendingWrite write, WriteResponse.Outcome outcome) {
     admission.releaseBytes(write, write.bytes);
-    if (!write.call.imported) { context.pacer.recordCompletion(); }
+    if (!write.call.imported) {
+      context.pacer.recordCompletion();
+    }
     write.completeWrite(outcome);
   }
 }

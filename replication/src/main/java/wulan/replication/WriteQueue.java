@@ -1,16 +1,17 @@
 package wulan.replication;
 
-import wulan.replication.log.ShardLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
+import wulan.replication.log.ShardLog;
 import wulan.runtime.Nanos;
 
 /**
  * The requests of one class, imports or small writes, that wait on one primary. It tells overload,
- * in which the queue is long although the log commits, from the backlog of a failover. Data loop only.
+ * in which the queue is long although the log commits, from the backlog of a failover. Data loop
+ * only.
  */
 final class WriteQueue {
   /** A pool of at most this many clients that wait for each response is never rejected. */

@@ -158,7 +158,9 @@ final class WriteResolver {
         WriteResult result = computeResult(items.get(itemIndex), itemIndex);
         if (result != null) {
           results.add(result);
- processedBytes += PendingWrite.estimateBytes(items.get(itemIndex));
+          // A part with a new field goes on, so that one mapping change has those of all items.
+          processedBytes +=
+              patches.isEmpty() ? PendingWrite.estimateBytes(items.get(itemIndex)) : 0;
         }
       }
       if (!patches.isEmpty()) {

@@ -72,13 +72,15 @@ final class ImportTest extends WriteTestBase {
     long rejectedCount = replies.stream().filter(ImportTest::isShed).count();
     // The stores index 360 requests meanwhile, and at most 100 are admitted at the end.
     assertThat(replies.size() - rejectedCount).isBetween(320L, 460L);
-    assertThat(primary.service.getDurableSeqNo(SHARD) + 1).isEqualTo(ShardFixture.IMPORT_ITEM_COUNT * (replies.size() - rejectedCount));
+    assertThat(primary.service.getDurableSeqNo(SHARD) + 1)
+        .isEqualTo(ShardFixture.IMPORT_ITEM_COUNT * (replies.size() - rejectedCount));
   }
 
   @Test
   void settingTurnsTheRejectionOff() {
     Settings settings =
-        new Settings(new TreeMap<>(Map.of("cluster.write.max_queue_delay", TextNode.valueOf("-1"))));
+        new Settings(
+            new TreeMap<>(Map.of("cluster.write.max_queue_delay", TextNode.valueOf("-1"))));
     fixture.master.commitBatch(
         builder -> builder.applyChange(new StateChange.PutSettings(settings, Settings.EMPTY)));
     fixture.runForMillis(200);

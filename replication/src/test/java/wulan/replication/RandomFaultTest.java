@@ -1,10 +1,10 @@
 package wulan.replication;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -162,7 +162,8 @@ final class RandomFaultTest {
             // the version of the next write shows it.
             assertThat(failed.failure().status()).isEqualTo(429);
             assertThat(failed.failure().type()).isEqualTo("cluster_block_exception");
-            assertThat(filledNodeNames).anyMatch(name -> failed.failure().reason().contains("[" + name + "]"));
+            assertThat(filledNodeNames)
+                .anyMatch(name -> failed.failure().reason().contains("[" + name + "]"));
             startWrite(
                 writer,
                 fixture.createRequestId(),

@@ -64,7 +64,6 @@ final class ShardFixture {
   /** Whether requests with an odd ID are imports too, whatever their size. */
   boolean importsOddRequests;
 
-
   /**
    * Starts three nodes, and a shard with copies on the first {@code copyCount}; node 0 is primary.
    */
@@ -204,7 +203,7 @@ final class ShardFixture {
             TIMEOUT_NANOS,
             refresh,
             WriteOptions.INDEX_DEFAULT,
- shard.items().size() >= IMPORT_ITEM_COUNT || (importsOddRequests && requestId % 2 == 1),
+            shard.items().size() >= IMPORT_ITEM_COUNT || (importsOddRequests && requestId % 2 == 1),
             List.of(shard)),
         response -> response.shards().getFirst());
   }
@@ -222,7 +221,13 @@ final class ShardFixture {
     return callNode(
         node,
         new WriteRequest(
-            createRequestId(), state.version(), TIMEOUT_NANOS, RefreshPolicy.NONE, 1, false, shards),
+            createRequestId(),
+            state.version(),
+            TIMEOUT_NANOS,
+            RefreshPolicy.NONE,
+            1,
+            false,
+            shards),
         response -> response);
   }
 

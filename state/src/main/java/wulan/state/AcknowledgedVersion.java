@@ -21,7 +21,7 @@ public final class AcknowledgedVersion {
 
   /** {@code onAdvanced} runs whenever the acknowledged version has risen. */
   public AcknowledgedVersion(Scheduler scheduler, MasterClient masterClient, Runnable onAdvanced) {
- this.onAdvanced = onAdvanced;
+    this.onAdvanced = onAdvanced;
     this.scheduler = scheduler;
     this.masterClient = masterClient;
   }
@@ -55,8 +55,8 @@ public final class AcknowledgedVersion {
           Callback.createCallback(
               _ -> {
                 acknowledgedVersion = version;
- sendRequest();
- onAdvanced.run();
+                sendRequest();
+                onAdvanced.run();
               },
               _ -> scheduler.scheduleTask(RETRY_NANOS, this::sendRequest)));
     }

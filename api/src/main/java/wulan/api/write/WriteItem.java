@@ -16,7 +16,8 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       return switch (this) {
         case Index index -> index.source.length;
         case Create create -> create.source.length;
-        case Update update -> update.partial.length + (update.upsert == null ? 0L : update.upsert.length);
+        case Update update ->
+            update.partial.length + (update.upsert == null ? 0L : update.upsert.length);
         case Delete _ -> 0;
       };
     }

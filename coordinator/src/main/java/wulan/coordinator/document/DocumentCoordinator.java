@@ -1,6 +1,5 @@
 package wulan.coordinator.document;
 
-import wulan.replication.protocol.WriteRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,10 +9,10 @@ import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.WriteFilter;
-import wulan.api.write.WriteItem;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.ScanRequest;
 import wulan.replication.protocol.ScanResponse;
+import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
@@ -77,9 +76,9 @@ public final class DocumentCoordinator {
   }
 
   /**
-   * Throws a 429 if a request of at least {@code itemCount} items and about {@code byteCount} bytes,
-   * whose first item addresses {@code index}, would be rejected as an import. That saves the caller
-   * parsing it. Thread-safe.
+   * Throws a 429 if a request of at least {@code itemCount} items and about {@code byteCount}
+   * bytes, whose first item addresses {@code index}, would be rejected as an import. That saves the
+   * caller parsing it. Thread-safe.
    */
   public void checkImportCapacity(String index, int itemCount, long byteCount) {
     if (isImport(itemCount, byteCount)) {
@@ -115,7 +114,8 @@ public final class DocumentCoordinator {
     boolean imported = isImport(writes.size(), sourceBytes);
     Callback<List<WriteOutcome>> limited;
     try {
-      limited = imported ? importLimiter.admitImport(writes.getFirst().index(), callback) : callback;
+      limited =
+          imported ? importLimiter.admitImport(writes.getFirst().index(), callback) : callback;
     } catch (WulanException rejection) {
       callback.onFailure(rejection);
       return;
@@ -142,7 +142,12 @@ public final class DocumentCoordinator {
                             admitted.onResult(
                                 _ ->
                                     new WriteDispatch(
-                                            context, deadlineNanos, options, imported, filters, admitted)
+                                            context,
+                                            deadlineNanos,
+                                            options,
+                                            imported,
+                                            filters,
+                                            admitted)
                                         .startWrites(writes, creationFailures))))));
   }
 
@@ -203,8 +208,11 @@ public final class DocumentCoordinator {
   /**
    * Returns a callback that releases the bytes, or null after failing {@code callback} with a 429.
    */
-  private <T> @Nullable Callback<T> admitRequest(long byteCount, boolean imported, Callback<T> callback) {
-    long usedBytes = inFlightBytes - (imported ? 0 : WriteRequest.computeExcessImportBytes(importBytes, maxInFlightBytes));
+  private <T> @Nullable Callback<T> admitRequest(
+      long byteCount, boolean imported, Callback<T> callback) {
+    long usedBytes =
+        inFlightBytes
+            - (imported ? 0 : WriteRequest.computeExcessImportBytes(importBytes, maxInFlightBytes));
     if (usedBytes > 0 && usedBytes + byteCount > maxInFlightBytes) {
       callback.onFailure(
           WulanException.createRejection(
@@ -220,11 +228,11 @@ public final class DocumentCoordinator {
     addBytes(byteCount, imported);
     return Callback.createCallback(
         result -> {
-addBytes(-byteCount, imported);
- callback.onSuccess(result);
+          addBytes(-byteCount, imported);
+          callback.onSuccess(result);
         },
         failure -> {
-addBytes(-byteCount, imported);
+          addBytes(-byteCount, imported);
           callback.onFailure(failure);
         });
   }

@@ -15,7 +15,8 @@ import wulan.runtime.WulanException;
 /**
  * Limits the concurrent imports into an index whose primaries have reported overload. A primary
  * rejects only its own part of a request, after that has been parsed and sent; this rejects whole
- * requests before either. See journal/imports.md. Data loop only, except for {@link #checkCapacity}.
+ * requests before either. See journal/imports.md. Data loop only, except for {@link
+ * #checkCapacity}.
  */
 final class ImportLimiter {
   /** Enough requests to keep the primaries busy during a response's round trip. */

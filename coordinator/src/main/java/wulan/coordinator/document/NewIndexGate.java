@@ -1,6 +1,5 @@
 package wulan.coordinator.document;
 
-import wulan.state.AcknowledgedVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.state.AcknowledgedVersion;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.IndexState;
@@ -31,7 +31,6 @@ final class NewIndexGate {
   /** Each waiting request's next check, and its timeout. */
   private final Map<Runnable, Cancellable> waiters = new LinkedHashMap<>();
 
-
   NewIndexGate(Scheduler scheduler, ClusterView clusterView, MasterClient masterClient) {
     this.scheduler = scheduler;
     this.clusterView = clusterView;
@@ -39,7 +38,11 @@ final class NewIndexGate {
     clusterView.addListener(
         (previous, current, _) -> {
           if (previous.indexNames() != current.indexNames()) {
-acknowledgedVersion.requestVersion(current.indices().values().stream().mapToLong(IndexState::createdVersion).max().orElse(0));
+            acknowledgedVersion.requestVersion(
+                current.indices().values().stream()
+                    .mapToLong(IndexState::createdVersion)
+                    .max()
+                    .orElse(0));
           }
         });
   }
@@ -49,7 +52,7 @@ acknowledgedVersion.requestVersion(current.indices().values().stream().mapToLong
    */
   void awaitKnownIndices(List<DocumentWrite> writes, long deadlineNanos, Callback<Unit> callback) {
     DocumentWrite blocked =
-acknowledgedVersion.isCurrent()
+        acknowledgedVersion.isCurrent()
             ? null
             : writes.stream().filter(this::addressesNewIndex).findFirst().orElse(null);
     if (blocked == null) {

@@ -51,12 +51,12 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       DispatchContext context,
       long deadlineNanos,
       WriteOptions options,
- boolean imported,
+      boolean imported,
       Map<String, WriteFilter> filters,
       Callback<List<WriteOutcome>> callback) {
     super(context, deadlineNanos);
     this.options = options;
- this.imported = imported;
+    this.imported = imported;
     this.filters = filters;
     this.callback = callback;
     requestId = context.scheduler().getRandom().nextLong() | 1;
@@ -174,7 +174,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         timeoutNanos,
         options.refresh(),
         options.requiredCopyCount(),
- imported,
+        imported,
         shards);
   }
 

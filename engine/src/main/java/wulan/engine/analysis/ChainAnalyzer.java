@@ -1,15 +1,11 @@
 package wulan.engine.analysis;
 
-import java.io.IOException;
 import java.io.Reader;
-import java.io.StringReader;
-import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
@@ -31,7 +27,6 @@ final class ChainAnalyzer extends Analyzer {
   /** The types whose output would change if their input had placeholders for removed tokens. */
   private static final Set<String> SEQUENCE_TYPES =
       Set.of("shingle", "unique", "fingerprint", "limit");
-
 
   private final List<Stage<Reader>> charFilters;
   private final String tokenizerName;
@@ -66,7 +61,6 @@ final class ChainAnalyzer extends Analyzer {
     return new ChainAnalyzer(charFilters, tokenizerName, tokenizerFactory, newTokenFilters);
   }
 
-
   ChainAnalyzer removeCharFilters() {
     return charFilters.isEmpty()
         ? this
@@ -77,7 +71,8 @@ final class ChainAnalyzer extends Analyzer {
   boolean lowercasesAscii() {
     return findLastFilter(Set.of("lowercase")) >= 0
         && tokenFilters.stream()
-            .allMatch(stage -> stage.type().equals("lowercase") || stage.type().equals("asciifolding"));
+            .allMatch(
+                stage -> stage.type().equals("lowercase") || stage.type().equals("asciifolding"));
   }
 
   boolean hasShingles() {

@@ -1,16 +1,16 @@
 package wulan.engine.analysis;
 
-import wulan.runtime.NodeMemory;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.CharFilter;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
 
 /**

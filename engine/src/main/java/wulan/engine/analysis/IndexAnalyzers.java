@@ -130,7 +130,13 @@ public final class IndexAnalyzers {
                     options.getStopWords("stopwords", language.getStopWords(), false),
                     new CharArraySet(options.getList("stem_exclusion"), false));
             yield new NamedAnalyzer(
-                name, languageAnalyzer, new WordTermSource(languageAnalyzer, false), false, _ -> true, 1, DEFAULT_POSITION_INCREMENT_GAP);
+                name,
+                languageAnalyzer,
+                new WordTermSource(languageAnalyzer, false),
+                false,
+                _ -> true,
+                1,
+                DEFAULT_POSITION_INCREMENT_GAP);
           }
         };
     int gap = options.getInt("position_increment_gap", DEFAULT_POSITION_INCREMENT_GAP);
@@ -140,7 +146,13 @@ public final class IndexAnalyzers {
     }
     options.checkFullyRead();
     return new NamedAnalyzer(
-        name, analyzer.analyzer(), analyzer.terms(), analyzer.lowercasesAscii(), analyzer.knownIndexable(), analyzer.expansionFactor(), gap);
+        name,
+        analyzer.analyzer(),
+        analyzer.terms(),
+        analyzer.lowercasesAscii(),
+        analyzer.knownIndexable(),
+        analyzer.expansionFactor(),
+        gap);
   }
 
   private NamedAnalyzer createBuiltIn(
@@ -271,7 +283,8 @@ public final class IndexAnalyzers {
       return new NamedAnalyzer(
           name,
           analyzer,
-          createTermSource(analyzer, settings.resolveDefinition("tokenizer", tokenizer), triggerCharacters),
+          createTermSource(
+              analyzer, settings.resolveDefinition("tokenizer", tokenizer), triggerCharacters),
           readerStages.isEmpty() && analyzer.lowercasesAscii(),
           alwaysIndexable ? text -> containsNone(text, triggerCharacters) : _ -> false,
           Expansion.estimateFactor(settings, tokenizer, tokenFilters),
@@ -288,7 +301,8 @@ public final class IndexAnalyzers {
     TermSource wholeText = TermSource.wrapAnalyzer(chain);
     if (tokenizer.has("max_token_length")
         || !WordTermSource.supportsChain(
-            tokenizerType, chain.getTokenFilters().stream().map(ChainAnalyzer.Stage::type).toList())) {
+            tokenizerType,
+            chain.getTokenFilters().stream().map(ChainAnalyzer.Stage::type).toList())) {
       return wholeText;
     }
     TermSource words =

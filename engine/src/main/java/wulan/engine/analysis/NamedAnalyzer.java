@@ -1,11 +1,11 @@
 package wulan.engine.analysis;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import org.apache.lucene.util.BytesRef;
+
 import java.util.Locale;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * An analyzer or normalizer of an index.
@@ -20,8 +20,8 @@ import org.apache.lucene.analysis.Analyzer;
 public record NamedAnalyzer(
     String name,
     Analyzer analyzer,
- TermSource terms,
- boolean lowercasesAscii,
+    TermSource terms,
+    boolean lowercasesAscii,
     Predicate<String> knownIndexable,
     int expansionFactor,
     int positionIncrementGap) {

@@ -10,8 +10,8 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * Analyzes a text word by word, for an analyzer whose tokens depend only on the run of characters
- * between two spaces. Lucene analyzes each distinct word, and a {@link WordCache} repeats the result.
- * See journal/word-analysis.md.
+ * between two spaces. Lucene analyzes each distinct word, and a {@link WordCache} repeats the
+ * result. See journal/word-analysis.md.
  */
 final class WordTermSource implements TermSource {
   /** The tokenizers that end every token at a space, a tab or a line break. */

@@ -1,15 +1,15 @@
 package wulan.engine.document;
 
-import wulan.engine.analysis.ExpansionLimits;
-import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.analysis.ExpansionLimits;
 
 /**
  * Estimates the heap that indexing one document takes, during one walk of its source. An upper

@@ -46,7 +46,9 @@ final class SourceCostTable {
 
   /** Returns an estimate from the lengths of the members, including the omitted values. */
   long estimateBytes(PartialSource source) {
-    if (source.isWhole() && source.json().length <= MAX_SHORT_LENGTH && maxFactor <= MAX_SHORT_FACTOR) {
+    if (source.isWhole()
+        && source.json().length <= MAX_SHORT_LENGTH
+        && maxFactor <= MAX_SHORT_FACTOR) {
       return source.json().length * Math.min(maxFactor, SHORT_SOURCE_FACTOR);
     }
     return (long) estimateObject(source, root, 0); // The conversion saturates.

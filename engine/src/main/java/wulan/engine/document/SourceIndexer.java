@@ -1,12 +1,12 @@
 package wulan.engine.document;
 
-import wulan.runtime.NodeMemory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.document.Document;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
 
 /**

@@ -54,8 +54,8 @@ final class ValueParser {
   }
 
   boolean hasPoint() {
- return hasPoint;
- }
+    return hasPoint;
+  }
 
   void startSourceField(SchemaField field) {
     if (cost != null) {
@@ -105,7 +105,7 @@ final class ValueParser {
           case BINARY -> checkBase64(parser.getText(), field);
           case GEO_POINT -> {
             hasPoint = true;
- parsePoints(parser, field, document);
+            parsePoints(parser, field, document);
             yield false; // Each point has added the field's name.
           }
           case OBJECT, NESTED, ALIAS -> throw field.createTypeMismatch("a value");
@@ -143,7 +143,9 @@ final class ValueParser {
     if (tokenCost.tryAddText(field, text)) {
       positionCount += text.length();
     } else {
-positionCount += tokenCost.countCharFilterGrowth(() -> TokenChecker.checkTokens(field, text, term -> tokenCost.addToken(field, term)));
+      positionCount +=
+          tokenCost.countCharFilterGrowth(
+              () -> TokenChecker.checkTokens(field, text, term -> tokenCost.addToken(field, term)));
     }
     if (positionCount > IndexWriter.MAX_POSITION) {
       throw WulanException.createIllegalArgument(
@@ -167,7 +169,10 @@ positionCount += tokenCost.countCharFilterGrowth(() -> TokenChecker.checkTokens(
         && text.length() <= IndexWriter.MAX_TERM_LENGTH / UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR) {
       countValue(field, text.length());
     } else {
-BytesRef term = cost != null && field.normalized ? cost.countCharFilterGrowth(() -> field.toTerm(text)) : field.toTerm(text);
+      BytesRef term =
+          cost != null && field.normalized
+              ? cost.countCharFilterGrowth(() -> field.toTerm(text))
+              : field.toTerm(text);
       TokenChecker.checkTermLength(field, term);
       countValue(field, term.length);
       if (document != null) {

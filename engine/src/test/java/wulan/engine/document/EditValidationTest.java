@@ -31,7 +31,11 @@ class EditValidationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "{'price':'x'}", "{'price':'15.000'}", "{'color':'red'}", "{'seller':1}", "{'location':{'lat':3,'lon':4}}"
+        "{'price':'x'}",
+        "{'price':'15.000'}",
+        "{'color':'red'}",
+        "{'seller':1}",
+        "{'location':{'lat':3,'lon':4}}"
       })
   void leavesOtherValuesToTheWholeDocument(String partial) {
     assertThat(isValidEdit(INDEX, SOURCE, partial)).isFalse();
@@ -39,10 +43,12 @@ class EditValidationTest {
 
   @Test
   void leavesADocumentThatCanExceedALimit() {
-    assertThat(isValidEdit(INDEX, "{'variants':[" + "{},".repeat(200) + "{}]}", "{'price':2}")).isFalse();
+    assertThat(isValidEdit(INDEX, "{'variants':[" + "{},".repeat(200) + "{}]}", "{'price':2}"))
+        .isFalse();
     assertThat(
             isValidEdit(
-                createIndex("{'properties':{'price':{'type':'long'},'title':{'type':'text'}}}", "{}"),
+                createIndex(
+                    "{'properties':{'price':{'type':'long'},'title':{'type':'text'}}}", "{}"),
                 "{'title':'" + "a ".repeat(500_000) + "'}",
                 "{'price':2}"))
         .isFalse();
@@ -51,7 +57,8 @@ class EditValidationTest {
   @Test
   void leavesADocumentOfAnEarlierMapping() {
     IndexMetadata changed =
-        INDEX.withMapping(INDEX.mapping().mergePatch(toJson("{'properties':{'color':{'type':'long'}}}")));
+        INDEX.withMapping(
+            INDEX.mapping().mergePatch(toJson("{'properties':{'color':{'type':'long'}}}")));
     assertThat(isValidEdit(changed, SOURCE, "{'price':2}")).isFalse();
   }
 

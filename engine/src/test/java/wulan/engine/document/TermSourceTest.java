@@ -21,11 +21,75 @@ class TermSourceTest {
   /** Words, separators, and the characters that have word break rules of their own. */
   private static final List<String> FRAGMENTS =
       List.of(
-          " ", " ", " ", " ", " ", "  ", "\n", "\r\n", "\t", "\013", "\u00a0", "\u3000", "the", "The", "dan",
-          "a", "I", "Z", "x9", "42", "0", "Running", "pengiriman", "SEPATU", "l'eau", "it's", ".", ",", ":", ";", "'",
-          "\"", "_", "-", "@", "[", "`", "{", "/", "?", "&", "<b>", "&amp;", "é", "İ", "ß", "Æ", "\u0301", "\u200d", "\u00ad",
-          "\ufe0f", "\u20e3", "#", "👍", "🏽", "🇮", "🇩", "\ud83d", "\udc4d", "日本", "カナ", "ไทย", "\u0e31", "של", "كتاب", "한",
-          "Книги", "b".repeat(31), "c".repeat(300));
+          " ",
+          " ",
+          " ",
+          " ",
+          " ",
+          "  ",
+          "\n",
+          "\r\n",
+          "\t",
+          "\013",
+          "\u00a0",
+          "\u3000",
+          "the",
+          "The",
+          "dan",
+          "a",
+          "I",
+          "Z",
+          "x9",
+          "42",
+          "0",
+          "Running",
+          "pengiriman",
+          "SEPATU",
+          "l'eau",
+          "it's",
+          ".",
+          ",",
+          ":",
+          ";",
+          "'",
+          "\"",
+          "_",
+          "-",
+          "@",
+          "[",
+          "`",
+          "{",
+          "/",
+          "?",
+          "&",
+          "<b>",
+          "&amp;",
+          "é",
+          "İ",
+          "ß",
+          "Æ",
+          "\u0301",
+          "\u200d",
+          "\u00ad",
+          "\ufe0f",
+          "\u20e3",
+          "#",
+          "👍",
+          "🏽",
+          "🇮",
+          "🇩",
+          "\ud83d",
+          "\udc4d",
+          "日本",
+          "カナ",
+          "ไทย",
+          "\u0e31",
+          "של",
+          "كتاب",
+          "한",
+          "Книги",
+          "b".repeat(31),
+          "c".repeat(300));
 
   private static final String COMPONENTS =
       """
@@ -58,7 +122,10 @@ class TermSourceTest {
   void customAnalyzerGivesTheSameTerms(String chain) throws IOException {
     String[] components = chain.split(" ", -1);
     String filters =
-        Stream.of(components).skip(1).map(name -> "'" + name + "'").collect(Collectors.joining(","));
+        Stream.of(components)
+            .skip(1)
+            .map(name -> "'" + name + "'")
+            .collect(Collectors.joining(","));
     for (String charFilters : List.of("", "'html_strip','and'")) {
       checkTerms(
           createAnalyzers(
@@ -71,15 +138,30 @@ class TermSourceTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "standard", "simple", "stop", "whitespace", "arabic", "dutch", "english", "french", "german", "hindi",
-        "indonesian", "italian", "portuguese", "russian", "spanish", "turkish"
+        "standard",
+        "simple",
+        "stop",
+        "whitespace",
+        "arabic",
+        "dutch",
+        "english",
+        "french",
+        "german",
+        "hindi",
+        "indonesian",
+        "italian",
+        "portuguese",
+        "russian",
+        "spanish",
+        "turkish"
       })
   void builtInAnalyzerGivesTheSameTerms(String name) throws IOException {
     checkTerms(SCHEMAS.getAnalyzers(null).getAnalyzer(name));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'lowercase'", "'both','lowercase'", "'asciifolding'", "'lowercase','trim'"})
+  @ValueSource(
+      strings = {"'lowercase'", "'both','lowercase'", "'asciifolding'", "'lowercase','trim'"})
   void normalizerGivesTheSameTerm(String filters) {
     NamedAnalyzer normalizer =
         createAnalyzers("'analysis.normalizer.n.filter':[" + filters + "]").getNormalizer("n");
@@ -101,13 +183,17 @@ class TermSourceTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int round = Integer.getInteger("wulan.textCount", 1500); round > 0; round--) {
       String text = createText(random, 14);
-      assertThat(listTerms(analyzer.terms(), text)).as(() -> escapeText(text)).isEqualTo(listTerms(reference, text));
+      assertThat(listTerms(analyzer.terms(), text))
+          .as(() -> escapeText(text))
+          .isEqualTo(listTerms(reference, text));
     }
   }
 
   /** A test report cannot show an unpaired surrogate. */
   private static String escapeText(String text) {
-    return text.chars().mapToObj(c -> c >= ' ' && c < 127 ? Character.toString(c) : "\\u%04x".formatted(c)).collect(Collectors.joining());
+    return text.chars()
+        .mapToObj(c -> c >= ' ' && c < 127 ? Character.toString(c) : "\\u%04x".formatted(c))
+        .collect(Collectors.joining());
   }
 
   private static String createText(SplittableRandom random, int maxFragmentCount) {
@@ -119,7 +205,8 @@ class TermSourceTest {
 
   private static List<String> listTerms(TermSource source, String text) throws IOException {
     List<String> terms = new ArrayList<>();
-    int finalIncrement = source.emitTerms(text, (term, increment) -> terms.add(term + "+" + increment));
+    int finalIncrement =
+        source.emitTerms(text, (term, increment) -> terms.add(term + "+" + increment));
     terms.add("+" + finalIncrement);
     return terms;
   }

@@ -1,8 +1,8 @@
 package wulan.replication.protocol;
 
-import wulan.runtime.WulanException;
 import wulan.runtime.Failure;
 import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
 
 /** The failures by which a primary tells a coordinator whether it can retry. */
 public final class ShardFailures {

@@ -146,7 +146,7 @@ public final class MemoryStore implements ShardStore {
   @Override
   public void applyOperations(IndexMetadata newIndex, List<Operation> operations)
       throws IOException {
- provider.chargeApply(operations.size());
+    provider.chargeApply(operations.size());
     for (Operation operation : operations) {
       beginWrite();
       Invariants.checkInvariant(

@@ -50,7 +50,9 @@ final class BulkHandler implements RestHandler {
     if (request.getBody().length == 0) {
       throw new WulanException(400, "parse_exception", "request body is required");
     }
-    List<BulkItem> items = new BulkParser(request.getBody(), defaults).parseItems(index -> checkCapacity(index, request.getBody()));
+    List<BulkItem> items =
+        new BulkParser(request.getBody(), defaults)
+            .parseItems(index -> checkCapacity(index, request.getBody()));
     List<DocumentWrite> writes = new ArrayList<>(items.size());
     Set<String> authorizedIndices = new HashSet<>();
     for (BulkItem item : items) {
@@ -80,7 +82,9 @@ final class BulkHandler implements RestHandler {
   private void checkCapacity(String index, byte[] body) {
     // An item has at most two lines.
     int lineCount = 0;
-    for (int offset = 0; offset < body.length && lineCount < 2 * DocumentCoordinator.MIN_IMPORT_ITEM_COUNT; offset++) {
+    for (int offset = 0;
+        offset < body.length && lineCount < 2 * DocumentCoordinator.MIN_IMPORT_ITEM_COUNT;
+        offset++) {
       lineCount += body[offset] == '\n' ? 1 : 0;
     }
     coordinator.checkImportCapacity(index, lineCount / 2, body.length);

@@ -69,7 +69,9 @@ public final class ProcessRuntime implements NodeRuntime {
     schedulers.put(Lane.Kind.STATE, masterEligible ? createScheduler("state", random) : control);
     schedulers.put(Lane.Kind.DATA, data);
     schedulers.put(Lane.Kind.RECOVERY, createScheduler("recovery", random));
-    getScheduler(Lane.Kind.RECOVERY).executeTask(ThreadPriorities::lowerPriority);
+    getScheduler(Lane.Kind.RECOVERY)
+        .executeTask(
+            () -> ThreadPriorities.lowerPriority(ThreadPriorities.RECOVERY_NICE_INCREMENT));
     transport = new Transport(identity, dataDirectory.format(), this::getScheduler, security);
     schedulers.forEach(
         (kind, scheduler) ->
@@ -179,8 +181,10 @@ public final class ProcessRuntime implements NodeRuntime {
           Thread thread =
               namingFactory.newThread(
                   () -> {
-                    if (pool == Pool.COPY || pool == Pool.IMPORT) {
-                      ThreadPriorities.lowerPriority();
+                    if (pool == Pool.COPY) {
+                      ThreadPriorities.lowerPriority(ThreadPriorities.RECOVERY_NICE_INCREMENT);
+                    } else if (pool == Pool.IMPORT) {
+                      ThreadPriorities.lowerPriority(ThreadPriorities.IMPORT_NICE_INCREMENT);
                     }
                     task.run();
                   });

@@ -12,13 +12,18 @@ final class ThreadPriorities {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
 
   /** A tenth of a normal thread's share, so that a saturated node still makes progress. */
-  private static final int NICE_INCREMENT = 10;
+  static final int RECOVERY_NICE_INCREMENT = 10;
+
+  /**
+   * Half of a normal thread's share, because small writes can wait for an import on their shard.
+   */
+  static final int IMPORT_NICE_INCREMENT = 3;
 
   private ThreadPriorities() {}
 
   /** Lowers the calling thread's priority. Only on Linux is the nice value one of a thread. */
   @SuppressWarnings("restricted")
-  static void lowerPriority() {
+  static void lowerPriority(int niceIncrement) {
     if (!"Linux".equals(System.getProperty("os.name"))) {
       return;
     }
@@ -27,7 +32,7 @@ final class ThreadPriorities {
       linker
           .downcallHandle(
               linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.of(JAVA_INT, JAVA_INT))
-          .invoke(NICE_INCREMENT);
+          .invoke(niceIncrement);
     } catch (Throwable failure) {
       LOG.warn("file copies and imports run at normal priority, because nice() failed", failure);
     }

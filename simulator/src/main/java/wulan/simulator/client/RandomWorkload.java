@@ -114,7 +114,11 @@ public final class RandomWorkload {
         (process, index) ->
             documents.writeDocuments(process, index, drawIds(8), drawWriteOptions()));
     // About half of these are long enough to be imports.
-    addAction(0, 1, (process, index) -> documents.writeDocuments(process, index, drawIds(128), drawWriteOptions()));
+    addAction(
+        0,
+        1,
+        (process, index) ->
+            documents.writeDocuments(process, index, drawIds(128), drawWriteOptions()));
     addAction(5, 30, (process, index) -> documents.getDocuments(process, index, drawIds(3)));
     addAction(0, 20, this::searchIndex);
     addAction(

@@ -1,12 +1,7 @@
 package wulan.engine.store.tail;
 
-import wulan.engine.document.AnalyzedField;
-import wulan.engine.analysis.TermSource;
 import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.document.InvertableType;
 import org.apache.lucene.index.FieldInvertState;
 import org.apache.lucene.index.IndexOptions;
@@ -16,6 +11,8 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.analysis.TermSource;
+import wulan.engine.document.AnalyzedField;
 import wulan.engine.index.FieldTerms;
 
 /** Inverts one field as {@link IndexWriter} does, without offsets or payloads. One thread. */
