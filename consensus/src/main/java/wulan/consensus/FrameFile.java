@@ -1,5 +1,7 @@
 package wulan.consensus;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -26,6 +28,7 @@ import wulan.runtime.codec.RecordCodec;
  * next is written, so only the last one can be torn.
  */
 final class FrameFile<T> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrameFile.class);
   private static final int LAYOUT_VERSION = 2;
   private static final int FRAME_HEADER_BYTES = 12;
 
@@ -39,10 +42,16 @@ final class FrameFile<T> {
   private final Disk disk;
   private final String name;
   private final Codec<T> codec;
+  private final int reservedBytes;
   private @Nullable DiskFile file;
   private long size;
 
-  FrameFile(Disk disk, String name, Class<T> type) {
+  /**
+   * A rewrite pads the file with zeros to {@code reservedBytes}, and allocates as much for the next
+   * rewrite. Records within that size can then be written on a full disk.
+   */
+  FrameFile(Disk disk, String name, Class<T> type, int reservedBytes) {
+    this.reservedBytes = reservedBytes;
     this.disk = disk;
     this.name = name;
     this.codec = RecordCodec.getCodec(type);
@@ -100,15 +109,32 @@ final class FrameFile<T> {
     if (file != null) {
       file.close();
     }
-    String temporaryName = name + ".tmp";
-    try (DiskFile temporaryFile = disk.openFile(temporaryName)) {
-      temporaryFile.truncateFile(0);
-      temporaryFile.writeBytes(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, LAYOUT_VERSION));
+    try (DiskFile temporaryFile = disk.openFile(getTemporaryName())) {
+      temporaryFile.truncateFile(Math.min(temporaryFile.getSize(), reservedBytes));
+      temporaryFile.writeBytes(
+          0, ByteBuffer.allocate(Math.max(Integer.BYTES, reservedBytes)).putInt(0, LAYOUT_VERSION));
       size = writeFrame(temporaryFile, Integer.BYTES, record);
     }
-    disk.renameFile(temporaryName, name);
+    disk.renameFile(getTemporaryName(), name);
     disk.syncDirectory();
     file = disk.openFile(name);
+    reserveRewrite();
+  }
+
+
+  /** Allocates the space of the next rewrite. Directly after one, that is what it has freed. */
+  private void reserveRewrite() {
+    if (reservedBytes > 0) {
+      try (DiskFile temporaryFile = disk.openFile(getTemporaryName())) {
+        temporaryFile.writeBytes(0, ByteBuffer.allocate(reservedBytes));
+      } catch (IOException exception) {
+        LOGGER.debug("cannot reserve the next version of file {}", name, exception);
+      }
+    }
+  }
+
+  private String getTemporaryName() {
+    return name + ".tmp";
   }
 
   /** Writes and fsyncs a frame at {@code position}, and returns its end. */

@@ -34,7 +34,10 @@ public final class MarkStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkStore.class);
 
   /** Each record holds all marks, so the file is rewritten only to bound its size. */
-  private static final int MAX_RECORD_COUNT = 256;
+  private static final int MAX_RECORD_COUNT = 64;
+
+  /** Holds that many records of at least seven voters, so that a full disk still stores marks. */
+  private static final int RESERVED_BYTES = 16 << 10;
 
   /** Stores the sender's mark. The reply follows the fsync. */
   @TypeId(405)
@@ -86,10 +89,17 @@ public final class MarkStore {
     this.runtime = runtime;
     Lane lane = runtime.getLane(Lane.Kind.CONTROL);
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, lane.scheduler());
-    file = new FrameFile<>(runtime.getDisk().openDirectory("witness"), "marks", StoredMarks.class);
+    file = new FrameFile<>(runtime.getDisk().openDirectory("witness"), "marks", StoredMarks.class, RESERVED_BYTES);
     StoredMarks stored = readMarks(file);
     marks = new TreeMap<>(stored.marks());
     complete = stored.complete();
+    try {
+      // Allocates the file now, because a node can become a witness when its disk is already full.
+      file.writeRecord(stored, true);
+      recordCount = 1;
+    } catch (IOException exception) {
+      LOGGER.warn("cannot store witness marks: {}", exception.getMessage());
+    }
   }
 
   private static StoredMarks readMarks(FrameFile<StoredMarks> file) throws IOException {

@@ -177,6 +177,14 @@ public final class RaftNode {
     offer = leader == null ? null : new Offer(successor, lane.scheduler().getNanos());
   }
 
+  /** Returns why this node takes no part in elections, or null if it is a voter. */
+  public @Nullable String findVoterWaitReason() {
+    String reason = admission.getWaitReason();
+    return reason != null || requireNonNull(log.getConfiguration()).containsNode(localMember.id())
+        ? reason
+        : "the elected master has not made it a voter";
+  }
+
   public RaftStatus getStatus() {
     Configuration configuration = log.getConfiguration();
     List<NodeId> voters =

@@ -64,7 +64,7 @@ final class RaftStorage {
   }
 
   static FrameFile<LogRecord> openFile(Disk dataDirectory) throws IOException {
-    return new FrameFile<>(dataDirectory.openDirectory("raft"), "log", LogRecord.class);
+    return new FrameFile<>(dataDirectory.openDirectory("raft"), "log", LogRecord.class, 0);
   }
 
   /**

@@ -97,6 +97,9 @@ public final class NodeServices {
     cluster =
         new ClusterService(
             runtime, dependencies.localNode, dependencies.clusterName, dependencies.masters);
+    if (master != null) {
+ cluster.setVoterWaitReason(master::findVoterWaitReason);
+ }
     ClusterView view = cluster.getClusterView();
     MasterClient masterClient = cluster.getMasterClient();
     runtime
@@ -153,16 +156,14 @@ public final class NodeServices {
   }
 
   /**
-   * Ends a data node's writes for good, and lets its next process prove that its disk has them all.
+   * Ends the node's state lease and its writes for good, and lets its next process prove that its disk has them all.
    * The process must exit afterwards, whatever the outcome. Data loop only.
    */
   public void recordCleanShutdown(long timeoutNanos, Callback<ClusterState> callback) {
-    if (replication == null) {
-      callback.onSuccess(cluster.getClusterView().getState());
-    } else if (cluster.getStats().masterAddress() == null) {
+    if (cluster.getStats().masterAddress() == null) {
       callback.onFailure(MasterCalls.createRetryFailure("no master is reachable"));
     } else {
-      cluster.recordCleanShutdown(replication.sealLog(), timeoutNanos, callback);
+      cluster.recordCleanShutdown(replication == null ? 0 : replication.sealLog(), timeoutNanos, callback);
     }
   }
 

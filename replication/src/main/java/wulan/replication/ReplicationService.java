@@ -41,7 +41,13 @@ public final class ReplicationService {
     clusterView.addListener((_, state, changes) -> copies.applyState(state, changes));
     context.scheduler.executeTask(
         () -> {
-          context.scheduler.scheduleRepeating(ReplicationContext.TICK_NANOS, copies::handleTick);
+          ReplayReporter replayReporter = new ReplayReporter(context, copies);
+          context.scheduler.scheduleRepeating(
+              ReplicationContext.TICK_NANOS,
+              () -> {
+                copies.handleTick();
+                replayReporter.handleTick();
+              });
           context.scheduler.scheduleRepeating(STATUS_INTERVAL_NANOS, () -> stats = collectStats());
         });
   }

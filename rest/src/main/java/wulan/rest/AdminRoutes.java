@@ -1,5 +1,6 @@
 package wulan.rest;
 
+import wulan.rest.cluster.DrainNodeHandler;
 import java.util.List;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.admin.AdminContext;
@@ -218,6 +219,7 @@ public final class AdminRoutes {
     router.registerRoute("POST", Access.ADMIN, new RerouteHandler(context), "/_cluster/reroute");
 
     router.registerRoute("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
+    router.registerRoute("PUT,DELETE", Access.ADMIN, new DrainNodeHandler(context), "/_cluster/drain/{node}");
     router.registerRoute(
         "GET", Access.READ, new UpgradeStatusHandler(context), "/_cluster/upgrade");
     router.registerRoute(

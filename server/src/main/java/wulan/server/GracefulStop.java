@@ -1,5 +1,8 @@
 package wulan.server;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -26,15 +29,27 @@ import wulan.state.ShardCopy;
 
 /**
  * The steps between SIGTERM and exit. Each waits a bounded time, and skipping one loses no data.
+ *
+ * @param graceNanos the time that a load balancer needs to notice that the node is not ready
  */
-record GracefulStop(NodeServices services, Channel httpListener, ActiveRequests requests) {
+record GracefulStop(NodeServices services, Channel httpListener, ActiveRequests requests, long graceNanos) {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulStop.class);
   private static final long STEP_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+
+  /** A load balancer that has not checked the node for this long is assumed not to exist. */
+  private static final long PROBE_MEMORY_NANOS = Nanos.ofSeconds(60);
+
+  /** A client can be sending on a connection while it is closed, so that waits for a quiet period. */
+  private static final long QUIET_NANOS = Nanos.ofSeconds(1);
+
+  private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(10);
 
   /** Writes to this node's replicas wait from the start of the last step until the exit. */
   private static final long SHUTDOWN_RECORD_TIMEOUT_NANOS = Nanos.ofSeconds(2);
 
+  /** The copies stay in sync until the clients have left, which keeps their shards redundant. */
   void stopNode() {
+    releaseClients();
     awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
     MasterService masterService = services.getMasterService();
     if (masterService != null) {
@@ -42,12 +57,31 @@ record GracefulStop(NodeServices services, Channel httpListener, ActiveRequests 
       masterService.transferMastership(() -> steppedDown.complete(Unit.INSTANCE));
       awaitStep("handing over mastership", steppedDown);
     }
-    httpListener.close();
-    awaitStep("finishing client requests", requests.drainRequests());
+    awaitStep("finishing client requests", requests.closeConnections());
     awaitStep(
         "recording the clean shutdown",
         startOnDataLoop(done -> services.recordCleanShutdown(SHUTDOWN_RECORD_TIMEOUT_NANOS, done)));
     LOG.info("stopping on request");
+  }
+
+  /** Serves on while clients move to other nodes: each response now closes its connection. */
+  private void releaseClients() {
+    services.getClusterService().markStopping();
+    requests.startDraining();
+    if (requests.getProbeAgeNanos() < PROBE_MEMORY_NANOS) {
+      LOG.info("not ready; serving for {} ms until load balancers notice", Nanos.toMillis(graceNanos));
+      waitWhile(() -> true, graceNanos);
+    }
+    httpListener.close().awaitUninterruptibly(Nanos.toMillis(STEP_TIMEOUT_NANOS));
+    waitWhile(() -> requests.hasConnections() && requests.getIdleNanos() < QUIET_NANOS, STEP_TIMEOUT_NANOS);
+    var _ = requests.closeConnections();
+  }
+
+  private static void waitWhile(BooleanSupplier condition, long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    while (condition.getAsBoolean() && System.nanoTime() - startNanos < timeoutNanos) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
   }
 
   private CompletableFuture<Unit> startOnDataLoop(Consumer<Callback<ClusterState>> step) {
@@ -91,7 +125,7 @@ record GracefulStop(NodeServices services, Channel httpListener, ActiveRequests 
             });
   }
 
-  private static void awaitStep(String description, CompletableFuture<Unit> step) {
+  private static void awaitStep(String description, Future<?> step) {
     try {
       step.get(STEP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
     } catch (ExecutionException | TimeoutException | InterruptedException exception) {

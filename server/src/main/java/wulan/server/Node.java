@@ -75,7 +75,7 @@ public final class Node implements Closeable {
                 ReadinessHandler.exemptProbe(
                     new CredentialGuard(
                         security.readAdminSecretHash(), assembly.getClusterView())));
-    ActiveRequests activeRequests = new ActiveRequests();
+    ActiveRequests activeRequests = new ActiveRequests(ReadinessHandler.PATH);
     HttpServer httpServer =
         new HttpServer(
             assembly.getRouter(),
@@ -91,7 +91,7 @@ public final class Node implements Closeable {
     ChannelFuture httpBinding =
         httpServer.bindAddress(
             options.getHttpBindAddress(), EventLoops.createServerBootstrap(httpLoops));
-    gracefulStop = new GracefulStop(assembly.getServices(), httpBinding.channel(), activeRequests);
+    gracefulStop = new GracefulStop(assembly.getServices(), httpBinding.channel(), activeRequests, options.getShutdownGraceNanos());
     runtime.startLoops();
     awaitBinding(transportBinding, options.getTransportBindAddress());
     awaitBinding(httpBinding, options.getHttpBindAddress());
@@ -103,7 +103,7 @@ public final class Node implements Closeable {
         options.transportAddress);
   }
 
-  /** Moves this node's primaries and mastership to other nodes, waiting a bounded time. */
+  /** Moves this node's clients, primaries and mastership to other nodes, waiting a bounded time. */
   public void stopGracefully() {
     gracefulStop.stopNode();
   }

@@ -125,6 +125,18 @@ public final class NodeOptions {
               + " leaves of the machine's or container's memory.")
   @Nullable String blockCacheSize;
 
+  @Option(
+      names = "--shutdown-grace",
+      paramLabel = "TIME",
+      description =
+          "How long the node keeps accepting connections after SIGTERM, while /_ready fails. It applies if"
+              + " /_ready was requested in the last minute.")
+  String shutdownGrace = "7s";
+
+  long getShutdownGraceNanos() {
+    return Units.parseNanos("--shutdown-grace", shutdownGrace);
+  }
+
   NodeMemory createNodeMemory() {
     NodeMemory measured = NodeMemory.measureProcess();
     return blockCacheSize == null
@@ -178,6 +190,9 @@ public final class NodeOptions {
     if (createNodeMemory().blockCacheBytes() < NodeMemory.MIN_BLOCK_CACHE_BYTES) {
       throw new IllegalArgumentException(
           "--block-cache-size must be at least 32mb, but was " + blockCacheSize);
+    }
+    if (getShutdownGraceNanos() < 0) {
+      throw new IllegalArgumentException("--shutdown-grace must not be negative, but was " + shutdownGrace);
     }
     if (getMaxBodyBytes() < 1) {
       throw new IllegalArgumentException(

@@ -1,5 +1,8 @@
 package wulan.server;
 
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -57,6 +60,20 @@ class AdminCommandTest {
           .hasSize(8)
           .containsOnly("node-0", "node-2");
       assertThat(countListings(cluster)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void concurrentDrainsKeepEachOthersExclusions() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      List<String> names = IntStream.range(0, 10).mapToObj(number -> "old-" + number).toList();
+      try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        names.forEach(name -> executor.execute(() -> cluster.sendOk("PUT", "/_cluster/drain/" + name, null)));
+      }
+      cluster.sendOk("DELETE", "/_cluster/drain/old-0", null);
+
+      assertThat(cluster.sendOk("GET", "/_cluster/settings", null).findValuesAsText("_name"))
+          .containsExactly(String.join(",", names.subList(1, 10)));
     }
   }
 

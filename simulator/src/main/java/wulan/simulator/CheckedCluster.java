@@ -119,6 +119,7 @@ final class CheckedCluster {
                     health::findMasterProblem,
                     health::findNodeProblem,
                     history::findUnansweredRequest,
+ () -> ClusterHealth.findReplayProblem(checker.getLatestState()),
                     () -> ClusterHealth.findShardProblem(checker.getLatestState(), required),
                     () -> findMisplacedStore(required))
                 .map(Supplier::get)
@@ -134,7 +135,7 @@ final class CheckedCluster {
   void verifyGuarantees(Supplier<List<IndexMetadata>> indices) {
     DamageTracker damage = checker.getDamage();
     long faultsEndNanos =
-        Math.max(simulation.getNetwork().getLastArrivalNanos(), supervisor.getFloodStageEndNanos());
+        Math.max(simulation.getNetwork().getLastArrivalNanos(), supervisor.getLateEffectEndNanos());
     simulation.runFor(Math.max(0, faultsEndNanos - simulation.getNanos()));
     discardRetainedFiles();
     waitUntilGreen(

@@ -21,6 +21,7 @@ import wulan.runtime.codec.Since;
  * @param cleanShutdown what this process reported after its last acknowledgement, or null
  * @param maxFormatVersion the highest format version that the release of this process supports
  * @param slow whether the master has found this process lastingly slower than the other data nodes
+ * @param replaying whether this process has yet to apply the logs that it found to its stores
  */
 public record NodeInfo(
     NodeIdentity identity,
@@ -37,7 +38,8 @@ public record NodeInfo(
     @Since(2) List<EarlierBoot> earlierBoots,
     @Since(2) @Nullable BootSummary cleanShutdown,
     @Since(value = 2, defaultValue = "1") int maxFormatVersion,
-    @Since(2) boolean slow) {
+    @Since(2) boolean slow,
+    @Since(2) boolean replaying) {
 
   /** Describes a node that has not joined yet. */
   public NodeInfo(
@@ -63,8 +65,7 @@ public record NodeInfo(
         0,
         List.of(),
         null,
-        FormatVersions.getLatest(),
-        false);
+        FormatVersions.getLatest(), false, false);
   }
 
   public NodeId getId() {
@@ -114,8 +115,7 @@ public record NodeInfo(
         version,
         earlierBoots,
         cleanShutdown,
-        maxFormatVersion,
-        slow);
+        maxFormatVersion, slow, replaying);
   }
 
   /** Returns this node with the outcome of the first join of its process. */
@@ -135,11 +135,18 @@ public record NodeInfo(
         statusVersion,
         newEarlierBoots,
         cleanShutdown,
-        maxFormatVersion,
-        slow);
+        maxFormatVersion, slow, replaying);
   }
 
   public NodeInfo withSlow(boolean newSlow) {
+    return withCondition(newSlow, replaying);
+  }
+
+  public NodeInfo withReplaying(boolean newReplaying) {
+    return withCondition(slow, newReplaying);
+  }
+
+  private NodeInfo withCondition(boolean newSlow, boolean newReplaying) {
     return new NodeInfo(
         identity,
         name,
@@ -154,8 +161,7 @@ public record NodeInfo(
         statusVersion,
         earlierBoots,
         cleanShutdown,
-        maxFormatVersion,
-        newSlow);
+        maxFormatVersion, newSlow, newReplaying);
   }
 
   public NodeInfo withShuttingDown() {
@@ -178,7 +184,6 @@ public record NodeInfo(
         statusVersion,
         earlierBoots,
         summary,
-        maxFormatVersion,
-        slow);
+        maxFormatVersion, slow, replaying);
   }
 }

@@ -1,5 +1,6 @@
 package wulan.coordinator.cluster;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -36,6 +37,8 @@ public final class ClusterService {
   private final StateApplier applier;
   private final HeartbeatClient heartbeatClient;
   private final MasterClient masterClient;
+  private volatile boolean stopping;
+  private volatile Supplier<@Nullable String> voterWaitReason = () -> null;
 
   /** {@code masters} are the transport addresses of the master-eligible nodes. */
   public ClusterService(
@@ -106,13 +109,15 @@ public final class ClusterService {
   }
 
   /**
-   * Stores a random token on the disk and then with the masters. When both are equal, the next
-   * process has every write that this one acknowledged. Data loop only.
+   * Surrenders the state lease for good, so that no change waits for this process. Then stores a
+   * random token on the disk and with the masters, which mark the node offline. When both tokens are
+   * equal, the next process has every write that this one acknowledged. Data loop only.
    *
    * @param walPosition the end of those writes. The caller must never acknowledge another
    */
   public void recordCleanShutdown(
       long walPosition, long timeoutNanos, Callback<ClusterState> callback) {
+    view.surrenderLease();
     BootSummary summary =
         new BootSummary(
             runtime.getIdentity().bootId(), walPosition, Ids.generateId(dataLoop.getRandom()));
@@ -132,6 +137,16 @@ public final class ClusterService {
                     failure -> dataLoop.executeTask(() -> callback.onFailure(failure)))));
   }
 
+  /** Records that the process has begun to stop. Callable from any thread. */
+  public void markStopping() {
+    stopping = true;
+  }
+
+  /** On a master-eligible node, sets the source of {@link ClusterStats#voterWaitReason}. */
+  public void setVoterWaitReason(Supplier<@Nullable String> supplier) {
+    voterWaitReason = supplier;
+  }
+
   /** Callable from any thread. */
   public ClusterStats getStats() {
     HeartbeatClient.Contact contact = heartbeatClient.getContact();
@@ -145,6 +160,8 @@ public final class ClusterService {
         appliedVersion,
         contact == null ? 0 : Math.max(0, contact.reply().version() - appliedVersion),
         view.hasLease(),
+        stopping,
+        voterWaitReason.get(),
         counters.deltaCount(),
         counters.applyNanos(),
         view.getListenerNanos(),

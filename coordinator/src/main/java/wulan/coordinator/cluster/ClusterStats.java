@@ -10,6 +10,8 @@ import wulan.runtime.NodeAddress;
  * @param refusal why the node and the latest master that answered refuse each other, or null
  * @param masterAddress the master that answers this node's heartbeats, or null
  * @param versionLag how far the applied version is behind the master's latest heartbeat reply
+ * @param stopping whether the process has begun a graceful stop
+ * @param voterWaitReason why this master-eligible node cannot vote, or null
  * @param applyNanos the total time spent decoding and applying {@code appliedDeltaCount} deltas
  * @param listenerNanos the total time spent in state listeners on the data loop
  */
@@ -21,6 +23,8 @@ public record ClusterStats(
     long appliedVersion,
     long versionLag,
     boolean leaseValid,
+    boolean stopping,
+    @Nullable String voterWaitReason,
     long appliedDeltaCount,
     long applyNanos,
     long listenerNanos,

@@ -142,6 +142,8 @@ final class HeartbeatClient {
       if (registered.online()) {
         refusal = null;
         return;
+      } else if (registered.cleanShutdown() != null) {
+        return;
       } else if (current != null && current.reply().version() < registered.statusVersion()) {
         return; // Only a reply from after the offline mark shows that its cause has ended.
       }

@@ -51,6 +51,7 @@ final class LeasedClusterView implements ClusterView {
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile boolean online;
   private volatile long leaseExpiryNanos;
+  private volatile boolean surrendered;
 
   LeasedClusterView(Scheduler scheduler, NodeIdentity identity) {
     this.scheduler = scheduler;
@@ -98,7 +99,7 @@ final class LeasedClusterView implements ClusterView {
 
   /** Callable from any thread. */
   boolean hasLease() {
-    return online && scheduler.getNanos() < leaseExpiryNanos;
+    return online && !surrendered && scheduler.getNanos() < leaseExpiryNanos;
   }
 
   /** Callable from any thread. */
@@ -135,6 +136,11 @@ final class LeasedClusterView implements ClusterView {
     pendingGrants.add(new Grant(version, expiryNanos));
     activateGrants();
     completeWaiters(leaseWaiters);
+  }
+
+  /** Ends the lease for the rest of this process's life. */
+  void surrenderLease() {
+    surrendered = true;
   }
 
   private void activateGrants() {

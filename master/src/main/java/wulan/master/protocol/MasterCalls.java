@@ -1,5 +1,7 @@
 package wulan.master.protocol;
 
+import wulan.state.MarkReplayedRequest;
+import wulan.state.ExcludeNodeRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -32,9 +34,11 @@ public final class MasterCalls {
       List.of(
           BackupRequest.class,
           CreateIndexRequest.class,
+          ExcludeNodeRequest.class,
           FinalizeUpgradeRequest.class,
           ForgetNodeRequest.class,
           JoinRequest.class,
+          MarkReplayedRequest.class,
           MarkShuttingDownRequest.class,
           MetadataRequest.class,
           MoveCopyRequest.class,

@@ -27,7 +27,8 @@ import wulan.state.NodeInfo;
  *
  * <p>A version is acknowledged when every node has applied it, or one lease plus drift after half
  * of the registered data nodes have, because any witness poll that starts later finds it. A node
- * whose offline mark is acknowledged can never renew its lease, and is no longer waited for.
+ * whose offline mark is acknowledged can never renew its lease, and is no longer waited for. Nor is one
+ * that has recorded a clean shutdown, before which it surrendered its lease.
  */
 final class AcknowledgementTracker {
   private static final long LEASE_WAIT_NANOS = Nanos.addClockDrift(Leases.STATE_LEASE_NANOS);
@@ -124,6 +125,7 @@ final class AcknowledgementTracker {
         onlineVersion = appliedVersion;
         slowestNode = appliedVersion < state.version() ? node.getId() : null;
       } else if (!node.online()
+          && node.cleanShutdown() == null
           && node.statusVersion() > nodeProgress.getAcknowledgedVersion()
           && appliedVersion < node.statusVersion()
           && !replacedNodes.contains(node.getId())) {

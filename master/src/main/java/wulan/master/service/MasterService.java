@@ -47,6 +47,7 @@ public final class MasterService {
   private final SnapshotServer snapshotServer;
   private final RaftNode raft;
   private final ReachSurvey reachSurvey;
+  private final WitnessTracker witnessTracker;
   private final MasterTerm.Dependencies dependencies;
 
   private @Nullable MasterTerm masterTerm;
@@ -54,6 +55,7 @@ public final class MasterService {
   private long endedTermsPublishedBytes;
   private long endedTermsFailureCount;
   private volatile RaftStatus raftStatus;
+  private volatile @Nullable String voterWaitReason;
   private volatile MasterStats stats;
 
   /**
@@ -90,6 +92,7 @@ public final class MasterService {
     }
     snapshotServer = new SnapshotServer(runtime, committed);
     reachSurvey = new ReachSurvey(runtime, raft);
+    witnessTracker = new WitnessTracker(runtime.getLane(Lane.Kind.CONTROL), raft);
     dependencies =
         new MasterTerm.Dependencies(
             runtime,
@@ -101,10 +104,11 @@ public final class MasterService {
             clusterName,
             rollbackConsent);
     raftStatus = raft.getStatus();
+    voterWaitReason = raft.findVoterWaitReason();
     stats = computeStats();
     registerHandlers(stateLane);
     controlLoop.executeTask(
-        () -> controlLoop.scheduleRepeating(TICK_NANOS, () -> raftStatus = raft.getStatus()));
+        () -> controlLoop.scheduleRepeating(TICK_NANOS, this::readRaftStatus));
     stateLoop.executeTask(() -> stateLoop.scheduleRepeating(TICK_NANOS, this::handleTick));
   }
 
@@ -119,6 +123,17 @@ public final class MasterService {
   /** Returns figures that are at most 200 ms old. Callable from any thread. */
   public MasterStats getStats() {
     return stats;
+  }
+
+  /** Returns why this node takes no part in elections, or null. Callable from any thread. */
+  public @Nullable String findVoterWaitReason() {
+    return voterWaitReason;
+  }
+
+  /** Control loop only. */
+  private void readRaftStatus() {
+    raftStatus = raft.getStatus();
+    voterWaitReason = raft.findVoterWaitReason();
   }
 
   private void registerHandlers(Lane lane) {
@@ -188,8 +203,7 @@ public final class MasterService {
     }
     if (state.nodes() != witnessedState.nodes() || state.term() != witnessedState.term()) {
       witnessedState = state;
-      List<WitnessCandidate> witnesses = listWitnesses(state);
-      controlLoop.executeTask(() -> raft.setWitnesses(state.term(), witnesses));
+      controlLoop.executeTask(() -> witnessTracker.applyState(state));
     }
     if (committed.takeSnapshotDue()) {
       backgroundExecutor.submitTask(
@@ -201,21 +215,6 @@ public final class MasterService {
               }));
     }
     runInTerm(MasterTerm::handleCommit);
-  }
-
-  /**
-   * Returns the online data nodes. If all of them are masters, the other masters are added: one
-   * failure could otherwise leave a voter with neither a witness nor all other voters.
-   */
-  private static List<WitnessCandidate> listWitnesses(ClusterState state) {
-    List<NodeInfo> onlineNodes = state.nodes().values().stream().filter(NodeInfo::online).toList();
-    List<NodeInfo> dataNodes = onlineNodes.stream().filter(NodeInfo::dataNode).toList();
-    boolean onlyMastersHoldData =
-        !dataNodes.isEmpty() && dataNodes.stream().allMatch(NodeInfo::masterEligible);
-    return onlineNodes.stream()
-        .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
-        .map(node -> new WitnessCandidate(new Member(node.getId(), node.getAddress()), node.zone()))
-        .toList();
   }
 
   /** Moves Raft's events from the control loop to the state loop, in order. */
@@ -231,6 +230,7 @@ public final class MasterService {
 
     @Override
     public void onCommitted(List<LogEntry> entries) {
+      readRaftStatus();
       stateLoop.executeTask(
           () -> {
             entries.forEach(committed::applyEntry);

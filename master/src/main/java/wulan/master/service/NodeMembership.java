@@ -1,5 +1,7 @@
 package wulan.master.service;
 
+import wulan.state.MarkReplayedRequest;
+import wulan.state.ExcludeNodeRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -133,7 +135,12 @@ final class NodeMembership implements MasterComponent {
       case RecordShutdownRequest(BootSummary summary) -> {
         NodeInfo node = builder.getState().findProcess(sender);
         if (node != null && node.cleanShutdown() == null) {
-          builder.applyChange(new StateChange.PutNode(node.withShuttingDown(summary)));
+          NodeInfo stopped = node.withShuttingDown(summary);
+          if (node.online()) {
+            markOffline(builder, stopped, "it has stopped");
+          } else {
+            builder.applyChange(new StateChange.PutNode(stopped));
+          }
         }
       }
       case MarkShuttingDownRequest _ -> {
@@ -143,6 +150,13 @@ final class NodeMembership implements MasterComponent {
           builder.applyChange(new StateChange.PutNode(node.withShuttingDown()));
         }
       }
+      case MarkReplayedRequest _ -> {
+        NodeInfo node = builder.getState().findProcess(sender);
+        if (node != null && node.replaying()) {
+          builder.applyChange(new StateChange.PutNode(node.withReplaying(false)));
+        }
+      }
+      case ExcludeNodeRequest exclude -> builder.applyChange(exclude.computeChange(builder.getState()));
       case ReportUnreachableRequest _ -> {
         checkReceivesReplies(sender);
         return false;
@@ -200,7 +214,7 @@ final class NodeMembership implements MasterComponent {
       throw WulanException.createIllegalArgument(
           "node " + node.name() + " belongs to cluster " + Ids.formatId(join.clusterUuid()));
     } else if (registered != null && registered.identity().equals(node.identity())) {
-      if (registered.online()) {
+      if (registered.online() || registered.cleanShutdown() != null) {
         return;
       }
       node = registered;
@@ -225,7 +239,7 @@ final class NodeMembership implements MasterComponent {
           node.withRegistration(
               disk.oldDisk(),
               node.dataNode() && !registered.dataNode() ? version : registered.registeredVersion(),
-              disk.earlierBoots());
+              disk.earlierBoots()).withReplaying(node.dataNode() && !disk.earlierBoots().isEmpty());
     }
     for (NodeInfo other : state.nodes().values()) {
       if (other.online()

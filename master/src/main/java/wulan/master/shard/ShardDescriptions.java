@@ -34,6 +34,7 @@ public final class ShardDescriptions {
     if (candidates.present().size() == 1
         && !candidates.absent().isEmpty()
         && !candidates.hasBadDisk()
+        && candidates.present().getFirst().getSyncState() == ShardCopy.SyncState.IN_SYNC
         && isUnproven(state, candidates.present().getFirst())) {
       return explainSecondCopy(state, candidates);
     }

@@ -333,6 +333,10 @@ public final class ShardSupervisor implements MasterComponent {
         updated = disqualifyCopy(state, routing, copy);
       } else if (report.status() != Status.INTACT) {
         updated = failCopy(state, routing, copy);
+      } else if (copy.getSyncState() == ShardCopy.SyncState.STORE_FAILED
+          && !copy.isInSyncSince(sender.bootId())) {
+        // The entry names an earlier process, so the copy stays inactive.
+        updated = RoutingChanges.updateCopy(routing, copy.markInSync(copy.getInSyncBootId()));
       }
     }
     if (updated != routing) {
@@ -386,12 +390,12 @@ public final class ShardSupervisor implements MasterComponent {
         : routing;
   }
 
-  /** The last active copy is never dropped. It is inactive until it reports an open store. */
+  /** The last active copy is never dropped. It is inactive until it reports an open store. A restarted copy is marked too, so that health does not advise its promotion. */
   private static ShardRouting failCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
     if (findSuccessor(state, routing, copy.allocationId()) != null) {
       return RoutingChanges.dropCopy(routing, copy.allocationId());
     }
-    return copy.isActive(state)
+    return copy.getSyncState() == ShardCopy.SyncState.IN_SYNC
         ? RoutingChanges.updateCopy(routing, copy.markStoreFailed())
         : routing;
   }

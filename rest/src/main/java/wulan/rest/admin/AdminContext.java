@@ -165,9 +165,16 @@ public record AdminContext(
         : "neither a master nor most data nodes confirm this node's cluster state";
   }
 
-  /** Returns {@code health}, as red if this node's state can be outdated or is empty. */
+  /**
+   * Returns {@code health}, as red if this node's state can be outdated or is empty. On a master that
+   * cannot vote it is at best yellow, so that a rolling restart does not stop the next master.
+   */
   public Health qualifyHealth(Health health) {
-    return hasStateLease() ? health : health.addHealth(Health.UNAVAILABLE);
+    ClusterStats stats = clusterStats.get();
+    if (!stats.leaseValid()) {
+      return health.addHealth(Health.UNAVAILABLE);
+    }
+    return stats.voterWaitReason() == null ? health : health.addHealth(Health.DEGRADED);
   }
 
   /** Runs {@code action} under the state lease, or at once with {@code local=true}. */

@@ -1,5 +1,6 @@
 package wulan.rest.admin;
 
+import wulan.state.NodeInfo;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -50,6 +51,10 @@ public record Health(
     }
   }
 
+  /** Yellow, without any copy. */
+  public static final Health DEGRADED = new Health(Status.YELLOW, 0, 0, 0, 0, 0, 0);
+
+  /** A shard is green only when its copies have replayed their logs, and so can serve at once. */
   public static Health ofShard(ClusterState state, IndexState index, int number) {
     // Health is polled on the data loop, so the usual shard is counted without building its views.
     ShardRouting routing = index.shards().get(number);
@@ -60,7 +65,7 @@ public record Health(
     List<CopyView> copies = CopyView.listCopies(state, index, number);
     int activeCount = countCopies(copies, CopyView::isActive);
     CopyView primary = copies.getFirst();
-    Status status = activeCount > index.metadata().replicaCount() ? Status.GREEN : Status.YELLOW;
+    Status status = activeCount > index.metadata().replicaCount() && routing.copies().stream().noneMatch(copy -> isReplaying(state, copy)) ? Status.GREEN : Status.YELLOW;
     return new Health(
         primary.state() == CopyView.State.UNASSIGNED ? Status.RED : status,
         primary.isActive() ? 1 : 0,
@@ -101,11 +106,16 @@ public record Health(
   /** Returns whether the shard has its primary, and every copy is active and not relocating. */
   private static boolean isSettled(ClusterState state, ShardRouting routing) {
     for (ShardCopy copy : routing.copies()) {
-      if (!copy.isActive(state) || routing.findAllocation(copy.replacedAllocationId()) != null) {
+      if (!copy.isActive(state) || isReplaying(state, copy) || routing.findAllocation(copy.replacedAllocationId()) != null) {
         return false;
       }
     }
     return routing.findAllocation(routing.primaryAllocationId()) != null;
+  }
+
+  private static boolean isReplaying(ClusterState state, ShardCopy copy) {
+    NodeInfo node = state.getNode(copy.nodeId());
+    return node != null && node.replaying() && node.online();
   }
 
   private static int countCopies(List<CopyView> copies, Predicate<CopyView> condition) {

@@ -93,9 +93,9 @@ public record HealthHandler(AdminContext context) implements RestHandler {
           AdminContext.continueWith(callback, _ -> pollHealth(query, -1, deadlineNanos, callback)));
       return;
     }
-    // Without a lease the status is red, which can change while the version stays.
-    long version = context.hasStateLease() ? state.version() : 0;
-    if (version != checkedVersion || remainingNanos <= 0) {
+    // What this node adds to the status can change while the version stays.
+    long version = context.qualifyHealth(Health.EMPTY).equals(Health.EMPTY) ? state.version() : 0;
+    if (version != checkedVersion || version == 0 || remainingNanos <= 0) {
       List<IndexState> indices =
           IndexResolver.resolveIndices(state, query.expression(), query.options());
       boolean indexMissing = query.expression().stream().anyMatch(name -> isMissing(state, name));
@@ -157,10 +157,21 @@ public record HealthHandler(AdminContext context) implements RestHandler {
     } else if (health.status() == Health.Status.RED) {
       explainUnavailableShards(json.putArray("waiting_for"), state, indices);
     }
+    String voterWaitReason = context.clusterStats().get().voterWaitReason();
+    if (voterWaitReason != null) {
+      json.withArrayProperty("waiting_for")
+          .addObject()
+          .put("reason", "this master cannot vote yet: " + voterWaitReason);
+    }
     explainRetainedFiles(json, state, indices);
-    Nodes.listOnlineNodes(state).stream()
-        .filter(NodeInfo::slow)
-        .forEach(node -> json.withArrayProperty("slow_nodes").add(node.name()));
+    for (NodeInfo node : Nodes.listOnlineNodes(state)) {
+      if (node.slow()) {
+        json.withArrayProperty("slow_nodes").add(node.name());
+      }
+      if (node.replaying()) {
+        json.withArrayProperty("replaying_nodes").add(node.name());
+      }
+    }
     if (!level.equals("cluster")) {
       ObjectNode indicesJson = json.putObject("indices");
       indices.forEach(

@@ -33,7 +33,7 @@ public record ReadinessHandler(AdminContext context) implements RestHandler {
       String status;
       if (node == null) {
         status = "not_joined";
-      } else if (node.shuttingDown()) {
+      } else if (context.clusterStats().get().stopping()) {
         status = "shutting_down";
       } else {
         status = context.hasStateLease() ? "ready" : "no_state_lease";

@@ -1,37 +1,69 @@
 package wulan.rest.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import wulan.runtime.Unit;
+import wulan.runtime.Units;
+import io.netty.channel.Channel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.util.concurrent.Future;
 
-/** Counts the requests in progress, so that a stopping node can finish them. Thread-safe. */
+/**
+ * The clients' connections and their latest activity, so that a stopping node can close them without
+ * losing a request. Thread-safe.
+ */
 public final class ActiveRequests {
-  private final AtomicInteger count = new AtomicInteger();
-  private final CompletableFuture<Unit> drained = new CompletableFuture<>();
+  /** The event on which a connection closes, unless it is receiving or answering a request. */
+  static final Object CLOSE_IF_IDLE = new Object();
+
+  private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private final String probeUri;
+  private volatile long requestNanos = System.nanoTime() - Units.MAX_NANOS;
+  private volatile long probeNanos = requestNanos;
   private volatile boolean draining;
 
-  /** Closes each connection after its next response. Completes when no request is in progress. */
-  public CompletableFuture<Unit> drainRequests() {
+  /** {@code probeUri} is the one with which load balancers check the node. */
+  public ActiveRequests(String probeUri) {
+    this.probeUri = probeUri;
+  }
+
+  /** Makes every further response close its connection. */
+  public void startDraining() {
     draining = true;
-    completeIfDrained(count.get());
-    return drained;
+  }
+
+  public boolean hasConnections() {
+    return !connections.isEmpty();
+  }
+
+  /** Returns the time since the latest request other than a probe began. */
+  public long getIdleNanos() {
+    return System.nanoTime() - requestNanos;
+  }
+
+  /** Returns the time since a load balancer last checked the node. */
+  public long getProbeAgeNanos() {
+    return System.nanoTime() - probeNanos;
+  }
+
+  /** Closes the idle connections. The result completes when the others have closed too. */
+  public Future<?> closeConnections() {
+    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(CLOSE_IF_IDLE));
+    return connections.newCloseFuture();
   }
 
   boolean isDraining() {
     return draining;
   }
 
-  void addRequest() {
-    count.incrementAndGet();
+  void addConnection(Channel channel) {
+    connections.add(channel);
   }
 
-  void removeRequest() {
-    completeIfDrained(count.decrementAndGet());
-  }
-
-  private void completeIfDrained(int remainingCount) {
-    if (draining && remainingCount == 0) {
-      drained.complete(Unit.INSTANCE);
+  void recordRequest(String uri) {
+    if (uri.equals(probeUri)) {
+      probeNanos = System.nanoTime();
+    } else {
+      requestNanos = System.nanoTime();
     }
   }
 }

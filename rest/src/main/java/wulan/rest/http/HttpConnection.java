@@ -52,6 +52,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     timer.startTimeout(Limit.IDLE_TIMEOUT);
+    server.activeRequests().addConnection(context.channel());
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event != ActiveRequests.CLOSE_IF_IDLE) {
+      context.fireUserEventTriggered(event);
+    } else if (activeExchange == null && receivingExchange == null) {
+      context.close();
+    }
   }
 
   @Override
@@ -157,7 +167,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (exchange != null) {
       activeExchange = exchange;
       timer.stopTimeout();
-      server.activeRequests().addRequest();
+      server.activeRequests().recordRequest(exchange.getRequest().uri());
       exchange.executeRequest(
           context.executor(),
           context.alloc(),
@@ -181,7 +191,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     write.addListener(
         result -> {
-          server.activeRequests().removeRequest();
           exchange.releaseMemory();
           if (keepAlive && result.isSuccess()) {
             activeExchange = null;

@@ -1,5 +1,7 @@
 package wulan.server.admin;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -20,7 +22,6 @@ import wulan.runtime.Json;
     name = "drain",
     description = "Moves every shard copy off a data node and waits until it is empty.")
 final class DrainCommand implements Callable<Integer> {
-  private static final String EXCLUDE_SETTING = "cluster.routing.allocation.exclude._name";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   @Mixin private AdminClient client = new AdminClient();
@@ -111,22 +112,10 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   private void updateExcludedNames() throws IOException, InterruptedException {
-    JsonNode settings = client.sendRequest("GET", "/_cluster/settings?flat_settings=true", null);
-    // A transient value hides the persistent one.
-    String scope = settings.path("transient").has(EXCLUDE_SETTING) ? "transient" : "persistent";
-    JsonNode current = settings.path(scope).path(EXCLUDE_SETTING);
-    Set<String> names =
-        new TreeSet<>(
-            current.isArray()
-                ? current.valueStream().map(JsonNode::asText).toList()
-                : List.of(current.asText().split("\\s*,\\s*")));
-    names.removeAll(List.of("", nodeName));
-    if (!undo) {
-      names.add(nodeName);
-    }
-    ObjectNode update = Json.createObject();
-    update.putObject(scope).put(EXCLUDE_SETTING, names.isEmpty() ? null : String.join(",", names));
-    client.sendRequest("PUT", "/_cluster/settings", update);
+    client.sendRequest(
+        undo ? "DELETE" : "PUT",
+        "/_cluster/drain/" + URLEncoder.encode(nodeName, StandardCharsets.UTF_8).replace("+", "%20"),
+        null);
   }
 
   private static boolean hasState(JsonNode row, String state) {

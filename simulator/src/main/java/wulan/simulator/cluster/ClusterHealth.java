@@ -62,7 +62,7 @@ public final class ClusterHealth {
       NodeInfo info = process.getState().getNode(process.getIdentity().id());
       if (info == null || !info.online() || !info.identity().equals(process.getIdentity())) {
         return process.node() + " has not joined";
-      }
+}
       ClusterStats stats = process.services().getClusterService().getStats();
       if (!stats.leaseValid()
           || process.getState().version() != leader.getMasterStats().committedVersion()) {
@@ -70,6 +70,15 @@ public final class ClusterHealth {
       }
     }
     return null;
+  }
+
+  /** Requires every online node to have replayed its logs. */
+  public static @Nullable String findReplayProblem(ClusterState state) {
+    return state.nodes().values().stream()
+        .filter(node -> node.online() && node.replaying())
+        .map(node -> node.name() + " has not replayed its logs")
+        .findFirst()
+        .orElse(null);
   }
 
   /** Requires the shards that {@code required} selects to have exactly their copies, all active. */

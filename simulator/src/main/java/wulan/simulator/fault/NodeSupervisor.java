@@ -25,7 +25,7 @@ public final class NodeSupervisor {
 
   private final Set<SimulatedNode> nodesWithCorruptMetadata = new LinkedHashSet<>();
 
-  private long floodStageEndNanos;
+  private long lateEffectEndNanos;
 
   public NodeSupervisor(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -39,13 +39,18 @@ public final class NodeSupervisor {
         simulation.getRandom().nextLong(Nanos.ofSeconds(3)), this::superviseNodes);
   }
 
-  /** Returns the time by which every node has noticed that the full disks have space again. */
-  public long getFloodStageEndNanos() {
-    return floodStageEndNanos;
+  /** Returns the time by which the stopping nodes have exited, and freed disk space is noticed. */
+  public long getLateEffectEndNanos() {
+    return lateEffectEndNanos;
   }
 
   void recordFreedDisk() {
-    floodStageEndNanos = cluster.getSimulation().getNanos() + FLOOD_STAGE_DELAY_NANOS;
+    recordLateEffect(FLOOD_STAGE_DELAY_NANOS);
+  }
+
+  /** Records that a fault which has ended still has an effect {@code delayNanos} from now. */
+  void recordLateEffect(long delayNanos) {
+    lateEffectEndNanos = Math.max(lateEffectEndNanos, cluster.getSimulation().getNanos() + delayNanos);
   }
 
   /** Keeps {@code node} from being restarted until the result is run. */

@@ -130,11 +130,9 @@ final class ProcessFaults {
                   .recordCleanShutdown(
                       Nanos.ofSeconds(2), Callback.createCallback(_ -> {}, _ -> {})));
       // The exit can come before, during or after the recording of the token.
-      cluster
-          .getSimulation()
-          .scheduleEvent(
-              random.nextLong(Nanos.ofMillis(cluster.drawElement(List.of(5, 100, 2_000)))),
-              () -> stopNode(node, SimulatedMachine::killProcess).run());
+      long exitNanos = random.nextLong(Nanos.ofMillis(cluster.drawElement(List.of(5, 100, 2_000))));
+      supervisor.recordLateEffect(exitNanos);
+      cluster.getSimulation().scheduleEvent(exitNanos, () -> stopNode(node, SimulatedMachine::killProcess).run());
     };
   }
 }
