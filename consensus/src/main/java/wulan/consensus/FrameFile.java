@@ -1,7 +1,5 @@
 package wulan.consensus;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
@@ -120,7 +120,6 @@ final class FrameFile<T> {
     file = disk.openFile(name);
     reserveRewrite();
   }
-
 
   /** Allocates the space of the next rewrite. Directly after one, that is what it has freed. */
   private void reserveRewrite() {

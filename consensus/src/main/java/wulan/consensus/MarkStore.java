@@ -89,7 +89,9 @@ public final class MarkStore {
     this.runtime = runtime;
     Lane lane = runtime.getLane(Lane.Kind.CONTROL);
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, lane.scheduler());
-    file = new FrameFile<>(runtime.getDisk().openDirectory("witness"), "marks", StoredMarks.class, RESERVED_BYTES);
+    file =
+        new FrameFile<>(
+            runtime.getDisk().openDirectory("witness"), "marks", StoredMarks.class, RESERVED_BYTES);
     StoredMarks stored = readMarks(file);
     marks = new TreeMap<>(stored.marks());
     complete = stored.complete();

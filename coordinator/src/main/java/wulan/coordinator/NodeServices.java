@@ -98,8 +98,8 @@ public final class NodeServices {
         new ClusterService(
             runtime, dependencies.localNode, dependencies.clusterName, dependencies.masters);
     if (master != null) {
- cluster.setVoterWaitReason(master::findVoterWaitReason);
- }
+      cluster.setVoterWaitReason(master::findVoterWaitReason);
+    }
     ClusterView view = cluster.getClusterView();
     MasterClient masterClient = cluster.getMasterClient();
     runtime
@@ -156,14 +156,15 @@ public final class NodeServices {
   }
 
   /**
-   * Ends the node's state lease and its writes for good, and lets its next process prove that its disk has them all.
-   * The process must exit afterwards, whatever the outcome. Data loop only.
+   * Ends the node's state lease and its writes for good, and lets its next process prove that its
+   * disk has them all. The process must exit afterwards, whatever the outcome. Data loop only.
    */
   public void recordCleanShutdown(long timeoutNanos, Callback<ClusterState> callback) {
     if (cluster.getStats().masterAddress() == null) {
       callback.onFailure(MasterCalls.createRetryFailure("no master is reachable"));
     } else {
-      cluster.recordCleanShutdown(replication == null ? 0 : replication.sealLog(), timeoutNanos, callback);
+      cluster.recordCleanShutdown(
+          replication == null ? 0 : replication.sealLog(), timeoutNanos, callback);
     }
   }
 

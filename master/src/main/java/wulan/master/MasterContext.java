@@ -15,9 +15,6 @@ public interface MasterContext {
   /** Returns the latest heartbeat report of a data node in this term, or null. */
   @Nullable NodeReport getNodeReport(NodeId nodeId);
 
-  /** Reports that {@code reporter} cannot reach {@code peer}, for the failure detector. */
-  void reportUnreachablePeer(NodeId reporter, NodeId peer);
-
   /** Serves a {@code MasterClient.query} type for the rest of this term. */
   <R extends Message, Q extends Request<R>> void registerQueryHandler(
       Class<Q> type, Rpc.Handler<Q, R> handler);

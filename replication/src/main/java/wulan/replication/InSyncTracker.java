@@ -21,9 +21,9 @@ import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.shard.AnnounceRemovalRequest;
 import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.ChangeInSyncRequest.Addition;
-import wulan.state.shard.ReportUnreachableRequest;
 import wulan.state.shard.ShardRequest;
 
 /**
@@ -310,13 +310,7 @@ final class InSyncTracker {
    */
   private void reportSilentReplicas(List<ReplicaProgress> silentReplicas) {
     submitRequest(
-        new ReportUnreachableRequest(
-            silentReplicas.stream()
-                .filter(
-                    replica ->
-                        context.peerProber.probePeer(replica.node) == PeerProber.Status.UNREACHABLE)
-                .map(replica -> replica.node.id())
-                .toList()),
+        new AnnounceRemovalRequest(),
         () ->
             silentReplicas.forEach(
                 replica ->

@@ -1,6 +1,7 @@
 package wulan.replication;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
@@ -25,6 +26,8 @@ final class PeerProber {
   /** How long a late answer explains silence, and how long an unused peer is remembered. */
   private static final long MEMORY_NANOS = Nanos.ofSeconds(5);
 
+  private static final long UNREACHABLE_MEMORY_NANOS = Nanos.ofSeconds(60);
+
   /** What the pings say of a peer. */
   enum Status {
     /** The peer answers on time, or has not been pinged for long. */
@@ -35,6 +38,8 @@ final class PeerProber {
   }
 
   private static final class Peer {
+    Status status = Status.RESPONSIVE;
+    long useNanos;
     long pingNanos;
 
     // The control loop writes these too.
@@ -44,7 +49,7 @@ final class PeerProber {
 
   private final Lane controlLane;
   private final Scheduler dataLoop;
-  private final Map<NodeIdentity, Peer> peers = new HashMap<>();
+  private final Map<NodeIdentity, Peer> peers = new LinkedHashMap<>();
 
   PeerProber(NodeRuntime runtime) {
     this.controlLane = runtime.getLane(Lane.Kind.CONTROL);
@@ -55,11 +60,36 @@ final class PeerProber {
    * Pings {@code node} if that is due. Call it in every tick in which a replica there is silent.
    */
   Status probePeer(NodeIdentity node) {
-    long nowNanos = dataLoop.getNanos();
-    if (!peers.containsKey(node)) {
-      peers.values().removeIf(unused -> nowNanos - unused.pingNanos > MEMORY_NANOS);
-    }
     Peer peer = peers.computeIfAbsent(node, _ -> new Peer());
+    peer.useNanos = dataLoop.getNanos();
+    return updateStatus(node, peer);
+  }
+
+  /**
+   * Returns the peers that are unreachable now. These are pinged on after their replicas have been
+   * removed, so that the master learns when a partition has ended. Call it once a ping interval.
+   */
+  List<NodeIdentity> listUnreachablePeers() {
+    long nowNanos = dataLoop.getNanos();
+    peers
+        .values()
+        .removeIf(
+            peer ->
+                nowNanos - peer.useNanos
+                    > (peer.status == Status.UNREACHABLE
+                        ? UNREACHABLE_MEMORY_NANOS
+                        : MEMORY_NANOS));
+    return peers.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().status == Status.UNREACHABLE
+                    && updateStatus(entry.getKey(), entry.getValue()) == Status.UNREACHABLE)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Status updateStatus(NodeIdentity node, Peer peer) {
+    long nowNanos = dataLoop.getNanos();
     if (nowNanos - peer.pingNanos >= UNREACHABLE_NANOS) {
       peer.silenceStartNanos = nowNanos; // The peer has had no ping to answer.
     }
@@ -68,11 +98,14 @@ final class PeerProber {
       controlLane.scheduler().executeTask(() -> sendPing(node, peer));
     }
     if (nowNanos - peer.lateAnswerNanos < MEMORY_NANOS) {
-      return Status.LATE;
+      peer.status = Status.LATE;
+    } else {
+      peer.status =
+          nowNanos - peer.silenceStartNanos >= UNREACHABLE_NANOS
+              ? Status.UNREACHABLE
+              : Status.RESPONSIVE;
     }
-    return nowNanos - peer.silenceStartNanos >= UNREACHABLE_NANOS
-        ? Status.UNREACHABLE
-        : Status.RESPONSIVE;
+    return peer.status;
   }
 
   /** Control loop only. */

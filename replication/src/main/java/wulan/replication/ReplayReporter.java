@@ -1,18 +1,19 @@
 package wulan.replication;
 
-import wulan.runtime.ShardId;
-import wulan.state.ShardCopy;
-import wulan.state.NodeInfo;
-import wulan.runtime.Nanos;
-import wulan.state.MasterClient;
-import wulan.state.MarkReplayedRequest;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
 import wulan.replication.protocol.CopyStats;
 import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.state.MarkReplayedRequest;
+import wulan.state.MasterClient;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+
 /**
- * Tells the master when the in-sync copies of a restarted node can answer searches without waiting for
- * the replay of their logs. Until then their shards are not green. Data loop only.
+ * Tells the master when the in-sync copies of a restarted node can answer searches without waiting
+ * for the replay of their logs. Until then their shards are not green. Data loop only.
  */
 final class ReplayReporter {
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(5);
@@ -49,7 +50,9 @@ final class ReplayReporter {
     }
   }
 
-  /** Returns whether the replay has ended. A copy that has failed or is out of sync is not active. */
+  /**
+   * Returns whether the replay has ended. A copy that has failed or is out of sync is not active.
+   */
   private boolean advanceReplay(LocalCopy copy) {
     ShardCopy assignment = copy.getAssignment();
     StoreApplier applier = copy.findApplier();

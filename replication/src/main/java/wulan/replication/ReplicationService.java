@@ -66,14 +66,20 @@ public final class ReplicationService {
   }
 
   /**
-   * Returns the heartbeat report; before any write, with the WAL end found on disk. Thread-safe.
+   * Returns the heartbeat report; before any write, with the WAL end found on disk. Data loop only,
+   * once that runs.
    */
   public NodeReport createNodeReport() {
     // A full disk is not a stalled one. Taking the node offline would only end its searches.
     long pendingSyncNanos =
         context.diskMonitor.isWalOutOfSpace() ? 0 : wal.getOldestPendingSyncNanos();
     return new NodeReport(
-        wal.getDurablePosition(), pendingSyncNanos, context.diskMonitor.getUsage());
+        wal.getDurablePosition(),
+        pendingSyncNanos,
+        context.diskMonitor.getUsage(),
+        0,
+        0,
+        context.peerProber.listUnreachablePeers());
   }
 
   /**

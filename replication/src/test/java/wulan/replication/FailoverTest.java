@@ -17,9 +17,11 @@ import wulan.master.shard.ShardDescriptions;
 import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
 import wulan.state.MasterRequest;
 import wulan.state.ShardRouting;
 import wulan.state.StateChange;
+import wulan.state.shard.AnnounceRemovalRequest;
 import wulan.state.shard.ChangeInSyncRequest;
 
 /** Terms, the in-sync set and retries (P1, P2). */
@@ -77,7 +79,10 @@ final class FailoverTest {
             ((WriteResult.Success) getResults(fixture.awaitReply(write)).getFirst())
                 .successfulCopyCount())
         .isEqualTo(1);
-    assertThat(fixture.master.unreachablePeers).containsExactly(second.getId());
+    assertThat(fixture.master.executedRequests).contains(new AnnounceRemovalRequest());
+    assertThat(first.service.createNodeReport().unreachablePeers())
+        .extracting(NodeIdentity::id)
+        .containsExactly(second.getId());
   }
 
   @Test

@@ -35,7 +35,6 @@ final class ScriptedMaster implements MasterContext {
   private final List<List<StateChange>> deltas = new ArrayList<>(List.of(List.of()));
   private final List<ScriptedMasterLink> links = new ArrayList<>();
   final List<MasterRequest> executedRequests = new ArrayList<>();
-  final List<NodeId> unreachablePeers = new ArrayList<>();
 
   ScriptedMaster(Simulation simulation) {
     this(simulation, "master");
@@ -99,11 +98,6 @@ final class ScriptedMaster implements MasterContext {
   @Override
   public NodeReport getNodeReport(NodeId nodeId) {
     return null;
-  }
-
-  @Override
-  public void reportUnreachablePeer(NodeId reporter, NodeId peer) {
-    unreachablePeers.add(peer);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package wulan.rest;
 
-import wulan.rest.cluster.DrainNodeHandler;
 import java.util.List;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.admin.AdminContext;
@@ -9,6 +8,7 @@ import wulan.rest.cat.CatRoutes;
 import wulan.rest.cluster.AllocationExplainHandler;
 import wulan.rest.cluster.ClusterStateHandler;
 import wulan.rest.cluster.DanglingIndexRoutes;
+import wulan.rest.cluster.DrainNodeHandler;
 import wulan.rest.cluster.ForgetNodeHandler;
 import wulan.rest.cluster.GetClusterSettingsHandler;
 import wulan.rest.cluster.HealthHandler;
@@ -219,7 +219,8 @@ public final class AdminRoutes {
     router.registerRoute("POST", Access.ADMIN, new RerouteHandler(context), "/_cluster/reroute");
 
     router.registerRoute("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
-    router.registerRoute("PUT,DELETE", Access.ADMIN, new DrainNodeHandler(context), "/_cluster/drain/{node}");
+    router.registerRoute(
+        "PUT,DELETE", Access.ADMIN, new DrainNodeHandler(context), "/_cluster/drain/{node}");
     router.registerRoute(
         "GET", Access.READ, new UpgradeStatusHandler(context), "/_cluster/upgrade");
     router.registerRoute(

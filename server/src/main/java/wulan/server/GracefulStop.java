@@ -1,15 +1,15 @@
 package wulan.server;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,14 +32,17 @@ import wulan.state.ShardCopy;
  *
  * @param graceNanos the time that a load balancer needs to notice that the node is not ready
  */
-record GracefulStop(NodeServices services, Channel httpListener, ActiveRequests requests, long graceNanos) {
+record GracefulStop(
+    NodeServices services, Channel httpListener, ActiveRequests requests, long graceNanos) {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulStop.class);
   private static final long STEP_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
   /** A load balancer that has not checked the node for this long is assumed not to exist. */
   private static final long PROBE_MEMORY_NANOS = Nanos.ofSeconds(60);
 
-  /** A client can be sending on a connection while it is closed, so that waits for a quiet period. */
+  /**
+   * A client can be sending on a connection while it is closed, so that waits for a quiet period.
+   */
   private static final long QUIET_NANOS = Nanos.ofSeconds(1);
 
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(10);
@@ -69,11 +72,14 @@ record GracefulStop(NodeServices services, Channel httpListener, ActiveRequests 
     services.getClusterService().markStopping();
     requests.startDraining();
     if (requests.getProbeAgeNanos() < PROBE_MEMORY_NANOS) {
-      LOG.info("not ready; serving for {} ms until load balancers notice", Nanos.toMillis(graceNanos));
+      LOG.info(
+          "not ready; serving for {} ms until load balancers notice", Nanos.toMillis(graceNanos));
       waitWhile(() -> true, graceNanos);
     }
     httpListener.close().awaitUninterruptibly(Nanos.toMillis(STEP_TIMEOUT_NANOS));
-    waitWhile(() -> requests.hasConnections() && requests.getIdleNanos() < QUIET_NANOS, STEP_TIMEOUT_NANOS);
+    waitWhile(
+        () -> requests.hasConnections() && requests.getIdleNanos() < QUIET_NANOS,
+        STEP_TIMEOUT_NANOS);
     var _ = requests.closeConnections();
   }
 

@@ -91,7 +91,12 @@ public final class Node implements Closeable {
     ChannelFuture httpBinding =
         httpServer.bindAddress(
             options.getHttpBindAddress(), EventLoops.createServerBootstrap(httpLoops));
-    gracefulStop = new GracefulStop(assembly.getServices(), httpBinding.channel(), activeRequests, options.getShutdownGraceNanos());
+    gracefulStop =
+        new GracefulStop(
+            assembly.getServices(),
+            httpBinding.channel(),
+            activeRequests,
+            options.getShutdownGraceNanos());
     runtime.startLoops();
     awaitBinding(transportBinding, options.getTransportBindAddress());
     awaitBinding(httpBinding, options.getHttpBindAddress());

@@ -192,7 +192,8 @@ public final class NodeOptions {
           "--block-cache-size must be at least 32mb, but was " + blockCacheSize);
     }
     if (getShutdownGraceNanos() < 0) {
-      throw new IllegalArgumentException("--shutdown-grace must not be negative, but was " + shutdownGrace);
+      throw new IllegalArgumentException(
+          "--shutdown-grace must not be negative, but was " + shutdownGrace);
     }
     if (getMaxBodyBytes() < 1) {
       throw new IllegalArgumentException(

@@ -1,13 +1,13 @@
 package wulan.server;
 
-import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,7 +68,8 @@ class AdminCommandTest {
     try (TestCluster cluster = new TestCluster(directory, 1)) {
       List<String> names = IntStream.range(0, 10).mapToObj(number -> "old-" + number).toList();
       try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-        names.forEach(name -> executor.execute(() -> cluster.sendOk("PUT", "/_cluster/drain/" + name, null)));
+        names.forEach(
+            name -> executor.execute(() -> cluster.sendOk("PUT", "/_cluster/drain/" + name, null)));
       }
       cluster.sendOk("DELETE", "/_cluster/drain/old-0", null);
 

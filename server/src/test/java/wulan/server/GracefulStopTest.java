@@ -1,16 +1,17 @@
 package wulan.server;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.ConnectException;
+import java.net.Socket;
 import java.net.URI;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ExecutorService;
-import java.net.Socket;
-import java.net.ConnectException;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class GracefulStopTest {
   @TempDir Path directory;
@@ -35,7 +36,9 @@ class GracefulStopTest {
             () -> cluster.sendRequest(1, "GET", "/_ready", null).body().contains("shutting_down"));
 
         used.getOutputStream()
-            .write("GET /listings/_doc/1 HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            .write(
+                "GET /listings/_doc/1 HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                    .getBytes(StandardCharsets.UTF_8));
         assertThat(new String(used.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
             .contains("200 OK", "connection: close", "\"found\":true");
         assertThat(idle.getInputStream().read()).isEqualTo(-1);
@@ -44,7 +47,9 @@ class GracefulStopTest {
         stop.get();
       }
 
-      TestCluster.waitUntil(() -> cluster.sendOk("GET", "/_cluster/health", null).path("number_of_nodes").asInt() == 1);
+      TestCluster.waitUntil(
+          () ->
+              cluster.sendOk("GET", "/_cluster/health", null).path("number_of_nodes").asInt() == 1);
       cluster.sendOk("PUT", "/listings/_doc/2?refresh=true", "{}");
     }
   }

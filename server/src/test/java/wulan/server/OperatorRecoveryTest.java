@@ -80,7 +80,8 @@ class OperatorRecoveryTest {
 
     assertThat(refusal.status()).isEqualTo(400);
     assertThat(refusal.body()).contains("[listings][0]", "--accept-data-loss");
-    TestCluster.waitUntil(() -> fetchHealth("", 1).toString().contains("to reopen its failed copy"));
+    TestCluster.waitUntil(
+        () -> fetchHealth("", 1).toString().contains("to reopen its failed copy"));
     assertThat(fetchHealth("", 1).toString()).doesNotContain("admin forget");
     cluster.startNode(2);
     cluster.waitForGreen();

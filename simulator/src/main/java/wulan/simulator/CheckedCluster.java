@@ -119,7 +119,7 @@ final class CheckedCluster {
                     health::findMasterProblem,
                     health::findNodeProblem,
                     history::findUnansweredRequest,
- () -> ClusterHealth.findReplayProblem(checker.getLatestState()),
+                    () -> ClusterHealth.findReplayProblem(checker.getLatestState()),
                     () -> ClusterHealth.findShardProblem(checker.getLatestState(), required),
                     () -> findMisplacedStore(required))
                 .map(Supplier::get)

@@ -1,38 +1,39 @@
 package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import wulan.api.document.WriteOptions;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import wulan.replication.testing.StoreModel;
-import wulan.simulation.Simulation;
-import wulan.simulator.cluster.SimulatedNode;
-import wulan.simulation.SimulatedDisk;
-import wulan.simulator.cluster.SimulatedCluster;
-import wulan.state.ShardRouting;
-import wulan.runtime.ShardId;
-import wulan.state.Settings;
-import org.junit.jupiter.params.ParameterizedTest;
-import wulan.coordinator.NodeServices;
-import wulan.runtime.NodeRuntime;
-import wulan.runtime.NodeId;
-import wulan.runtime.Nanos;
-import wulan.state.admin.MoveCopyRequest;
-import wulan.simulator.fault.MessageKinds;
-import java.util.List;
-import wulan.master.protocol.Leases;
-import wulan.state.IndexMetadata;
-import wulan.master.protocol.Heartbeat;
-import java.util.function.Consumer;
-import wulan.state.ClusterState;
-import wulan.simulator.cluster.ClusterShape;
-import wulan.coordinator.cluster.ClusterService;
-import wulan.simulator.cluster.ClusterHealth;
-import wulan.runtime.Cancellable;
-import java.util.concurrent.atomic.AtomicBoolean;
+
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.document.WriteOptions;
+import wulan.coordinator.NodeServices;
+import wulan.coordinator.cluster.ClusterService;
+import wulan.master.protocol.Heartbeat;
+import wulan.master.protocol.Leases;
+import wulan.replication.testing.StoreModel;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.ShardId;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterHealth;
+import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.fault.MessageKinds;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
+import wulan.state.ShardRouting;
+import wulan.state.admin.MoveCopyRequest;
 
 /** Planned stops, moves and restarts. Each test ends with all checks of a random run. */
 class RestartScenarioTest {
@@ -60,7 +61,8 @@ class RestartScenarioTest {
     NodeServices services = node.getProcess().services();
 
     simulation.<ClusterState>awaitResult(
-        done -> node.getProcess().executeTask(() -> services.recordCleanShutdown(PROMPT_NANOS, done)),
+        done ->
+            node.getProcess().executeTask(() -> services.recordCleanShutdown(PROMPT_NANOS, done)),
         PROMPT_NANOS);
     assertThat(services.getClusterService().getStats().leaseValid()).isFalse();
     killNode(node);
@@ -88,7 +90,9 @@ class RestartScenarioTest {
             .orElseThrow()
             .getId();
     checked.admin.submitRequest(
-        getClient(), new MoveCopyRequest(getShardId(), getRouting().primaryAllocationId(), target), _ -> {});
+        getClient(),
+        new MoveCopyRequest(getShardId(), getRouting().primaryAllocationId(), target),
+        _ -> {});
     simulation.runUntil(() -> getRouting().findCopy(source) == null, Nanos.ofSeconds(10));
 
     assertThat(measureRefreshNanos()).isLessThan(PROMPT_NANOS);
@@ -123,7 +127,8 @@ class RestartScenarioTest {
             .addFilter(
                 (source, _, message) ->
                     !source.equals(node.getAddress())
-                        || !MessageKinds.computeKind(message).matches(".*(ReadMark|StatusRequest).*"));
+                        || !MessageKinds.computeKind(message)
+                            .matches(".*(ReadMark|StatusRequest).*"));
     node.getMachine().killProcess();
     simulation.runFor(Nanos.ofSeconds(8));
 
@@ -140,14 +145,21 @@ class RestartScenarioTest {
     ClusterShape dedicated = ClusterShape.createShape(3, 1);
     startCluster(
         new ClusterShape(
-            3, 3, true, 1, dedicated.replication(), StoreModel.FREE, dedicated.entriesPerSnapshot()));
+            3,
+            3,
+            true,
+            1,
+            dedicated.replication(),
+            StoreModel.FREE,
+            dedicated.entriesPerSnapshot()));
     SimulatedNode evicted = findFollower();
     NodeId evictedId = evicted.getProcess().getIdentity().id();
     Cancellable filter =
         simulation
             .getNetwork()
             .addFilter(
-                (source, _, message) -> !(source.equals(evicted.getAddress()) && message instanceof Heartbeat));
+                (source, _, message) ->
+                    !(source.equals(evicted.getAddress()) && message instanceof Heartbeat));
     simulation.runUntil(() -> !getState().getNode(evictedId).online(), Nanos.ofSeconds(3));
     simulation.runFor(Nanos.ofMillis(200));
 
@@ -198,11 +210,14 @@ class RestartScenarioTest {
                 .indexDocuments(getClient(), indices.getFirst(), IDS, WriteOptions.DEFAULT)
                 .getFirst()
                 .runOnCompletion(
-                    () -> checked.documents.refreshShards(getClient(), indices.getFirst(), IDS, done)));
+                    () ->
+                        checked.documents.refreshShards(
+                            getClient(), indices.getFirst(), IDS, done)));
   }
 
   private long measureChangeNanos() {
-    return measureNanos(done -> checked.admin.addField(getClient(), indices.getFirst().uuid(), done));
+    return measureNanos(
+        done -> checked.admin.addField(getClient(), indices.getFirst().uuid(), done));
   }
 
   private long measureNanos(Consumer<Runnable> request) {
@@ -232,7 +247,10 @@ class RestartScenarioTest {
   }
 
   private SimulatedNode findFollower() {
-    return cluster.listMasters().stream().filter(node -> node != getClient().node()).findFirst().orElseThrow();
+    return cluster.listMasters().stream()
+        .filter(node -> node != getClient().node())
+        .findFirst()
+        .orElseThrow();
   }
 
   private NodeProcess getClient() {

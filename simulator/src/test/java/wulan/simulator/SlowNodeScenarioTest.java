@@ -172,7 +172,7 @@ class SlowNodeScenarioTest {
     runSeconds(5);
 
     assertThat(load.takeMaxWriteMillis()).isLessThan(100);
-    assertThat(listSlowNodes()).isEmpty();
+    assertThat(describeDamage()).isEqualTo("4 evictions, 0 red shards");
   }
 
   /** The state lane's connection, which the node has opened, still carries the master's answers. */

@@ -1,15 +1,16 @@
 package wulan.state;
 
 import com.fasterxml.jackson.databind.node.NullNode;
-import wulan.runtime.codec.TypeId;
-import java.util.TreeSet;
-import java.util.TreeMap;
 import com.fasterxml.jackson.databind.node.TextNode;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import wulan.runtime.codec.TypeId;
+
 /**
- * Adds a node's name to {@link ClusterSettings#EXCLUDED_NAMES} or removes it, and keeps the names that
- * concurrent requests have added.
+ * Adds a node's name to {@link ClusterSettings#EXCLUDED_NAMES} or removes it, and keeps the names
+ * that concurrent requests have added.
  */
 @TypeId(28421)
 public record ExcludeNodeRequest(String nodeName, boolean excluded) implements MasterRequest {
@@ -26,7 +27,9 @@ public record ExcludeNodeRequest(String nodeName, boolean excluded) implements M
             new TreeMap<>(
                 Map.of(
                     key,
-                    names.isEmpty() ? NullNode.getInstance() : TextNode.valueOf(String.join(",", names)))));
+                    names.isEmpty()
+                        ? NullNode.getInstance()
+                        : TextNode.valueOf(String.join(",", names)))));
     boolean transientScope = state.transientSettings().values().containsKey(key);
     return new StateChange.PutSettings(
         state.persistentSettings().applyChanges(transientScope ? Settings.EMPTY : change),

@@ -65,7 +65,9 @@ public record NodeInfo(
         0,
         List.of(),
         null,
-        FormatVersions.getLatest(), false, false);
+        FormatVersions.getLatest(),
+        false,
+        false);
   }
 
   public NodeId getId() {
@@ -115,7 +117,9 @@ public record NodeInfo(
         version,
         earlierBoots,
         cleanShutdown,
-        maxFormatVersion, slow, replaying);
+        maxFormatVersion,
+        slow,
+        replaying);
   }
 
   /** Returns this node with the outcome of the first join of its process. */
@@ -135,7 +139,9 @@ public record NodeInfo(
         statusVersion,
         newEarlierBoots,
         cleanShutdown,
-        maxFormatVersion, slow, replaying);
+        maxFormatVersion,
+        slow,
+        replaying);
   }
 
   public NodeInfo withSlow(boolean newSlow) {
@@ -161,7 +167,9 @@ public record NodeInfo(
         statusVersion,
         earlierBoots,
         cleanShutdown,
-        maxFormatVersion, newSlow, newReplaying);
+        maxFormatVersion,
+        newSlow,
+        newReplaying);
   }
 
   public NodeInfo withShuttingDown() {
@@ -184,6 +192,8 @@ public record NodeInfo(
         statusVersion,
         earlierBoots,
         summary,
-        maxFormatVersion, slow, replaying);
+        maxFormatVersion,
+        slow,
+        replaying);
   }
 }

@@ -1,6 +1,8 @@
 package wulan.state;
 
+import java.util.List;
 import wulan.runtime.Disk;
+import wulan.runtime.NodeIdentity;
 
 /**
  * What a data node tells the master in each heartbeat. It is not part of the cluster state.
@@ -10,15 +12,17 @@ import wulan.runtime.Disk;
  * @param delayNanos the longest recent wait of a timer for the data loop, or of an fsync for the
  *     disk
  * @param stalledNanos how long the data loop has started no task while the control loop was running
+ * @param unreachablePeers the processes of silent replicas that do not answer pings either
  */
 public record NodeReport(
     long walPosition,
     long oldestPendingSyncNanos,
     Disk.Usage diskUsage,
     long delayNanos,
-    long stalledNanos) {
+    long stalledNanos,
+    List<NodeIdentity> unreachablePeers) {
   /** Describes a node without delays. */
   public NodeReport(long walPosition, long oldestPendingSyncNanos, Disk.Usage diskUsage) {
-    this(walPosition, oldestPendingSyncNanos, diskUsage, 0, 0);
+    this(walPosition, oldestPendingSyncNanos, diskUsage, 0, 0, List.of());
   }
 }

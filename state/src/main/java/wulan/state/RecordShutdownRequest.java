@@ -2,6 +2,9 @@ package wulan.state;
 
 import wulan.runtime.codec.TypeId;
 
-/** Stores the summary of the sending process, which has surrendered its state lease and acknowledges no further write, and marks it offline. */
+/**
+ * Stores the summary of the sending process, which has surrendered its state lease and acknowledges
+ * no further write, and marks it offline.
+ */
 @TypeId(4127)
 public record RecordShutdownRequest(BootSummary summary) implements MasterRequest {}

@@ -1,10 +1,10 @@
 package wulan.coordinator.cluster;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import wulan.consensus.MarkStore;
 import wulan.master.protocol.Leases;
 import wulan.runtime.Callback;
@@ -110,8 +110,8 @@ public final class ClusterService {
 
   /**
    * Surrenders the state lease for good, so that no change waits for this process. Then stores a
-   * random token on the disk and with the masters, which mark the node offline. When both tokens are
-   * equal, the next process has every write that this one acknowledged. Data loop only.
+   * random token on the disk and with the masters, which mark the node offline. When both tokens
+   * are equal, the next process has every write that this one acknowledged. Data loop only.
    *
    * @param walPosition the end of those writes. The caller must never acknowledge another
    */

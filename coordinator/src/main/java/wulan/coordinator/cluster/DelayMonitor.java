@@ -65,7 +65,11 @@ final class DelayMonitor {
         report.oldestPendingSyncNanos(),
         report.diskUsage(),
         window.stream().mapToLong(Sample::syncDelayNanos).reduce(getLoopDelayNanos(), Math::max),
-        stalledTickCount * Leases.HEARTBEAT_INTERVAL_NANOS);
+        stalledTickCount * Leases.HEARTBEAT_INTERVAL_NANOS,
+        // A late data loop has an outdated list.
+        getLoopDelayNanos() < Leases.HEARTBEAT_INTERVAL_NANOS
+            ? report.unreachablePeers()
+            : List.of());
   }
 
   long getLoopDelayNanos() {

@@ -63,9 +63,6 @@ final class ControlPlaneCluster {
   @TypeId(60005)
   record PutRouting(ShardId shardId, ShardRouting routing) implements MasterRequest {}
 
-  @TypeId(60006)
-  record ReportUnreachable(NodeId peer) implements MasterRequest {}
-
   /** Applies any changes, to build large states quickly. */
   @TypeId(60002)
   record ApplyChanges(List<StateChange> changes) implements MasterRequest {}
@@ -88,6 +85,7 @@ final class ControlPlaneCluster {
     List<NodeAddress> listedMasters = masterAddresses;
     long walPosition;
     long pendingSyncNanos;
+    List<NodeIdentity> unreachablePeers = List.of();
 
     Node(String name, boolean masterEligible, boolean dataNode) {
       this.name = name;
@@ -120,7 +118,9 @@ final class ControlPlaneCluster {
       service = new ClusterService(runtime, info, clusterName, listedMasters);
       service.getClusterView().addListener(ControlPlaneCluster.this::checkAppliedState);
       service.startService(
-          () -> new NodeReport(walPosition, pendingSyncNanos, new Disk.Usage(100, 50)));
+          () ->
+              new NodeReport(
+                  walPosition, pendingSyncNanos, new Disk.Usage(100, 50), 0, 0, unreachablePeers));
     }
 
     void restartNode() {
@@ -227,7 +227,6 @@ final class ControlPlaneCluster {
         case PutRouting put ->
             builder.applyChange(new StateChange.PutShard(put.shardId(), put.routing()));
         case ApplyChanges apply -> apply.changes().forEach(builder::applyChange);
-        case ReportUnreachable report -> context.reportUnreachablePeer(sender.id(), report.peer());
         default -> {
           return false;
         }

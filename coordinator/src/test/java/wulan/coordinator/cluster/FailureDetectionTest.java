@@ -104,30 +104,24 @@ class FailureDetectionTest {
   }
 
   @Test
-  void nodeInSeveralFailedPairsIsFailedItself() {
-    cluster
-        .dataNodes
-        .subList(0, 3)
-        .forEach(
-            peer ->
-                target.submitRequest(
-                    new ControlPlaneCluster.ReportUnreachable(peer.getId()),
-                    MasterClient.Completion.APPLIED_LOCALLY));
+  void nodeInSeveralFailedPairsIsOfflineUntilTheyReachEachOther() {
+    reportUnreachable(target, cluster.dataNodes.subList(0, 3));
     runUntilOffline();
     assertThat(cluster.dataNodes.subList(0, 5)).allMatch(observer::seesOnline);
-    cluster.awaitConvergence();
+    assertNoNewVersion(() -> cluster.runSeconds(20));
+
+    reportUnreachable(target, List.of());
+    assertThat(cluster.runUntil(() -> observer.seesOnline(target))).isLessThan(1500);
   }
 
   @Test
   void nodeWhosePeersHaveFailedIsNotSuspected() {
     List<Node> peers = cluster.dataNodes.subList(1, 4);
-    peers.forEach(peer -> peer.machine.setPaused(true));
-    peers.forEach(
-        peer ->
-            target.submitRequest(
-                new ControlPlaneCluster.ReportUnreachable(peer.getId()),
-                MasterClient.Completion.APPLIED_LOCALLY));
     cluster.simulation.addInvariant(() -> assertThat(observer.seesOnline(target)).isTrue());
+    peers.forEach(peer -> peer.machine.setPaused(true));
+    // The earliest report: a peer is unreachable once its pings have been unanswered for this long.
+    cluster.simulation.runFor(Nanos.ofMillis(800));
+    reportUnreachable(target, peers);
     cluster.runSeconds(5);
   }
 
@@ -135,15 +129,34 @@ class FailureDetectionTest {
   void pausedNodeIsNotQuarantinedForTheReportsThatItsPauseCaused() {
     pauseNodes(List.of(target), 1100);
     assertNoNewVersion(
-        () ->
-            cluster
-                .dataNodes
-                .subList(0, 3)
-                .forEach(
-                    peer ->
-                        peer.submitRequest(
-                            new ControlPlaneCluster.ReportUnreachable(target.getId()),
-                            MasterClient.Completion.APPLIED_LOCALLY)));
+        () -> {
+          List<Node> peers = cluster.dataNodes.subList(0, 3);
+          peers.forEach(peer -> reportUnreachable(peer, List.of(target)));
+          cluster.runSeconds(3);
+          peers.forEach(peer -> reportUnreachable(peer, List.of()));
+        });
+  }
+
+  /**
+   * Connections between data nodes can stay down for seconds after those to the master are back.
+   */
+  @Test
+  void nodeThatHasJustReturnedFromAPartitionIsNotEvictedAgain() {
+    cluster.network.partitionNetwork(
+        List.of(target.getAddress()),
+        cluster.nodes.stream().filter(node -> node != target).map(Node::getAddress).toList());
+    runUntilOffline();
+    reportUnreachable(target, cluster.dataNodes.subList(0, 3));
+    cluster.runSeconds(10);
+    cluster.network.healPartitions();
+    cluster.awaitConvergence();
+
+    assertNoNewVersion(() -> cluster.runSeconds(5));
+  }
+
+  private void reportUnreachable(Node reporter, List<Node> peers) {
+    reporter.unreachablePeers =
+        peers.stream().map(peer -> observer.getState().getNode(peer.getId()).identity()).toList();
   }
 
   /** Scenario 10. */

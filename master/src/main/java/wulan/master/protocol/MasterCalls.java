@@ -1,7 +1,5 @@
 package wulan.master.protocol;
 
-import wulan.state.MarkReplayedRequest;
-import wulan.state.ExcludeNodeRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -12,8 +10,10 @@ import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.TypeId;
 import wulan.state.CreateIndexRequest;
+import wulan.state.ExcludeNodeRequest;
 import wulan.state.FinalizeUpgradeRequest;
 import wulan.state.ForgetNodeRequest;
+import wulan.state.MarkReplayedRequest;
 import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterRequest;
 import wulan.state.PutCredentialRequest;

@@ -27,8 +27,8 @@ import wulan.state.NodeInfo;
  *
  * <p>A version is acknowledged when every node has applied it, or one lease plus drift after half
  * of the registered data nodes have, because any witness poll that starts later finds it. A node
- * whose offline mark is acknowledged can never renew its lease, and is no longer waited for. Nor is one
- * that has recorded a clean shutdown, before which it surrendered its lease.
+ * whose offline mark is acknowledged can never renew its lease, and is no longer waited for. Nor is
+ * one that has recorded a clean shutdown, before which it surrendered its lease.
  */
 final class AcknowledgementTracker {
   private static final long LEASE_WAIT_NANOS = Nanos.addClockDrift(Leases.STATE_LEASE_NANOS);

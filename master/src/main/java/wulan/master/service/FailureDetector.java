@@ -3,7 +3,9 @@ package wulan.master.service;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.Leases;
@@ -36,7 +38,6 @@ final class FailureDetector {
   private static final int EVICTION_MEMORY_TICKS = 300;
   private static final int STUCK_APPLIER_TICKS = 300;
   private static final long STALLED_NANOS = Nanos.ofSeconds(5);
-  private static final int QUARANTINE_TICKS = 100;
 
   /** For this long, a pause or an eviction explains why peers could not reach a node. */
   private static final int PAUSE_MEMORY_TICKS = 50;
@@ -62,7 +63,13 @@ final class FailureDetector {
     boolean suspected;
     int evictionCount;
     long evictionTick;
-    long quarantineEndTick;
+    List<NodeIdentity> unreachablePeers = List.of();
+
+    /** Whether the latest eviction was for unreachable pairs. */
+    boolean cutOffFromPeers;
+
+    /** Whether those pairs are still unreachable. */
+    boolean quarantined;
 
     /** Until then, reports that peers cannot reach the node have another explanation. */
     long pairGraceEndTick;
@@ -71,7 +78,6 @@ final class FailureDetector {
   private final Network network;
   private final Consumer<Suspicion> onSuspicion;
   private final Map<NodeIdentity, Observation> observations = new LinkedHashMap<>();
-  private final UnreachablePairs unreachablePairs = new UnreachablePairs();
   private ClusterState state;
   private long tick = MAX_SILENCE_TICKS;
 
@@ -114,6 +120,7 @@ final class FailureDetector {
     observation.heard = true;
     observation.heartbeatTick = tick;
     observation.disconnectCount = 0;
+    observation.unreachablePeers = heartbeat.report().unreachablePeers();
     observation.stalledNanos = heartbeat.report().stalledNanos();
     observation.pendingSyncNanos = heartbeat.report().oldestPendingSyncNanos();
     if (heartbeat.masterTick() <= tick) {
@@ -124,7 +131,7 @@ final class FailureDetector {
       observation.appliedVersion = heartbeat.appliedVersion();
       observation.progressTick = tick;
     }
-    return tick >= observation.quarantineEndTick
+    return !observation.quarantined
         && Math.max(observation.pendingSyncNanos, observation.stalledNanos) < STALLED_NANOS / 2;
   }
 
@@ -140,10 +147,6 @@ final class FailureDetector {
         }
       }
     }
-  }
-
-  void handleUnreachablePeer(NodeId reporter, NodeId peer) {
-    unreachablePairs.addPair(reporter, peer, tick);
   }
 
   void handleTick() {
@@ -167,10 +170,10 @@ final class FailureDetector {
       } else if (observation.disconnectCount == 1) {
         network.sendMessage(nodes.get(i).getAddress(), new Heartbeat.Probe());
       }
-      if (tick - observation.heartbeatTick > OVERDUE_TICKS || observation.suspected) {
+      if (tick - observation.heartbeatTick > OVERDUE_TICKS) {
         observation.pairGraceEndTick =
             Math.max(observation.pairGraceEndTick, tick + PAUSE_MEMORY_TICKS);
-      } else {
+      } else if (!observation.suspected) {
         observation.latenessTicks *= LATENESS_DECAY_PER_TICK;
       }
     }
@@ -226,26 +229,44 @@ final class FailureDetector {
         timeoutTicks << Math.clamp(observation.evictionCount - TOLERATED_EVICTION_COUNT, 0, 2));
   }
 
-  private void checkUnreachablePairs(List<NodeInfo> nodes) {
-    if (unreachablePairs.isEmpty()) {
-      return;
-    }
-    int dataNodeCount = (int) nodes.stream().filter(NodeInfo::dataNode).count();
-    NodeId faultyNodeId =
-        unreachablePairs.takeFaultyNode(
-            tick,
-            dataNodeCount,
-            nodeId -> {
-              NodeInfo node = state.getNode(nodeId);
-              return node == null || !node.online() || tick < watchNode(node).pairGraceEndTick
-                  ? -1
-                  : watchNode(node).heartbeatTick;
-            });
+  /**
+   * Suspects one node that several others cannot reach, and releases those that they reach again.
+   * Only the latest heartbeats count, so nothing is decided on a partition that has ended.
+   */
+  private void checkUnreachablePairs(List<NodeInfo> onlineNodes) {
+    UnreachablePairs pairs = new UnreachablePairs();
+    observations.forEach(
+        (reporter, observation) -> {
+          for (NodeIdentity peer : observation.unreachablePeers) {
+            if (isTimely(reporter) && isTimely(peer)) {
+              pairs.addPair(reporter.id(), peer.id());
+            }
+          }
+        });
+    Set<NodeId> servingNodes =
+        onlineNodes.stream()
+            .filter(node -> node.dataNode() && !watchNode(node).suspected)
+            .map(NodeInfo::getId)
+            .collect(Collectors.toSet());
+    observations.forEach(
+        (process, observation) ->
+            observation.quarantined =
+                observation.quarantined && pairs.isFaulty(process.id(), servingNodes));
+    NodeId faultyNodeId = pairs.findFaultyNode(servingNodes);
     NodeInfo faultyNode = faultyNodeId == null ? null : state.getNode(faultyNodeId);
     if (faultyNode != null) {
-      watchNode(faultyNode).quarantineEndTick = tick + QUARANTINE_TICKS;
       suspectNode(faultyNode, "several data nodes cannot exchange messages with it");
+      watchNode(faultyNode).quarantined = true;
+      watchNode(faultyNode).cutOffFromPeers = true;
     }
+  }
+
+  /** Returns whether no pause or failure of {@code process} explains unanswered pings. */
+  private boolean isTimely(NodeIdentity process) {
+    Observation observation = observations.get(process);
+    return observation != null
+        && tick - observation.heartbeatTick <= OVERDUE_TICKS
+        && tick >= observation.pairGraceEndTick;
   }
 
   /** Returns the observation of an online node, whose timeouts restart with each join. */
@@ -253,7 +274,7 @@ final class FailureDetector {
     Observation observation = observations.computeIfAbsent(node.identity(), _ -> new Observation());
     if (observation.watchedStatusVersion != node.statusVersion()) {
       observation.watchedStatusVersion = node.statusVersion();
-      if (observation.suspected && observation.quarantineEndTick <= observation.evictionTick) {
+      if (observation.suspected && !observation.cutOffFromPeers) {
         observation.pairGraceEndTick = tick + RECONNECT_TICKS;
       }
       observation.suspected = false;
@@ -269,6 +290,7 @@ final class FailureDetector {
     Observation observation = watchNode(node);
     if (!observation.suspected) {
       observation.suspected = true;
+      observation.cutOffFromPeers = false;
       observation.evictionCount++;
       observation.evictionTick = tick;
       onSuspicion.accept(new Suspicion(node.getId(), node.statusVersion(), reason));

@@ -10,7 +10,6 @@ import wulan.consensus.RaftNode;
 import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
@@ -108,13 +107,6 @@ final class HeartbeatServer {
   /** Callable from any thread. */
   void endTerm() {
     lane.scheduler().executeTask(() -> session = null);
-  }
-
-  /** Callable from any thread. */
-  void reportUnreachablePeer(NodeId reporter, NodeId peer) {
-    lane.scheduler()
-        .executeTask(
-            () -> runOnDetector(detector -> detector.handleUnreachablePeer(reporter, peer)));
   }
 
   private void handleTick() {

@@ -8,12 +8,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.consensus.LogEntry;
-import wulan.consensus.Member;
 import wulan.consensus.RaftListener;
 import wulan.consensus.RaftNode;
 import wulan.consensus.RaftStatus;
 import wulan.consensus.Snapshot;
-import wulan.consensus.WitnessCandidate;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.master.protocol.MasterCalls;
@@ -27,7 +25,6 @@ import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
 
 /**
  * The control plane of a master-eligible node: a Raft voter on the control loop, and on the state
@@ -107,8 +104,7 @@ public final class MasterService {
     voterWaitReason = raft.findVoterWaitReason();
     stats = computeStats();
     registerHandlers(stateLane);
-    controlLoop.executeTask(
-        () -> controlLoop.scheduleRepeating(TICK_NANOS, this::readRaftStatus));
+    controlLoop.executeTask(() -> controlLoop.scheduleRepeating(TICK_NANOS, this::readRaftStatus));
     stateLoop.executeTask(() -> stateLoop.scheduleRepeating(TICK_NANOS, this::handleTick));
   }
 

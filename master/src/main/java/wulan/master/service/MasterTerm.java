@@ -122,11 +122,6 @@ final class MasterTerm implements MasterContext {
   }
 
   @Override
-  public void reportUnreachablePeer(NodeId reporter, NodeId peer) {
-    dependencies.heartbeatServer().reportUnreachablePeer(reporter, peer);
-  }
-
-  @Override
   @SuppressWarnings("unchecked")
   public <R extends Message, Q extends Request<R>> void registerQueryHandler(
       Class<Q> type, Rpc.Handler<Q, R> handler) {

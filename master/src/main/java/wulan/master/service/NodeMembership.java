@@ -1,7 +1,5 @@
 package wulan.master.service;
 
-import wulan.state.MarkReplayedRequest;
-import wulan.state.ExcludeNodeRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -24,15 +22,17 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.BootSummary;
 import wulan.state.ClusterState;
+import wulan.state.ExcludeNodeRequest;
 import wulan.state.FinalizeUpgradeRequest;
 import wulan.state.ForgetNodeRequest;
+import wulan.state.MarkReplayedRequest;
 import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.RecordShutdownRequest;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
-import wulan.state.shard.ReportUnreachableRequest;
+import wulan.state.shard.AnnounceRemovalRequest;
 
 /** Decides the changes to the registered nodes: joins, offline marks and removals. */
 final class NodeMembership implements MasterComponent {
@@ -156,8 +156,9 @@ final class NodeMembership implements MasterComponent {
           builder.applyChange(new StateChange.PutNode(node.withReplaying(false)));
         }
       }
-      case ExcludeNodeRequest exclude -> builder.applyChange(exclude.computeChange(builder.getState()));
-      case ReportUnreachableRequest _ -> {
+      case ExcludeNodeRequest exclude ->
+          builder.applyChange(exclude.computeChange(builder.getState()));
+      case AnnounceRemovalRequest _ -> {
         checkReceivesReplies(sender);
         return false;
       }
@@ -237,9 +238,12 @@ final class NodeMembership implements MasterComponent {
       }
       node =
           node.withRegistration(
-              disk.oldDisk(),
-              node.dataNode() && !registered.dataNode() ? version : registered.registeredVersion(),
-              disk.earlierBoots()).withReplaying(node.dataNode() && !disk.earlierBoots().isEmpty());
+                  disk.oldDisk(),
+                  node.dataNode() && !registered.dataNode()
+                      ? version
+                      : registered.registeredVersion(),
+                  disk.earlierBoots())
+              .withReplaying(node.dataNode() && !disk.earlierBoots().isEmpty());
     }
     for (NodeInfo other : state.nodes().values()) {
       if (other.online()

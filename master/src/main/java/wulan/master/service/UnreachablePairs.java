@@ -1,71 +1,45 @@
 package wulan.master.service;
 
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 
-/** Recent reports that two nodes cannot reach each other, in ticks of the failure detector. */
+/** The pairs of running data nodes of which one cannot reach the other, at one instant. */
 final class UnreachablePairs {
-  private static final int EXPIRY_TICKS = 100;
-
-  /**
-   * Both nodes must send a heartbeat this long after a report, or one of them has simply failed.
-   */
-  private static final int CONFIRMATION_TICKS = 5;
-
   private static final int FAULTY_NODE_PAIR_COUNT = 3;
 
-  private record Pair(NodeId lower, NodeId higher) {}
+  private final Map<NodeId, Set<NodeId>> peersByNode = new TreeMap<>();
 
-  private final Map<Pair, Long> reportTicks = new LinkedHashMap<>();
-
-  boolean isEmpty() {
-    return reportTicks.isEmpty();
-  }
-
-  void addPair(NodeId first, NodeId second, long tick) {
-    if (!first.equals(second)) {
-      reportTicks.putIfAbsent(
-          first.compareTo(second) < 0 ? new Pair(first, second) : new Pair(second, first), tick);
-    }
+  void addPair(NodeId first, NodeId second) {
+    peersByNode.computeIfAbsent(first, _ -> new HashSet<>()).add(second);
+    peersByNode.computeIfAbsent(second, _ -> new HashSet<>()).add(first);
   }
 
   /**
-   * Returns the node in the most pairs of live nodes, if that is several, and drops its pairs.
+   * Returns the serving node that is cut off from the most others, if that is several.
    *
-   * @param lastHeartbeatTick gives a negative value for a node that has failed or was paused
+   * @param servingNodes the online data nodes that are not suspected
    */
-  @Nullable NodeId takeFaultyNode(
-      long tick, int dataNodeCount, ToLongFunction<NodeId> lastHeartbeatTick) {
-    Map<NodeId, Integer> pairCounts = new TreeMap<>();
-    reportTicks
-        .entrySet()
-        .removeIf(
-            entry -> {
-              Pair pair = entry.getKey();
-              long heartbeatTick =
-                  Math.min(
-                      lastHeartbeatTick.applyAsLong(pair.lower()),
-                      lastHeartbeatTick.applyAsLong(pair.higher()));
-              if (heartbeatTick >= entry.getValue() + CONFIRMATION_TICKS) {
-                pairCounts.merge(pair.lower(), 1, Integer::sum);
-                pairCounts.merge(pair.higher(), 1, Integer::sum);
-              }
-              return heartbeatTick < 0 || tick - entry.getValue() > EXPIRY_TICKS;
-            });
-    int threshold = Math.clamp(dataNodeCount - 1, 2, FAULTY_NODE_PAIR_COUNT);
-    NodeId faultyNode =
-        pairCounts.entrySet().stream()
-            .filter(entry -> entry.getValue() >= threshold)
-            .max(Map.Entry.comparingByValue())
-            .map(Map.Entry::getKey)
-            .orElse(null);
-    reportTicks
-        .keySet()
-        .removeIf(pair -> pair.lower().equals(faultyNode) || pair.higher().equals(faultyNode));
-    return faultyNode;
+  @Nullable NodeId findFaultyNode(Set<NodeId> servingNodes) {
+    return peersByNode.keySet().stream()
+        .filter(nodeId -> servingNodes.contains(nodeId) && isFaulty(nodeId, servingNodes))
+        .max(Comparator.comparingLong(nodeId -> countPeers(nodeId, servingNodes)))
+        .orElse(null);
+  }
+
+  /** Returns whether {@code nodeId} is cut off from several of {@code servingNodes}. */
+  boolean isFaulty(NodeId nodeId, Set<NodeId> servingNodes) {
+    int otherCount = servingNodes.size() - (servingNodes.contains(nodeId) ? 1 : 0);
+    return countPeers(nodeId, servingNodes) >= Math.clamp(otherCount, 2, FAULTY_NODE_PAIR_COUNT);
+  }
+
+  private long countPeers(NodeId nodeId, Set<NodeId> servingNodes) {
+    return peersByNode.getOrDefault(nodeId, Set.of()).stream()
+        .filter(servingNodes::contains)
+        .count();
   }
 }

@@ -1,31 +1,29 @@
 package wulan.master.service;
 
-import static java.util.Objects.requireNonNull;
-import wulan.consensus.WitnessCandidate;
-import java.util.Set;
-import wulan.consensus.RaftNode;
-import wulan.state.Ping;
-import wulan.state.NodeInfo;
-import wulan.runtime.NodeIdentity;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.Nanos;
-import wulan.consensus.Member;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.List;
-import wulan.runtime.Lane;
-import java.util.HashMap;
+import java.util.Set;
 import java.util.stream.Collectors;
-import wulan.state.ClusterState;
+import wulan.consensus.Member;
+import wulan.consensus.RaftNode;
+import wulan.consensus.WitnessCandidate;
 import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeIdentity;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.state.Ping;
+
 /**
  * Gives a voter the candidates for its witness set. Control loop only.
  *
- * <p>A small set that shrinks depends on each remaining witness, also to grow again. So a node that is
- * marked offline stays a candidate for some seconds, as long as it answers this voter. One that does not
- * answer leaves at once, because the voter's restart would otherwise wait for it.
+ * <p>A small set that shrinks depends on each remaining witness, also to grow again. So a node that
+ * is marked offline stays a candidate as long as it answers this voter. One that does not answer
+ * leaves at once, because the voter's restart would otherwise wait for it.
  */
 final class WitnessTracker {
-  private static final long RETENTION_NANOS = Nanos.ofSeconds(5);
   private static final long PING_NANOS = Nanos.ofMillis(250);
 
   /** With more data nodes, the other candidates make up for one that leaves. */
@@ -34,8 +32,8 @@ final class WitnessTracker {
   private final Lane lane;
   private final RaftNode raft;
 
-  /** The offline processes that are still candidates, and when that ends at the latest. */
-  private final Map<NodeIdentity, Long> retentionEndNanos = new HashMap<>();
+  /** The offline processes that are still candidates. Each has one ping pending or scheduled. */
+  private final Set<NodeIdentity> retainedProcesses = new HashSet<>();
 
   private ClusterState state = ClusterState.EMPTY;
 
@@ -46,7 +44,8 @@ final class WitnessTracker {
 
   /** Takes a committed state whose nodes or term have changed. */
   void applyState(ClusterState newState) {
-    List<NodeInfo> previousNodes = state.nodes().values().stream().filter(NodeInfo::online).toList();
+    List<NodeInfo> previousNodes =
+        state.nodes().values().stream().filter(NodeInfo::online).toList();
     state = newState;
     if (previousNodes.stream().filter(NodeInfo::dataNode).count() <= MAX_RETAINING_NODE_COUNT) {
       for (NodeInfo previous : previousNodes) {
@@ -54,7 +53,7 @@ final class WitnessTracker {
         if (node != null
             && !node.online()
             && node.cleanShutdown() == null
-            && retentionEndNanos.put(node.identity(), lane.scheduler().getNanos() + RETENTION_NANOS) == null) {
+            && retainedProcesses.add(node.identity())) {
           sendPing(node.identity());
         }
       }
@@ -63,7 +62,8 @@ final class WitnessTracker {
   }
 
   private void sendPing(NodeIdentity process) {
-    if (lane.scheduler().getNanos() >= requireNonNull(retentionEndNanos.get(process))) {
+    NodeInfo node = state.findProcess(process);
+    if (node == null || node.online() || node.cleanShutdown() != null) {
       endRetention(process);
       return;
     }
@@ -78,23 +78,27 @@ final class WitnessTracker {
   }
 
   private void endRetention(NodeIdentity process) {
-    retentionEndNanos.remove(process);
+    retainedProcesses.remove(process);
     updateWitnesses();
   }
 
   /**
-   * The candidates are data nodes. If all of them are masters, the other masters are added: one failure
-   * could otherwise leave a voter with neither a witness nor all other voters.
+   * The candidates are data nodes. If all of them are masters, the other masters are added: one
+   * failure could otherwise leave a voter with neither a witness nor all other voters.
    */
   private void updateWitnesses() {
     Set<NodeAddress> onlineAddresses =
-        state.nodes().values().stream().filter(NodeInfo::online).map(NodeInfo::getAddress).collect(Collectors.toSet());
+        state.nodes().values().stream()
+            .filter(NodeInfo::online)
+            .map(NodeInfo::getAddress)
+            .collect(Collectors.toSet());
     List<NodeInfo> nodes =
         state.nodes().values().stream()
             .filter(
                 node ->
                     node.online()
-                        || (retentionEndNanos.containsKey(node.identity()) && !onlineAddresses.contains(node.getAddress())))
+                        || (retainedProcesses.contains(node.identity())
+                            && !onlineAddresses.contains(node.getAddress())))
             .toList();
     List<NodeInfo> dataNodes = nodes.stream().filter(NodeInfo::dataNode).toList();
     boolean onlyMastersHoldData =
@@ -103,7 +107,9 @@ final class WitnessTracker {
         state.term(),
         nodes.stream()
             .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
-            .map(node -> new WitnessCandidate(new Member(node.getId(), node.getAddress()), node.zone()))
+            .map(
+                node ->
+                    new WitnessCandidate(new Member(node.getId(), node.getAddress()), node.zone()))
             .toList());
   }
 }

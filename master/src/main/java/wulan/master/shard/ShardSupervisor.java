@@ -30,12 +30,12 @@ import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.AnnounceRemovalRequest;
 import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.HandOverRequest;
 import wulan.state.shard.ReportCopiesRequest;
 import wulan.state.shard.ReportCopiesRequest.Report;
 import wulan.state.shard.ReportCopiesRequest.Status;
-import wulan.state.shard.ReportUnreachableRequest;
 import wulan.state.shard.ShardRequest;
 
 /** Makes every change of a primary term or an in-sync set, on the elected master (P1, P2). */
@@ -106,8 +106,7 @@ public final class ShardSupervisor implements MasterComponent {
     }
     switch (shardRequest) {
       case ChangeInSyncRequest change -> RoutingRequests.changeInSync(builder, sender, change);
-      case ReportUnreachableRequest(List<NodeId> nodeIds) ->
-          nodeIds.forEach(nodeId -> context.reportUnreachablePeer(sender.id(), nodeId));
+      case AnnounceRemovalRequest _ -> {} // NodeMembership has checked the sender.
       case HandOverRequest handOver -> RoutingRequests.transferPrimary(builder, sender, handOver);
       case ReportCopiesRequest(List<Report> reports) ->
           reports.forEach(report -> handleReport(builder, sender, report));
@@ -390,7 +389,10 @@ public final class ShardSupervisor implements MasterComponent {
         : routing;
   }
 
-  /** The last active copy is never dropped. It is inactive until it reports an open store. A restarted copy is marked too, so that health does not advise its promotion. */
+  /**
+   * The last active copy is never dropped. It is inactive until it reports an open store. A
+   * restarted copy is marked too, so that health does not advise its promotion.
+   */
   private static ShardRouting failCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
     if (findSuccessor(state, routing, copy.allocationId()) != null) {
       return RoutingChanges.dropCopy(routing, copy.allocationId());

@@ -268,11 +268,6 @@ public final class ModelMaster implements MasterContext, Scheduler {
   }
 
   @Override
-  public void reportUnreachablePeer(NodeId reporter, NodeId peer) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
   public <R extends Message, Q extends Request<R>> void registerQueryHandler(
       Class<Q> type, Rpc.Handler<Q, R> handler) {
     queryHandlers.put(type, handler);

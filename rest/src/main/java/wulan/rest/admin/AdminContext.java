@@ -166,8 +166,8 @@ public record AdminContext(
   }
 
   /**
-   * Returns {@code health}, as red if this node's state can be outdated or is empty. On a master that
-   * cannot vote it is at best yellow, so that a rolling restart does not stop the next master.
+   * Returns {@code health}, as red if this node's state can be outdated or is empty. On a master
+   * that cannot vote it is at best yellow, so that a rolling restart does not stop the next master.
    */
   public Health qualifyHealth(Health health) {
     ClusterStats stats = clusterStats.get();

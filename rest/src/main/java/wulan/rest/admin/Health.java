@@ -1,6 +1,5 @@
 package wulan.rest.admin;
 
-import wulan.state.NodeInfo;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.Predicate;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexState;
+import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 
@@ -65,7 +65,11 @@ public record Health(
     List<CopyView> copies = CopyView.listCopies(state, index, number);
     int activeCount = countCopies(copies, CopyView::isActive);
     CopyView primary = copies.getFirst();
-    Status status = activeCount > index.metadata().replicaCount() && routing.copies().stream().noneMatch(copy -> isReplaying(state, copy)) ? Status.GREEN : Status.YELLOW;
+    Status status =
+        activeCount > index.metadata().replicaCount()
+                && routing.copies().stream().noneMatch(copy -> isReplaying(state, copy))
+            ? Status.GREEN
+            : Status.YELLOW;
     return new Health(
         primary.state() == CopyView.State.UNASSIGNED ? Status.RED : status,
         primary.isActive() ? 1 : 0,
@@ -106,7 +110,9 @@ public record Health(
   /** Returns whether the shard has its primary, and every copy is active and not relocating. */
   private static boolean isSettled(ClusterState state, ShardRouting routing) {
     for (ShardCopy copy : routing.copies()) {
-      if (!copy.isActive(state) || isReplaying(state, copy) || routing.findAllocation(copy.replacedAllocationId()) != null) {
+      if (!copy.isActive(state)
+          || isReplaying(state, copy)
+          || routing.findAllocation(copy.replacedAllocationId()) != null) {
         return false;
       }
     }

@@ -1,14 +1,15 @@
 package wulan.rest.cluster;
 
-import wulan.runtime.WulanException;
-import wulan.rest.http.RestRequest;
-import wulan.rest.http.RestHandler;
 import java.util.List;
-import wulan.state.ExcludeNodeRequest;
 import wulan.rest.admin.AdminContext;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.runtime.WulanException;
+import wulan.state.ExcludeNodeRequest;
+
 /**
- * {@code PUT} and {@code DELETE /_cluster/drain/{node}}: adds a node's name to the excluded names or
- * removes it, in one step on the master.
+ * {@code PUT} and {@code DELETE /_cluster/drain/{node}}: adds a node's name to the excluded names
+ * or removes it, in one step on the master.
  */
 public record DrainNodeHandler(AdminContext context) implements RestHandler {
   @Override

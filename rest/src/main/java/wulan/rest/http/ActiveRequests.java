@@ -1,15 +1,15 @@
 package wulan.rest.http;
 
-import wulan.runtime.Units;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.concurrent.Future;
+import wulan.runtime.Units;
 
 /**
- * The clients' connections and their latest activity, so that a stopping node can close them without
- * losing a request. Thread-safe.
+ * The clients' connections and their latest activity, so that a stopping node can close them
+ * without losing a request. Thread-safe.
  */
 public final class ActiveRequests {
   /** The event on which a connection closes, unless it is receiving or answering a request. */

@@ -1,14 +1,12 @@
 package wulan.server.admin;
 
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -114,7 +112,8 @@ final class DrainCommand implements Callable<Integer> {
   private void updateExcludedNames() throws IOException, InterruptedException {
     client.sendRequest(
         undo ? "DELETE" : "PUT",
-        "/_cluster/drain/" + URLEncoder.encode(nodeName, StandardCharsets.UTF_8).replace("+", "%20"),
+        "/_cluster/drain/"
+            + URLEncoder.encode(nodeName, StandardCharsets.UTF_8).replace("+", "%20"),
         null);
   }
 

@@ -62,7 +62,7 @@ public final class ClusterHealth {
       NodeInfo info = process.getState().getNode(process.getIdentity().id());
       if (info == null || !info.online() || !info.identity().equals(process.getIdentity())) {
         return process.node() + " has not joined";
-}
+      }
       ClusterStats stats = process.services().getClusterService().getStats();
       if (!stats.leaseValid()
           || process.getState().version() != leader.getMasterStats().committedVersion()) {

@@ -50,7 +50,8 @@ public final class NodeSupervisor {
 
   /** Records that a fault which has ended still has an effect {@code delayNanos} from now. */
   void recordLateEffect(long delayNanos) {
-    lateEffectEndNanos = Math.max(lateEffectEndNanos, cluster.getSimulation().getNanos() + delayNanos);
+    lateEffectEndNanos =
+        Math.max(lateEffectEndNanos, cluster.getSimulation().getNanos() + delayNanos);
   }
 
   /** Keeps {@code node} from being restarted until the result is run. */

@@ -132,7 +132,9 @@ final class ProcessFaults {
       // The exit can come before, during or after the recording of the token.
       long exitNanos = random.nextLong(Nanos.ofMillis(cluster.drawElement(List.of(5, 100, 2_000))));
       supervisor.recordLateEffect(exitNanos);
-      cluster.getSimulation().scheduleEvent(exitNanos, () -> stopNode(node, SimulatedMachine::killProcess).run());
+      cluster
+          .getSimulation()
+          .scheduleEvent(exitNanos, () -> stopNode(node, SimulatedMachine::killProcess).run());
     };
   }
 }

@@ -6,6 +6,6 @@ import wulan.state.MasterRequest;
 public sealed interface ShardRequest extends MasterRequest
     permits ChangeInSyncRequest,
         HandOverRequest,
-        ReportUnreachableRequest,
+        AnnounceRemovalRequest,
         ReportCopiesRequest,
         AcceptDataLossRequest {}
