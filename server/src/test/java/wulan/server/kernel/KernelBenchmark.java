@@ -1,0 +1,257 @@
+package wulan.server.kernel;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import wulan.bench.workload.Dataset;
+import wulan.bench.workload.Listing;
+import wulan.bench.workload.ListingGenerator;
+import wulan.server.kernel.SearchKinds.Kind;
+import wulan.server.kernel.ShardGroup.Edit;
+import wulan.server.kernel.ShardGroup.Result;
+
+/**
+ * Compares the CPU time with which builds search one node's group of shards, without HTTP and the
+ * fetch. The builds alternate in one thread, so that other load on the machine affects all alike.
+ */
+@Command(name = "bench-kernel", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class KernelBenchmark implements Callable<Integer> {
+  private static final int LOAD_BATCH_SIZE = 500;
+  private static final int DEFAULT_COUNT_LIMIT = 10_000;
+
+  /** A full shard has 5 updates and about 100 searches a second. */
+  private static final int SEARCHES_PER_UPDATE = 20;
+
+  /** Shard {@code n} starts with {@code n} times this many documents in its tail. */
+  private static final int TAIL_STEP = 200;
+
+  @Parameters(paramLabel = "NAME=CHECKOUT", arity = "1..*", description = "The built checkouts.")
+  private Map<String, Path> checkouts = new LinkedHashMap<>();
+
+  @Option(names = "--data", required = true, description = "Keeps each build's shards.")
+  private Path dataDirectory;
+
+  @Option(names = "--shards")
+  private int shardCount = 10;
+
+  @Option(names = "--listings", description = "The listings of a shard.")
+  private int listingCount = 170_000;
+
+  @Option(names = "--updates", description = "The updates of a shard after its load.")
+  private int updateCount = 170_000;
+
+  @Option(names = "--kinds", split = ",", description = "Names, or mix, or other.")
+  private List<String> kindNames = List.of("mix");
+
+  @Option(names = "--count-limit", description = "NAME=LIMIT: a build's track_total_hits.")
+  private Map<String, Integer> countLimits = Map.of();
+
+  @Option(names = "--warm-up-seconds")
+  private int warmUpSeconds = 20;
+
+  @Option(names = "--seconds", description = "The length of each run.")
+  private int runSeconds = 10;
+
+  @Option(names = "--runs")
+  private int runCount = 3;
+
+  private final Map<String, ShardGroup> groups = new LinkedHashMap<>();
+  private final SplittableRandom random = new SplittableRandom();
+  private ListingGenerator listings;
+  private List<ListingHistory> histories;
+  private List<Kind> kinds;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new KernelBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    listings = new ListingGenerator(new Dataset(1, "listings", 1, shardCount, listingCount));
+    histories = IntStream.range(0, shardCount).mapToObj(this::createHistory).toList();
+    kinds = SearchKinds.listKinds(listings, histories.getFirst()::getNowMillis);
+    for (Map.Entry<String, Path> checkout : checkouts.entrySet()) {
+      Path directory = dataDirectory.resolve(checkout.getKey());
+      ShardGroup group = openGroup(checkout.getValue(), directory.resolve("shards"));
+      groups.put(checkout.getKey(), group);
+      if (!Files.exists(directory.resolve("loaded"))) {
+        loadGroup(group);
+        Files.createFile(directory.resolve("loaded"));
+      }
+    }
+    for (int shard = 0; shard < shardCount; shard++) {
+      for (int i = 0; i < listingCount + updateCount; i++) {
+        histories.get(shard).skipEdit();
+      }
+      updateShard(shard, 1 + shard * TAIL_STEP);
+    }
+    List<Kind> selected = kinds.stream().filter(this::isSelected).toList();
+    runSearches(selected, warmUpSeconds);
+    for (int run = 0; run < runCount; run++) {
+      printTimes(selected, runSearches(selected, runSeconds));
+    }
+    for (Map.Entry<String, ShardGroup> group : groups.entrySet()) {
+      System.out.println(group.getKey() + " segments: " + group.getValue().listSegmentSizes(0));
+      group.getValue().close();
+    }
+    return 0;
+  }
+
+  private ListingHistory createHistory(int shard) {
+    return new ListingHistory(listings, shard, listingCount);
+  }
+
+  private boolean isSelected(Kind kind) {
+    boolean isBuyerKind = kind.share() > 0 || kind.name().equals("fresh");
+    return kindNames.contains(kind.name()) || kindNames.contains(isBuyerKind ? "mix" : "other");
+  }
+
+  private ShardGroup openGroup(Path checkout, Path directory) throws Exception {
+    List<URL> urls = new ArrayList<>();
+    try (Stream<Path> jars = Files.list(checkout.resolve("server/target/lib"))) {
+      for (Path jar : jars.toList()) {
+        urls.add(jar.toUri().toURL());
+      }
+    }
+    urls.add(KernelBenchmark.class.getProtectionDomain().getCodeSource().getLocation());
+    ClassLoader loader =
+        new URLClassLoader(urls.toArray(new URL[0]), ClassLoader.getPlatformClassLoader()) {
+          @Override
+          protected Class<?> findClass(String name) throws ClassNotFoundException {
+            return name.startsWith(ShardGroup.class.getName())
+                ? Class.forName(name)
+                : super.findClass(name);
+          }
+        };
+    return (ShardGroup)
+        loader
+            .loadClass(StoredShardGroup.class.getName())
+            .getConstructor(Path.class, int.class, String.class)
+            .newInstance(directory, shardCount, Listing.MAPPINGS);
+  }
+
+  /** Searches run meanwhile, because they select the merge policy and the order of documents. */
+  private void loadGroup(ShardGroup group) throws IOException, InterruptedException {
+    Thread loader =
+        Thread.ofPlatform()
+            .start(
+                () -> IntStream.range(0, shardCount).parallel().forEach(n -> loadShard(group, n)));
+    do {
+      for (Kind kind : kinds) {
+        for (int i = 0; i < kind.share() * 20; i++) {
+          group.runSearch(kind.generator().apply(random));
+        }
+      }
+    } while (!loader.join(Duration.ofMillis(200)));
+    group.commitShards();
+  }
+
+  private void loadShard(ShardGroup group, int shard) {
+    ListingHistory history = createHistory(shard);
+    try {
+      for (int left = listingCount + updateCount; left > 0; left -= LOAD_BATCH_SIZE) {
+        group.applyEdits(
+            shard,
+            Stream.generate(history::generateEdit).limit(Math.min(left, LOAD_BATCH_SIZE)).toList());
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void updateShard(int shard, int editCount) throws IOException {
+    List<Edit> edits = Stream.generate(histories.get(shard)::generateEdit).limit(editCount).toList();
+    for (ShardGroup group : groups.values()) {
+      group.applyEdits(shard, edits);
+    }
+  }
+
+  /** Returns the mean microseconds by build and kind. */
+  private double[][] runSearches(List<Kind> selected, int seconds) throws IOException {
+    double[][] micros = new double[groups.size()][selected.size()];
+    int[] counts = new int[selected.size()];
+    long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    while (System.nanoTime() < endNanos) {
+      List<Integer> kindIndexes = new ArrayList<>();
+      while (kindIndexes.size() < SEARCHES_PER_UPDATE) {
+        int index = random.nextInt(selected.size());
+        if (random.nextDouble(0.4) < Math.max(0.05, selected.get(index).share())) {
+          kindIndexes.add(index);
+          counts[index]++;
+        }
+      }
+      List<String> bodies =
+          kindIndexes.stream().map(index -> selected.get(index).generator().apply(random)).toList();
+      Result[] firstResults = new Result[bodies.size()];
+      int build = 0;
+      for (Map.Entry<String, ShardGroup> group : groups.entrySet()) {
+        for (int i = 0; i < bodies.size(); i++) {
+          Result result = group.getValue().runSearch(limitCount(bodies.get(i), group.getKey()));
+          micros[build][kindIndexes.get(i)] += result.cpuNanos() / 1e3;
+          firstResults[i] = build == 0 ? result : firstResults[i];
+          checkResult(bodies.get(i), firstResults[i], result);
+        }
+        build++;
+      }
+      for (int shard = 0; shard < shardCount; shard++) {
+        updateShard(shard, 1);
+      }
+    }
+    for (double[] buildMicros : micros) {
+      Arrays.setAll(buildMicros, kind -> buildMicros[kind] / counts[kind]);
+    }
+    return micros;
+  }
+
+  private String limitCount(String body, String buildName) {
+    Integer limit = countLimits.get(buildName);
+    return limit == null || body.contains("track_total_hits")
+        ? body
+        : "{\"track_total_hits\":" + limit + (body.equals("{}") ? "" : ",") + body.substring(1);
+  }
+
+  /** Scores, and so the matches of min_score, depend on each build's merges. */
+  private void checkResult(String body, Result expected, Result actual) {
+    long limit = countLimits.values().stream().reduce(DEFAULT_COUNT_LIMIT, Math::min) + 1L;
+    if (!body.contains("min_score")
+        && (Math.min(expected.totalCount(), limit) != Math.min(actual.totalCount(), limit)
+            || (!body.contains("_doc") && !expected.sortValues().equals(actual.sortValues())))) {
+      throw new IllegalStateException(body + ": expected " + expected + ", but was " + actual);
+    }
+  }
+
+  private void printTimes(List<Kind> selected, double[][] micros) {
+    System.out.printf("%-10s", "us");
+    selected.forEach(kind -> System.out.printf(" %8s", kind.name()));
+    System.out.printf(" %8s%n", "mix");
+    int build = 0;
+    for (String name : groups.keySet()) {
+      System.out.printf("%-10s", name);
+      double mixMicros = 0;
+      for (int i = 0; i < selected.size(); i++) {
+        int width = Math.max(8, selected.get(i).name().length());
+        System.out.printf(" %" + width + ".0f", micros[build][i]);
+        mixMicros += selected.get(i).share() * micros[build][i];
+      }
+      System.out.printf(" %8.0f%n", mixMicros);
+      build++;
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package wulan.server.kernel;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The shards that one build searches in {@link KernelBenchmark}. Each build has its own class
+ * loader, and they share only this interface and its records.
+ */
+public interface ShardGroup extends Closeable {
+  /** A write, or a delete if {@code source} is null. */
+  record Edit(long seqNo, String id, long version, byte[] source) {}
+
+  /**
+   * @param cpuNanos the thread's CPU time from the parsed request to the ranked hits
+   * @param sortValues those of the hits, which are equal in all builds unless they are scores
+   */
+  record Result(long cpuNanos, long totalCount, String sortValues) {}
+
+  /** Applies {@code edits} to one shard, and makes them visible. */
+  void applyEdits(int shard, List<Edit> edits) throws IOException;
+
+  void commitShards() throws IOException;
+
+  Result runSearch(String json) throws IOException;
+
+  /** Returns the number of documents in each segment of {@code shard}. */
+  List<Integer> listSegmentSizes(int shard) throws IOException;
+}

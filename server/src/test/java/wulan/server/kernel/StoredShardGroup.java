@@ -1,0 +1,134 @@
+package wulan.server.kernel;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.lang.reflect.RecordComponent;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import wulan.api.search.Hit;
+import wulan.api.search.SearchBody;
+import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.coordinator.search.PartialResult;
+import wulan.coordinator.search.SearchJob;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.search.LuceneNodeSearcher;
+import wulan.engine.store.LuceneStoreProvider;
+import wulan.engine.store.ShardSnapshot;
+import wulan.replication.Operation;
+import wulan.replication.ShardStore;
+import wulan.rest.search.SearchBodyParser;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.ShardId;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
+import wulan.state.mapping.Mapping;
+
+/** Real stores and their searcher. It calls only methods that release 0.1.0 has too. */
+public final class StoredShardGroup implements ShardGroup {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final IndexMetadata index;
+  private final LuceneStoreProvider provider;
+  private final LuceneNodeSearcher searcher;
+  private final List<ShardStore> stores = new ArrayList<>();
+
+  public StoredShardGroup(Path directory, int shardCount, String mappings) throws IOException {
+    index =
+        createRecord(
+            IndexMetadata.class,
+            Map.of(
+                "uuid", new IndexUuid(1),
+                "name", "listings",
+                "shardCount", shardCount,
+                "settings", new Settings(new TreeMap<>()),
+                "mapping", Mapping.EMPTY.mergePatch(Json.parseJson(mappings)),
+                "aliases", new TreeMap<>(),
+                "analysisVersion", IndexMetadata.LATEST_ANALYSIS_VERSION));
+    IndexSchemas schemas = new IndexSchemas();
+    provider = new LuceneStoreProvider(directory, schemas);
+    searcher = new LuceneNodeSearcher(provider, schemas);
+    for (int shard = 0; shard < shardCount; shard++) {
+      stores.add(provider.openStore(new ShardId(index.uuid(), shard), index));
+    }
+  }
+
+  @Override
+  public void applyEdits(int shard, List<Edit> edits) throws IOException {
+    List<Operation> operations = new ArrayList<>();
+    for (Edit edit : edits) {
+      Map<String, Object> components = new HashMap<>();
+      components.put("primaryTerm", 1L);
+      components.put("seqNo", edit.seqNo());
+      components.put("id", edit.id());
+      components.put("version", edit.version());
+      components.put("source", edit.source());
+      components.put("mappingVersion", index.mapping().version());
+      components.put("externalVersion", Operation.NO_EXTERNAL_VERSION);
+      operations.add(createRecord(Operation.class, components));
+    }
+    stores.get(shard).applyOperations(index, operations);
+    stores.get(shard).refreshReader();
+  }
+
+  @Override
+  public void commitShards() throws IOException {
+    for (ShardStore store : stores) {
+      store.commitStore(new byte[0]);
+    }
+  }
+
+  @Override
+  public Result runSearch(String json) throws IOException {
+    SearchBody body = SearchBodyParser.parseBody(Json.parseJson(json), null, false).body();
+    SearchJob job = createRecord(SearchJob.class, Map.of("body", body));
+    List<Shard> shards = new ArrayList<>();
+    for (int shard = 0; shard < stores.size(); shard++) {
+      ShardId id = new ShardId(index.uuid(), shard);
+      shards.add(new Shard(shard, id, index, null, searcher.acquireReader(id)));
+    }
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    PartialResult result = searcher.searchShards(job, shards, () -> {});
+    long cpuNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+    shards.forEach(shard -> shard.reader().releaseReference());
+    return new Result(
+        cpuNanos,
+        result.hits().totalCount(),
+        result.hits().hits().stream().map(Hit::sortValues).toList().toString());
+  }
+
+  @Override
+  public List<Integer> listSegmentSizes(int shard) {
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(new ShardId(index.uuid(), shard))) {
+      return snapshot.getReader().leaves().stream().map(leaf -> leaf.reader().maxDoc()).toList();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    provider.close();
+  }
+
+  /** Records gain components between builds. One that is not in {@code values} is empty or 0. */
+  private static <T extends Record> T createRecord(Class<T> type, Map<String, Object> values) {
+    Map<Class<?>, Object> defaults =
+        Map.of(long.class, 0L, int.class, 0, boolean.class, false, List.class, List.of());
+    RecordComponent[] components = type.getRecordComponents();
+    try {
+      return type.getConstructor(
+              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new))
+          .newInstance(
+              Arrays.stream(components)
+                  .map(part -> values.getOrDefault(part.getName(), defaults.get(part.getType())))
+                  .toArray());
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException("cannot create a " + type.getName(), exception);
+    }
+  }
+}
