@@ -75,6 +75,14 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgs combine.children="append">
+            <arg>--add-modules=jdk.incubator.vector</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+      <plugin>
         <!-- The server's DifferentialTest checks this module's search cases against OpenSearch. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

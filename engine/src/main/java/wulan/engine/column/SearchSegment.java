@@ -3,7 +3,6 @@ package wulan.engine.column;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +17,14 @@ import wulan.engine.store.ShardSnapshot;
 public final class SearchSegment {
   private final LeafReaderContext leaf;
   private final SegmentIndex index;
+  private final int maxDoc;
   private final long @Nullable [] liveDocs;
   private final long @Nullable [] rootDocs;
 
   SearchSegment(ShardSnapshot snapshot, LeafReaderContext leaf) throws IOException {
     this.leaf = leaf;
     index = SegmentReader.getIndex(leaf);
+    maxDoc = index.getMaxDoc();
     FixedBitSet live = ((SegmentReader) leaf.reader()).getLiveDocs();
     liveDocs = live == null ? null : live.getBits();
     FixedBitSet roots = snapshot.getRootDocuments(leaf);
@@ -43,17 +44,18 @@ public final class SearchSegment {
     return requireNonNull(index.findColumn(MetaFields.SEQ_NO));
   }
 
-  /** Sets {@code docs} to the live top-level documents in its span, which is in the segment. */
-  public void fillSearchableDocs(DocSet docs) {
-    int start = docs.getStart();
-    if (liveDocs == null) {
-      Arrays.fill(docs.getWords(), start, docs.getEnd(), -1L);
-    } else {
-      System.arraycopy(liveDocs, start, docs.getWords(), start, docs.getEnd() - start);
+  public int getMaxDoc() {
+    return maxDoc;
+  }
+
+  /** Removes the deleted and the nested documents from {@code docs}. */
+  public void retainSearchableDocs(DocSet docs) {
+
+    if (liveDocs != null) {
+      docs.intersectWords(liveDocs);
     }
     if (rootDocs != null) {
       docs.intersectWords(rootDocs);
     }
-    docs.retainRange(0, index.getMaxDoc() - 1);
   }
 }

@@ -54,7 +54,7 @@ public class ArrayPostings implements Postings {
       docs.intersectWords(docSet);
       return;
     }
-    long[] words = docs.getWords();
+    long[] words = docs.getShrinkableWords();
     int nextBlock = docs.getStart();
     int endIndex = findBlockStart(docs.getEnd());
     for (int index = findBlockStart(nextBlock); index < endIndex; ) {
@@ -93,9 +93,8 @@ public class ArrayPostings implements Postings {
     }
   }
 
-  /** Finding the best impacts would cost as much as scoring all matches. */
   @Override
-  public final int[] getBestImpacts() {
+  public int[] getBestImpacts() {
     return UNBOUNDED_IMPACTS;
   }
 

@@ -65,6 +65,29 @@ public abstract class Column {
     return Long.MAX_VALUE;
   }
 
+  /** Sets the bounds of {@code count} ascending {@code blocks}, as the methods for one block do. */
+  public void readBounds(int[] blocks, int count, long[] minimums, long[] maximums) {
+    for (int i = 0; i < count; i++) {
+      minimums[i] = getBlockMin(blocks[i]);
+      maximums[i] = getBlockMax(blocks[i]);
+    }
+  }
+
+  /** Returns a lower bound on all values as longs. */
+  public long getMinValue() {
+    return Long.MIN_VALUE;
+  }
+
+  /** Returns an upper bound on all values as longs. */
+  public long getMaxValue() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns null unless the column is large, and has one number for most documents. */
+  public @Nullable ValueOrder getValueOrder() {
+    return null;
+  }
+
   /** Returns the first value of {@code doc}, which has one. */
   public final long readValue(int doc) {
     return getValue(findValueIndex(doc));
@@ -78,31 +101,84 @@ public abstract class Column {
   }
 
   /** Keeps in {@code docs} those with a value from {@code min} to {@code max}, inclusive. */
-  public void retainRange(DocSet docs, long min, long max) {
+  public final void retainRange(DocSet docs, long min, long max) {
+    if (min > getMaxValue() || max < getMinValue() || min > max) {
+      docs.narrowSpan(0, 0);
+      return;
+    }
     retainPresent(docs);
-    long[] words = docs.getWords();
-    boolean hasBounds = getBounds() == Bounds.RANGE;
-    for (int block = docs.getStart(); block < docs.getEnd(); block++) {
-      if (words[block] != 0) {
-        boolean isOutside = hasBounds && (getBlockMin(block) > max || getBlockMax(block) < min);
-        words[block] = isOutside ? 0 : matchRange(block, words[block], min, max);
-      }
+    if (docs.getStart() < docs.getEnd() && (min > getMinValue() || max < getMaxValue())) {
+      new RangeMatcher(this, min, max).retainMatches(docs);
     }
   }
 
   /**
-   * Returns the bits of {@code word}, documents of {@code block} with values, that have one from
-   * {@code min} to {@code max}, inclusive. {@code min} is at most {@code max}.
+   * Returns how many of {@code docs}, which all have a value, have one from {@code min} to {@code
+   * max}, inclusive.
    */
-  public long matchRange(int block, long word, long min, long max) {
-    return matchValues(block, word, value -> value >= min && value <= max);
+  public final int countRange(DocSet docs, long min, long max) {
+    if (min > getMaxValue() || max < getMinValue() || min > max) {
+      return 0;
+    }
+    return min <= getMinValue() && max >= getMaxValue()
+        ? docs.countDocs()
+        : new RangeMatcher(this, min, max).countMatches(docs);
+  }
+
+  /** Returns whether the inclusive range can be expected to have few of the column's values. */
+  protected boolean isNarrowRange(long min, long max) {
+    return true;
+  }
+
+  /**
+   * Keeps in {@code words[i]}, documents of the ascending {@code blocks[i]} with values, those that
+   * have one from {@code min} to {@code max}, inclusive. The range overlaps the column's bounds,
+   * and {@code count} is from 1 to {@link DocCursor#BATCH_SIZE}.
+   */
+  public void matchRange(int[] blocks, long[] words, int count, long min, long max) {
+    if (!isSingleValued()) {
+      for (int i = 0; i < count; i++) {
+        words[i] = matchValues(blocks[i], words[i], value -> value >= min && value <= max);
+      }
+      return;
+    }
+    Workspace workspace = Workspace.getCurrent();
+    Workspace.Batch batch = workspace.acquireBatch();
+    DocCursor cursor = batch.cursor;
+    for (int next = 0; next < count; ) {
+      int index = next;
+      int docCount = 0;
+      for (; next < count && docCount <= DocCursor.BATCH_SIZE - DocSet.BLOCK_SIZE; next++) {
+        docCount = cursor.appendDocs(blocks[next], words[next], docCount);
+      }
+      readValues(cursor.docs, docCount, cursor.values);
+      for (int i = 0; i < docCount; i++) {
+        int doc = cursor.docs[i];
+        index += DocSet.countIfNonZero(blocks[index] ^ doc >> DocSet.BLOCK_SHIFT);
+        while (blocks[index] != doc >> DocSet.BLOCK_SHIFT) {
+          index++;
+        }
+        words[index] ^= countIfOutside(cursor.values[i], min, max) << doc;
+      }
+    }
+    workspace.returnBatch(batch);
+  }
+
+  /**
+   * Returns 0 if {@code value} is in the non-empty inclusive range, or else 1, without a branch.
+   */
+  public static long countIfOutside(long value, long min, long max) {
+    long distance = value - min;
+    long width = max - min;
+    // The borrow of the unsigned subtraction width - distance.
+    return ((~width & distance) | ((~width | distance) & (width - distance))) >>> 63;
   }
 
   /**
    * Keeps in {@code docs}, which all have values, those with one that satisfies {@code predicate}.
    */
   public final void retainMatching(DocSet docs, LongPredicate predicate) {
-    long[] words = docs.getWords();
+    long[] words = docs.getShrinkableWords();
     if (!isSingleValued()) {
       for (int block = docs.getStart(); block < docs.getEnd(); block++) {
         words[block] = matchValues(block, words[block], predicate);

@@ -14,29 +14,30 @@ public final class DocCursor {
   public final long[] values = new long[BATCH_SIZE];
 
   private long[] words = {};
-  private int nextBlock;
-  private int endBlock;
+  private int[] blocks = {};
+  private int nextIndex;
+  private int blockCount;
 
-  /** Starts to read {@code set}. The members of a batch that has been read may leave the set. */
+  /**
+   * Starts to read {@code set}. Until the end, only {@link DocSet#removeDoc} and the set's words
+   * may be used, to remove members of a batch that has been read.
+   */
   public DocCursor resetCursor(DocSet set) {
-    words = set.getWords();
-    nextBlock = set.getStart();
-    endBlock = set.getEnd();
+    blockCount = set.listBlocks();
+    blocks = set.getBlocks();
+    words = set.getShrinkableWords();
+    nextIndex = 0;
     return this;
   }
 
   /** Fills {@link #docs} and returns their number, or 0 at the end. */
   public int readBatch() {
     int count = 0;
-    int block = nextBlock;
-    for (; block < endBlock && count <= BATCH_SIZE - DocSet.BLOCK_SIZE; block++) {
-      if ((block & 7) == 0 && block + 8 <= endBlock && isEmptyRun(block)) {
-        block += 7;
-      } else {
-        count = appendDocs(block, words[block], count);
-      }
+    int index = nextIndex;
+    for (; index < blockCount && count <= BATCH_SIZE - DocSet.BLOCK_SIZE; index++) {
+      count = appendDocs(blocks[index], words[blocks[index]], count);
     }
-    nextBlock = block;
+    nextIndex = index;
     return count;
   }
 
@@ -66,14 +67,5 @@ public final class DocCursor {
       docs[i] = base + Long.numberOfTrailingZeros(remaining);
     }
     return end;
-  }
-
-  /** Returns whether the 8 words from {@code block} on are 0, which then take only one branch. */
-  private boolean isEmptyRun(int block) {
-    long union = 0;
-    for (int i = 0; i < 8; i++) {
-      union |= words[block + i];
-    }
-    return union == 0;
   }
 }

@@ -1,5 +1,6 @@
 package wulan.engine.index;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
@@ -8,13 +9,26 @@ import org.apache.lucene.util.ArrayUtil;
  * A mutable set of one segment's doc IDs, with one word for each <em>block</em> of 64 documents.
  * Only the blocks in its <em>span</em>, {@code [start, end)}, can have members. The other words are
  * undefined and cost nothing, which is how a filter on a segment's first sort key limits all later
- * work to a range. Reusable; used by one thread.
+ * work to a range.
+ *
+ * <p>Once {@link #listBlocks} has been called, the set also knows which blocks can have members, so
+ * that further filters cost a sparse set little. Reusable; used by one thread.
  */
 public final class DocSet {
   public static final int BLOCK_SHIFT = 6;
   public static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
 
+  private static final int UNLISTED = -1;
+
+  /** A loop over listed blocks takes this many times longer for each than one over the span. */
+  private static final int LISTED_BLOCK_COST = 6;
+
   private long[] words = {};
+
+  /** Unless {@link #UNLISTED}, ascending blocks of the span, among them all that have members. */
+  private int[] blocks = {};
+
+  private int blockCount = UNLISTED;
   private int start;
   private int end;
 
@@ -23,9 +37,54 @@ public final class DocSet {
     return Math.ceilDiv(maxDoc, BLOCK_SIZE);
   }
 
-  /** Returns the words by block number. The caller may modify those in the span. */
+  /** Returns 1 unless {@code word} is 0, without a branch. */
+  public static int countIfNonZero(long word) {
+    return (int) ((word | -word) >>> 63);
+  }
+
+  /**
+   * Returns the words by block number. The caller may modify those in the span, but may add members
+   * only until it passes this set to another method.
+   */
   public long[] getWords() {
+    blockCount = UNLISTED;
     return words;
+  }
+
+  /** As {@link #getWords} for a caller that adds no member, which keeps the list of blocks. */
+  public long[] getShrinkableWords() {
+    return words;
+  }
+
+  /** Lists the blocks with members in {@link #getBlocks}, and returns their number. */
+  public int listBlocks() {
+    if (blockCount == UNLISTED) {
+      if (blocks.length < end - start) {
+        blocks = new int[words.length];
+      }
+      blockCount = BlockKernels.INSTANCE.listBlocks(words, start, end, blocks);
+    } else {
+      int count = 0;
+      for (int i = 0; i < blockCount; i++) {
+        int block = blocks[i];
+        blocks[count] = block;
+        count += countIfNonZero(words[block]);
+      }
+      blockCount = count;
+    }
+    start = blockCount == 0 ? start : blocks[0];
+    end = blockCount == 0 ? start : blocks[blockCount - 1] + 1;
+    return blockCount;
+  }
+
+  /** Returns the ascending result of {@link #listBlocks}. The caller does not modify it. */
+  public int[] getBlocks() {
+    return blocks;
+  }
+
+  /** Returns whether the blocks are listed, and are a small part of the span. */
+  public boolean isSparse() {
+    return blockCount != UNLISTED && blockCount * LISTED_BLOCK_COST < end - start;
   }
 
   public int getStart() {
@@ -41,6 +100,7 @@ public final class DocSet {
     if (words.length < newEnd) {
       words = new long[ArrayUtil.oversize(newEnd, Long.BYTES)];
     }
+    blockCount = UNLISTED;
     start = newStart;
     end = newEnd;
   }
@@ -52,8 +112,19 @@ public final class DocSet {
     return this;
   }
 
+  /** Makes every document of the span's blocks a member. */
+  public void fillSpan() {
+    Arrays.fill(getWords(), start, end, -1L);
+  }
+
   public DocSet copyFrom(DocSet other) {
-    return copyBlocks(other, other.start, other.end);
+    copyBlocks(other, other.start, other.end);
+    if (other.blockCount != UNLISTED) {
+      blocks = ArrayUtil.growNoCopy(blocks, other.blockCount);
+      blockCount = other.blockCount;
+      System.arraycopy(other.blocks, 0, blocks, 0, blockCount);
+    }
+    return this;
   }
 
   /** Makes this the blocks {@code [fromBlock, toBlock)} of {@code other}, which are in its span. */
@@ -65,12 +136,20 @@ public final class DocSet {
 
   /** Removes the blocks outside {@code [fromBlock, toBlock)} from the span. Reads no word. */
   public void narrowSpan(int fromBlock, int toBlock) {
-    start = Math.clamp(fromBlock, start, end);
-    end = Math.clamp(toBlock, start, end);
+    start = Math.max(start, Math.min(fromBlock, end));
+    end = Math.max(start, Math.min(toBlock, end));
+    if (blockCount > 0 && (blocks[0] < start || blocks[blockCount - 1] >= end)) {
+      int first = SortedDocs.findIndex(blocks, 0, blockCount, 1, start);
+      blockCount = SortedDocs.findIndex(blocks, first, blockCount, 1, end) - first;
+      System.arraycopy(blocks, first, blocks, 0, blockCount);
+    }
   }
 
   /** Removes the empty blocks at both ends of the span, and returns whether a member remains. */
   public boolean trimSpan() {
+    if (blockCount != UNLISTED) {
+      return listBlocks() > 0;
+    }
     while (start < end && words[start] == 0) {
       start++;
     }
@@ -87,7 +166,7 @@ public final class DocSet {
 
   /** Adds {@code doc}, which is in the span. */
   public void addDoc(int doc) {
-    words[doc >> BLOCK_SHIFT] |= 1L << doc;
+    getWords()[doc >> BLOCK_SHIFT] |= 1L << doc;
   }
 
   /** Removes {@code doc}, which is in the span. */
@@ -108,6 +187,12 @@ public final class DocSet {
 
   public int countDocs() {
     int count = 0;
+    if (isSparse()) {
+      for (int i = 0; i < blockCount; i++) {
+        count += Long.bitCount(words[blocks[i]]);
+      }
+      return count;
+    }
     for (int block = start; block < end; block++) {
       count += Long.bitCount(words[block]);
     }
@@ -141,8 +226,25 @@ public final class DocSet {
   public void intersectWords(long[] other) {
     narrowSpan(0, other.length);
     long[] target = words;
+    if (isSparse()) {
+      for (int i = 0; i < blockCount; i++) {
+        target[blocks[i]] &= other[blocks[i]];
+      }
+      return;
+    }
     for (int block = start; block < end; block++) {
       target[block] &= other[block];
+    }
+  }
+
+  /** Intersects with a bitmap that covers the span, and would have block 0 at {@code offset}. */
+  public void intersectBitmap(MemorySegment memory, long offset) {
+    if (!isSparse()) {
+      BlockKernels.INSTANCE.intersectWords(words, start, end, memory, offset);
+      return;
+    }
+    for (int i = 0; i < blockCount; i++) {
+      words[blocks[i]] &= memory.get(ScalarKernels.WORD, offset + (long) Long.BYTES * blocks[i]);
     }
   }
 
@@ -153,8 +255,10 @@ public final class DocSet {
 
   /** Adds the members of the words {@code [fromBlock, toBlock)} that are in this set's span. */
   public void unionWords(long[] other, int fromBlock, int toBlock) {
-    long[] target = words;
-    for (int block = Math.max(start, fromBlock); block < Math.min(end, toBlock); block++) {
+    long[] target = getWords();
+    for (int block = Math.max(start, fromBlock), limit = Math.min(end, toBlock);
+        block < limit;
+        block++) {
       target[block] |= other[block];
     }
   }
@@ -162,7 +266,9 @@ public final class DocSet {
   public void subtractSet(DocSet other) {
     long[] target = words;
     long[] removed = other.words;
-    for (int block = Math.max(start, other.start); block < Math.min(end, other.end); block++) {
+    for (int block = Math.max(start, other.start), limit = Math.min(end, other.end);
+        block < limit;
+        block++) {
       target[block] &= ~removed[block];
     }
   }

@@ -1,5 +1,7 @@
 package wulan.engine.index;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The documents of one segment that have one term, deleted ones included. There is at least one.
  * Immutable and thread-safe.
@@ -28,4 +30,17 @@ public interface Postings {
    * shard's statistics are. The caller does not modify them.
    */
   int[] getBestImpacts();
+
+  /** Returns null unless the term is frequent, and few of its postings score above the others. */
+  default @Nullable TopTier findTopTier() {
+    return null;
+  }
+
+  /**
+   * A term's postings with the highest impacts.
+   *
+   * @param docs their documents; its frequencies and impacts are undefined
+   * @param otherImpacts the {@link #getBestImpacts} of the term's other postings
+   */
+  record TopTier(Postings docs, int[] otherImpacts) {}
 }

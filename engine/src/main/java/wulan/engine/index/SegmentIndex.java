@@ -30,8 +30,13 @@ public interface SegmentIndex {
    */
   @Nullable Column findNorms(String field) throws IOException;
 
+  /** {@code term} does not change while the result is used. */
+  TermLookup startLookup(String field, BytesRef term);
+
   /** Returns null if no document has {@code term}. */
-  @Nullable Postings findPostings(String field, BytesRef term) throws IOException;
+  default @Nullable Postings findPostings(String field, BytesRef term) throws IOException {
+    return startLookup(field, term).findPostings();
+  }
 
   /**
    * Returns the field's terms in order, with their statistics and positions, or null if it has

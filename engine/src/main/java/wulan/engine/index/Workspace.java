@@ -19,6 +19,9 @@ public final class Workspace {
     public final int[] indexes = new int[DocCursor.BATCH_SIZE];
     public final float[] scores = new float[DocCursor.BATCH_SIZE];
     public final double[] sums = new double[DocCursor.BATCH_SIZE];
+    public final long[] words = new long[DocCursor.BATCH_SIZE];
+    public final long[] minimums = new long[DocCursor.BATCH_SIZE];
+    public final long[] maximums = new long[DocCursor.BATCH_SIZE];
   }
 
   private final ArrayDeque<DocSet> freeSets = new ArrayDeque<>();

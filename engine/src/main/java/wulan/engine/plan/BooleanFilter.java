@@ -2,7 +2,6 @@ package wulan.engine.plan;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import wulan.engine.index.DocSet;
@@ -10,6 +9,13 @@ import wulan.engine.index.Workspace;
 
 /** Matches all required clauses, no prohibited one, and a minimum number of optional ones. */
 final class BooleanFilter extends Matcher {
+  /**
+   * Below this share of the documents, skipping empty blocks saves more than listing them costs.
+   */
+  private static final float MAX_SPARSE_SHARE = 1f / 256;
+
+  private static final Comparator<Matcher> COST_ORDER = Comparator.comparing(Matcher::getCost);
+
   private final Matcher[] required;
   private final Matcher[] optional;
   private final Matcher[] prohibited;
@@ -26,15 +32,15 @@ final class BooleanFilter extends Matcher {
       List<Matcher> prohibited,
       boolean evaluatesAllClauses) {
     this.required = required.toArray(new Matcher[0]);
-    Arrays.sort(this.required, Comparator.comparing(Matcher::getCost));
+    Arrays.sort(this.required, COST_ORDER);
     this.optional = optional.toArray(new Matcher[0]);
     this.prohibited = prohibited.toArray(new Matcher[0]);
     this.minimumMatchCount = minimumMatchCount;
     this.evaluatesAllClauses = evaluatesAllClauses;
     this.cost =
-        Collections.max(
-            List.of(
-                getHighestCost(required), getHighestCost(optional), getHighestCost(prohibited)));
+        getHighestCost(
+            this.prohibited,
+            getHighestCost(this.optional, getHighestCost(this.required, Cost.POSTINGS)));
   }
 
   static BooleanFilter matchAll(List<? extends Matcher> matchers) {
@@ -62,14 +68,59 @@ final class BooleanFilter extends Matcher {
     for (int i = 0; i < required.length && docs.getStart() < docs.getEnd(); i++) {
       required[i].narrowSpan(context, docs);
     }
+    if (minimumMatchCount == 0) {
+      return;
+    }
+    int start = docs.getStart();
+    int end = docs.getEnd();
+    int unionStart = end;
+    int unionEnd = start;
+    for (Matcher matcher : optional) {
+      docs.resetSpan(start, end);
+      matcher.narrowSpan(context, docs);
+      if (docs.getStart() < docs.getEnd()) {
+        unionStart = Math.min(unionStart, docs.getStart());
+        unionEnd = Math.max(unionEnd, docs.getEnd());
+      }
+    }
+    docs.resetSpan(unionStart, Math.max(unionStart, unionEnd));
+  }
+
+  /** Assumes that the required clauses are independent, and the optional ones disjoint. */
+  @Override
+  float estimateShare(PlanContext context) {
+    float share = minimumMatchCount == 0 ? 1 : 0;
+    for (int i = 0; i < optional.length && share < 1; i++) {
+      share = Math.min(1, share + optional[i].estimateShare(context));
+    }
+    for (Matcher matcher : required) {
+      share *= matcher.estimateShare(context);
+    }
+    return share;
+  }
+
+  /** Swaps the required clause on postings with the fewest matches to the front. */
+  private float selectLead(PlanContext context) {
+    float leadShare = 1;
+    for (int i = 0; i < required.length && required[i].getCost() == Cost.POSTINGS; i++) {
+      float share = required[i].estimateShare(context);
+      if (share < leadShare) {
+        Matcher lead = required[i];
+        required[i] = required[0];
+        required[0] = lead;
+        leadShare = share;
+      }
+    }
+    return leadShare;
   }
 
   @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
+    boolean isSparse = required.length > 1 && selectLead(context) < MAX_SPARSE_SHARE;
     for (Matcher matcher : required) {
       context.countPass(docs);
       matcher.retainMatches(context, docs);
-      if (!docs.trimSpan() && !evaluatesAllClauses) {
+      if (!(isSparse ? docs.listBlocks() > 0 : docs.trimSpan()) && !evaluatesAllClauses) {
         return;
       }
     }

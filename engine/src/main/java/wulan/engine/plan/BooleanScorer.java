@@ -12,8 +12,8 @@ import wulan.engine.index.Workspace;
  * sums in a float.
  */
 final class BooleanScorer extends CompositeScorer {
-  private final List<ScoringMatcher> required;
-  private final List<ScoringMatcher> optional;
+  private final ScoringMatcher[] required;
+  private final ScoringMatcher[] optional;
   private final int minimumMatchCount;
   private final boolean pureDisjunction;
 
@@ -30,8 +30,8 @@ final class BooleanScorer extends CompositeScorer {
         new BooleanFilter(
             concatenateLists(required, filters), optional, minimumMatchCount, prohibited, true),
         concatenateLists(required, optional));
-    this.required = required;
-    this.optional = optional;
+    this.required = required.toArray(new ScoringMatcher[0]);
+    this.optional = optional.toArray(new ScoringMatcher[0]);
     this.minimumMatchCount = minimumMatchCount;
     this.pureDisjunction =
         minimumMatchCount == 1 && required.isEmpty() && filters.isEmpty() && prohibited.isEmpty();
@@ -73,6 +73,38 @@ final class BooleanScorer extends CompositeScorer {
   }
 
   @Override
+  void setMinScore(float minScore) {
+    double boundSum = 0;
+    int optionalCount = 0;
+    for (ScoringMatcher clause : required) {
+      boundSum += Math.max(0, clause.getMaxScore());
+    }
+    for (ScoringMatcher clause : optional) {
+      float maxScore = clause.getMaxScore();
+      boundSum += Math.max(0, maxScore);
+      optionalCount += maxScore == NO_MATCH ? 0 : 1;
+    }
+    for (ScoringMatcher clause : required) {
+      passMinScore(clause, minScore, boundSum, true);
+    }
+    for (ScoringMatcher clause : optional) {
+      passMinScore(clause, minScore, boundSum, optionalCount <= minimumMatchCount);
+    }
+  }
+
+  private static void passMinScore(
+      ScoringMatcher clause, float minScore, double boundSum, boolean isRequired) {
+    float maxScore = clause.getMaxScore();
+    // With an infinite bound this is negative or NaN.
+    double remainder = subtractScore(minScore, boundSum - maxScore);
+    if (minScore == NO_MATCH || maxScore == NO_MATCH) {
+      clause.setMinScore(NO_MATCH);
+    } else {
+      clause.setMinScore(remainder > 0 ? (float) remainder : isRequired ? 0 : NO_MATCH);
+    }
+  }
+
+  @Override
   void computeScores(PlanContext context, int[] docs, int count, float[] scores)
       throws IOException {
     Workspace.Batch buffers = context.workspace.acquireBatch();
@@ -108,11 +140,7 @@ final class BooleanScorer extends CompositeScorer {
 
   /** Leaves in {@code buffers.sums} the sums over the matching clauses, or -0 if there is none. */
   private static void sumScores(
-      List<ScoringMatcher> clauses,
-      PlanContext context,
-      int[] docs,
-      int count,
-      Workspace.Batch buffers)
+      ScoringMatcher[] clauses, PlanContext context, int[] docs, int count, Workspace.Batch buffers)
       throws IOException {
     float[] clauseScores = buffers.scores;
     double[] sums = buffers.sums;

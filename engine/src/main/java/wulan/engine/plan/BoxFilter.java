@@ -3,26 +3,26 @@ package wulan.engine.plan;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.PointValues.Relation;
 import wulan.engine.column.ColumnQuery;
+import wulan.engine.column.EncodedBox;
 
 /** Matches the points in a bounding box. */
 final class BoxFilter extends PointFilter {
-  private final int minLatitude;
-  private final int maxLatitude;
-  private final int minLongitude;
-  private final int maxLongitude;
+  private final EncodedBox encodedBox;
 
   /** The box is rounded inwards to encoded coordinates, as Lucene does. */
   BoxFilter(String field, ColumnQuery.Box box) {
     super(field);
-    minLatitude = GeoEncodingUtils.encodeLatitudeCeil(box.bottom());
-    maxLatitude = GeoEncodingUtils.encodeLatitude(box.top());
-    minLongitude = GeoEncodingUtils.encodeLongitudeCeil(box.left());
-    maxLongitude = GeoEncodingUtils.encodeLongitude(box.right());
+    encodedBox =
+        new EncodedBox(
+            GeoEncodingUtils.encodeLatitudeCeil(box.bottom()),
+            GeoEncodingUtils.encodeLatitude(box.top()),
+            GeoEncodingUtils.encodeLongitudeCeil(box.left()),
+            GeoEncodingUtils.encodeLongitude(box.right()));
   }
 
   @Override
   Relation relateBox(long min, long max) {
-    if (!overlapsBox(min, max)) {
+    if (!encodedBox.overlapsBox(min, max)) {
       return Relation.CELL_OUTSIDE_QUERY;
     }
     return containsPoint(min) && containsPoint(max)
@@ -32,13 +32,6 @@ final class BoxFilter extends PointFilter {
 
   @Override
   boolean containsPoint(long point) {
-    return overlapsBox(point, point);
-  }
-
-  private boolean overlapsBox(long min, long max) {
-    return (int) (max >> Integer.SIZE) >= minLatitude
-        && (int) (min >> Integer.SIZE) <= maxLatitude
-        && (int) max >= minLongitude
-        && (int) min <= maxLongitude;
+    return encodedBox.overlapsBox(point, point);
   }
 }

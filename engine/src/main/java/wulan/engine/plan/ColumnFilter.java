@@ -12,6 +12,10 @@ abstract class ColumnFilter extends Matcher {
     this.field = field;
   }
 
+  final String getField() {
+    return field;
+  }
+
   @Override
   Cost getCost() {
     return Cost.RANGE;

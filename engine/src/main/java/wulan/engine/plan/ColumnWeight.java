@@ -1,7 +1,6 @@
 package wulan.engine.plan;
 
 import java.io.IOException;
-import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -63,7 +62,7 @@ public final class ColumnWeight extends FilterWeight {
     DocSet docs = Workspace.getCurrent().acquireSet();
     docs.resetSpan(0, DocSet.countBlocks(maxDoc));
     Cancellation.getCurrent().countSteps(docs.getEnd());
-    Arrays.fill(docs.getWords(), 0, docs.getEnd(), -1L);
+    docs.fillSpan();
     MatcherFactory.createColumnFilter(columnQuery).retainMatchingValues(column, docs);
     FixedBitSet matches = new FixedBitSet(maxDoc);
     System.arraycopy(

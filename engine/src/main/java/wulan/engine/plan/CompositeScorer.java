@@ -30,6 +30,11 @@ abstract class CompositeScorer extends ScoringMatcher {
   }
 
   @Override
+  final float estimateShare(PlanContext context) {
+    return filter.estimateShare(context);
+  }
+
+  @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
     filter.retainMatches(context, docs);
   }
@@ -45,7 +50,12 @@ abstract class CompositeScorer extends ScoringMatcher {
 
   @Override
   final boolean isUnionOfLeaves() {
-    return isPureDisjunction() && children.stream().allMatch(ScoringMatcher::isUnionOfLeaves);
+    for (ScoringMatcher child : children) {
+      if (!child.isUnionOfLeaves()) {
+        return false;
+      }
+    }
+    return isPureDisjunction();
   }
 
   @Override

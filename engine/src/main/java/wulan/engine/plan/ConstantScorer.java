@@ -38,6 +38,11 @@ final class ConstantScorer extends ScoringMatcher.Leaf {
   }
 
   @Override
+  float estimateShare(PlanContext context) {
+    return filter.estimateShare(context);
+  }
+
+  @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
     filter.retainMatches(context, docs);
     matches.copyFrom(docs);

@@ -7,7 +7,7 @@ import wulan.engine.index.Workspace;
 
 /** The best clause's score plus a fraction of the others', in Lucene's arithmetic. */
 final class DisjunctionMaxScorer extends CompositeScorer {
-  private final List<ScoringMatcher> clauses;
+  private final ScoringMatcher[] clauses;
   private final float tieBreaker;
 
   /** A clause whose bound is lower cannot give a document a score that matters. */
@@ -15,7 +15,7 @@ final class DisjunctionMaxScorer extends CompositeScorer {
 
   DisjunctionMaxScorer(List<ScoringMatcher> clauses, float tieBreaker) {
     super(BooleanFilter.matchAny(clauses), clauses);
-    this.clauses = clauses;
+    this.clauses = clauses.toArray(new ScoringMatcher[0]);
     this.tieBreaker = tieBreaker;
   }
 
@@ -41,7 +41,30 @@ final class DisjunctionMaxScorer extends CompositeScorer {
 
   @Override
   void setMinScore(float minScore) {
-    minClauseScore = tieBreaker == 0 ? minScore : 0;
+    minClauseScore = tieBreaker == 0 ? Math.max(0, minScore) : 0;
+    ScoringMatcher best = null;
+    for (ScoringMatcher clause : clauses) {
+      best = best == null || clause.getMaxScore() > best.getMaxScore() ? clause : best;
+    }
+    float otherMaxScore = NO_MATCH;
+    double otherSum = 0;
+    for (ScoringMatcher clause : clauses) {
+      if (clause != best) {
+        otherMaxScore = Math.max(otherMaxScore, clause.getMaxScore());
+        otherSum += Math.max(0, clause.getMaxScore());
+        clause.setMinScore(NO_MATCH);
+      }
+    }
+    if (best == null) {
+      return;
+    } else if (tieBreaker == 0 || otherMaxScore == NO_MATCH) {
+      best.setMinScore(otherMaxScore < minScore ? minScore : NO_MATCH);
+      return;
+    }
+    // Below this, the best clause cannot reach minScore, whether its score is the highest or not.
+    double remainder =
+        subtractScore(minScore, otherMaxScore + (otherSum - otherMaxScore) * tieBreaker);
+    best.setMinScore(remainder > 0 ? (float) remainder : NO_MATCH);
   }
 
   @Override

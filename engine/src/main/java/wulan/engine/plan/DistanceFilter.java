@@ -5,12 +5,14 @@ import org.apache.lucene.index.PointValues.Relation;
 import org.apache.lucene.util.SloppyMath;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.DistanceBounds;
+import wulan.engine.column.EncodedBox;
 import wulan.engine.column.EncodedPoints;
 
 /** Matches the points in a circle. Only those near its edge need Lucene's exact test. */
 final class DistanceFilter extends PointFilter {
   private final ColumnQuery.Circle circle;
   private final DistanceBounds bounds;
+  private final EncodedBox box;
   private final double innerLimit;
   private final double outerLimit;
 
@@ -21,13 +23,14 @@ final class DistanceFilter extends PointFilter {
     super(field);
     this.circle = circle;
     this.bounds = new DistanceBounds(circle.latitude(), circle.longitude());
+    this.box = EncodedBox.encloseCircle(circle.latitude(), circle.longitude(), circle.meters());
     this.innerLimit = DistanceBounds.computeInnerLimit(circle.meters());
     this.outerLimit = DistanceBounds.computeOuterLimit(circle.meters());
   }
 
   @Override
   Relation relateBox(long min, long max) {
-    if (bounds.computeLowerBound(min, max) > outerLimit) {
+    if (!box.overlapsBox(min, max) || bounds.computeLowerBound(min, max) > outerLimit) {
       return Relation.CELL_OUTSIDE_QUERY;
     }
     return bounds.computeUpperBound(min, max) < innerLimit
@@ -37,7 +40,8 @@ final class DistanceFilter extends PointFilter {
 
   @Override
   boolean containsPoint(long point) {
-    return bounds.computeLowerBound(point) <= outerLimit
+    return box.overlapsBox(point, point)
+        && bounds.computeLowerBound(point) <= outerLimit
         && (bounds.computeUpperBound(point) < innerLimit || isWithinCircle(point));
   }
 

@@ -67,6 +67,17 @@ final class FunctionScorer extends ScoringMatcher {
   }
 
   @Override
+  void setMinScore(float minScore) {
+    clause.setMinScore(
+        minScore == NO_MATCH ? NO_MATCH : combination.computeMinQueryScore(minScore));
+  }
+
+  @Override
+  float estimateShare(PlanContext context) {
+    return clause.estimateShare(context);
+  }
+
+  @Override
   void retainCompetitive(PlanContext context, DocSet docs, float minScore) throws IOException {
     combination.retainCompetitive(context.segment.getIndex(), docs, clause.getMaxScore(), minScore);
   }

@@ -1,19 +1,21 @@
 package wulan.engine.plan;
 
 import java.io.IOException;
-import java.util.List;
 import wulan.engine.index.DocSet;
 
 /**
- * Evaluates one clause on whole sets of documents. Used by one thread, shard after shard, and
- * within a shard segment after segment.
+ * Evaluates one clause on whole sets of documents. Used by one thread. Unless its cost is {@link
+ * Cost#LUCENE}, a plan can visit a shard or a segment several times, in any order.
  */
 abstract class Matcher {
   /** How the work depends on the candidates; a conjunction runs its clauses in this order. */
   enum Cost {
     POSTINGS,
-    RANGE,
+    /** The threshold of the ranking, which usually leaves few candidates. */
+    THRESHOLD,
+    /** Most blocks are outside an area. */
     POINTS,
+    RANGE,
     LUCENE
   }
 
@@ -27,6 +29,11 @@ abstract class Matcher {
    * writing its words. It is optional, and cheaper than {@link #retainMatches}.
    */
   void narrowSpan(PlanContext context, DocSet docs) throws IOException {}
+
+  /** Returns about which share of the segment's documents match, or 1 if that is unknown. */
+  float estimateShare(PlanContext context) {
+    return 1;
+  }
 
   /** Removes from {@code docs} the documents that do not match. */
   abstract void retainMatches(PlanContext context, DocSet docs) throws IOException;
@@ -42,9 +49,9 @@ abstract class Matcher {
     context.workspace.returnSet(matches);
   }
 
-  /** Returns the highest cost among {@code matchers}. */
-  static Cost getHighestCost(List<? extends Matcher> matchers) {
-    Cost highest = Cost.POSTINGS;
+  /** Returns the highest among {@code minCost} and the costs of {@code matchers}. */
+  static Cost getHighestCost(Matcher[] matchers, Cost minCost) {
+    Cost highest = minCost;
     for (Matcher matcher : matchers) {
       highest = matcher.getCost().compareTo(highest) > 0 ? matcher.getCost() : highest;
     }

@@ -35,7 +35,18 @@ final class MatcherFactory {
 
   private static final int MAX_MINIMUM_MATCH_COUNT = 16;
 
+  private final List<GroupTerm> terms = new ArrayList<>();
   private int clauseCount;
+
+  /** Returns the terms of the created matchers, which must be looked up before those run. */
+  List<GroupTerm> getTerms() {
+    return terms;
+  }
+
+  GroupTerm addTerm(Term term) {
+    terms.add(new GroupTerm(term));
+    return terms.getLast();
+  }
 
   /** Returns whether rewriting {@code query} reads no index and leaves only known clauses. */
   static boolean isReaderIndependent(Query query) {
@@ -58,7 +69,7 @@ final class MatcherFactory {
       return new LuceneMatcher(query, false, 1);
     }
     return switch (query) {
-      case TermQuery term -> new TermFilter(term.getTerm());
+      case TermQuery term -> new TermFilter(addTerm(term.getTerm()));
       case ConstantScoreQuery constant -> createFilter(constant.getQuery());
       case BoostQuery boosted -> createFilter(boosted.getQuery());
       case CombinedScoreQuery combined when combined.keepsAllMatches() ->
@@ -95,7 +106,7 @@ final class MatcherFactory {
       return new LuceneMatcher(query, true, boost);
     }
     return switch (query) {
-      case TermQuery term -> new TermScorer(term, boost);
+      case TermQuery term -> new TermScorer(term, addTerm(term.getTerm()), boost);
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
       case ConstantScoreQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ ->
           new ConstantScorer(createFilter(query), boost);
@@ -158,9 +169,9 @@ final class MatcherFactory {
 
   private Matcher createTermSetFilter(TermInSetQuery termSet) throws IOException {
     List<Matcher> filters = new ArrayList<>();
-    BytesRefIterator terms = termSet.getBytesRefIterator();
-    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-      filters.add(new TermFilter(new Term(termSet.getField(), term)));
+    BytesRefIterator iterator = termSet.getBytesRefIterator();
+    for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
+      filters.add(new TermFilter(addTerm(new Term(termSet.getField(), term))));
     }
     return BooleanFilter.matchAny(filters);
   }

@@ -4,6 +4,7 @@ import java.util.function.Function;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ScoreStatistics;
+import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
 import wulan.engine.index.Cancellation;
@@ -22,7 +23,14 @@ final class PlanContext {
 
   SearchShard shard;
   SearchSegment segment;
+
+  /** The index of {@link #shard} among the plan's shards, or -1 before the first one. */
+  int shardIndex = -1;
+
+  /** The index of {@link #segment} among the segments of all of the plan's shards. */
   int segmentIndex;
+
+  SearchGroup group;
 
   private final Function<ShardSnapshot, IndexSearcher> searcherFactory;
   private @Nullable IndexSearcher searcher;
@@ -34,14 +42,20 @@ final class PlanContext {
     this.searcherFactory = searcherFactory;
   }
 
-  void bindShard(SearchShard newShard) {
-    shard = newShard;
+  void bindGroup(SearchGroup newGroup) {
+    group = newGroup;
+    shardIndex = -1;
+  }
+
+  void bindShard(int index) {
+    shardIndex = index;
+    shard = group.getShard(index);
     searcher = null;
   }
 
   void bindSegment(int index) {
     segmentIndex = index;
-    segment = shard.getSegments()[index];
+    segment = group.getSegments()[index];
   }
 
   /** Reports one clause's pass over {@code docs} to the cancellation. */

@@ -2,6 +2,7 @@ package wulan.engine.plan;
 
 import org.apache.lucene.index.PointValues.Relation;
 import wulan.engine.index.Column;
+import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 
@@ -24,18 +25,30 @@ abstract class PointFilter extends ColumnFilter {
   @Override
   final void retainMatchingValues(Column column, DocSet docs) {
     column.retainPresent(docs);
-    DocSet inside = Workspace.getCurrent().acquireEmptySet(docs);
-    long[] words = docs.getWords();
-    boolean hasBoxes = column.getBounds() == Column.Bounds.BOX;
-    for (int block = docs.getStart(); hasBoxes && block < docs.getEnd(); block++) {
-      if (words[block] != 0) {
-        Relation relation = relateBox(column.getBlockMin(block), column.getBlockMax(block));
-        inside.getWords()[block] = relation == Relation.CELL_INSIDE_QUERY ? words[block] : 0;
+    if (column.getBounds() != Column.Bounds.BOX) {
+      column.retainMatching(docs, this::containsPoint);
+      return;
+    }
+    Workspace workspace = Workspace.getCurrent();
+    DocSet inside = workspace.acquireEmptySet(docs);
+    Workspace.Batch batch = workspace.acquireBatch();
+    long[] words = docs.getShrinkableWords();
+    long[] insideWords = inside.getWords();
+    for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
+      int count = Math.min(DocCursor.BATCH_SIZE, end - start);
+      System.arraycopy(docs.getBlocks(), start, batch.indexes, 0, count);
+      column.readBounds(batch.indexes, count, batch.minimums, batch.maximums);
+      for (int i = 0; i < count; i++) {
+        int block = batch.indexes[i];
+        Relation relation = relateBox(batch.minimums[i], batch.maximums[i]);
+        insideWords[block] = relation == Relation.CELL_INSIDE_QUERY ? words[block] : 0;
         words[block] = relation == Relation.CELL_CROSSES_QUERY ? words[block] : 0;
       }
     }
+    workspace.returnBatch(batch);
     column.retainMatching(docs, this::containsPoint);
-    docs.unionSet(inside);
-    Workspace.getCurrent().returnSet(inside);
+    inside.unionSet(docs);
+    docs.copyFrom(inside);
+    workspace.returnSet(inside);
   }
 }

@@ -16,6 +16,8 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ScoreStatistics;
+import wulan.engine.column.ColumnQuery;
+import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchShard;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
@@ -24,22 +26,18 @@ import wulan.engine.store.ShardSnapshot;
 
 /**
  * A query, evaluated on sets of documents with exactly the matches and scores of Lucene. Used by
- * one thread: {@link #bindShard}, then for each segment {@link #findMatches} or {@link
+ * one thread: {@link #bindGroup}, then for any segment {@link #findMatches} or {@link
  * #retainMatches}, and optionally {@link #scoreMatches}.
  */
 public final class QueryPlan {
-  /** Up to this many matches are all scored, which costs less than pruning. */
-  private static final int MAX_UNPRUNED_COUNT = 24;
-
-  /** The matches of a leaf are scored in windows that start at about this many and then double. */
-  private static final int FIRST_WINDOW_DOC_COUNT = 128;
-
   private static final IndexSearcher EMPTY_SEARCHER = createEmptySearcher();
+  private static final ColumnQuery.Range ALL_VALUES =
+      new ColumnQuery.Range(Long.MIN_VALUE, Long.MAX_VALUE);
 
   private final PlanContext context;
+  private final MatcherFactory factory = new MatcherFactory();
   private final List<Matcher> filters = new ArrayList<>();
   private final List<Matcher> prohibitedFilters = new ArrayList<>();
-  private final List<ScoringMatcher.Leaf> leaves = new ArrayList<>();
 
   /** The clause that scores, if its rewritten form differs from shard to shard. */
   private @Nullable Query shardDependentQuery;
@@ -51,7 +49,7 @@ public final class QueryPlan {
    */
   private Matcher rootAfterLeaves = root;
 
-  /** Set while {@link #findCandidates} runs. */
+  /** Set while {@link #retainCandidates} runs. */
   private @Nullable CandidateFilter candidateFilter;
 
   /** Runs after the root's postings, and before its other clauses. */
@@ -59,19 +57,20 @@ public final class QueryPlan {
       new Matcher() {
         @Override
         Cost getCost() {
-          return Cost.RANGE;
+          return Cost.THRESHOLD;
         }
 
         @Override
         void retainMatches(PlanContext unused, DocSet docs) throws IOException {
-          if (candidateFilter != null) {
+          context.segment.retainSearchableDocs(docs);
+          if (candidateFilter != null && docs.trimSpan()) {
             candidateFilter.retainCandidates(docs);
           }
         }
       };
 
   /** Null if every match has {@link #constantScore}. */
-  private @Nullable ScoringMatcher scorer;
+  private @Nullable MatchScorer scorer;
 
   private float constantScore;
 
@@ -86,11 +85,10 @@ public final class QueryPlan {
       Function<ShardSnapshot, IndexSearcher> searcherFactory)
       throws IOException {
     context = new PlanContext(globalStatistics, searcherFactory);
-    MatcherFactory factory = new MatcherFactory();
     if (!scored) {
-      addFilter(query, factory);
+      addFilter(query);
     }
-    Query scoredQuery = scored ? separateFilters(query, factory) : null;
+    Query scoredQuery = scored ? separateFilters(query) : null;
     if (scoredQuery == null) {
       root = createConjunction(null);
     } else if (MatcherFactory.isReaderIndependent(scoredQuery)) {
@@ -101,137 +99,116 @@ public final class QueryPlan {
     }
   }
 
+  /** Returns whether {@link #bindGroup} accepts only one shard at a time. */
+  public boolean isShardDependent() {
+    return shardDependentQuery != null;
+  }
+
+  /** Binds a group of one shard, in which a segment's index is that of its leaf. */
   public void bindShard(SearchShard shard) throws IOException {
-    context.bindShard(shard);
+    bindGroup(new SearchGroup(List.of(shard)));
+  }
+
+  /** Looks the query's terms up in all segments of {@code group}. */
+  public void bindGroup(SearchGroup group) throws IOException {
+    context.bindGroup(group);
+    GroupTerm.lookUpTerms(factory.getTerms(), group.getSegments(), context.cancellation);
     if (shardDependentQuery != null) {
-      buildRoot(
-          new MatcherFactory().createScorer(context.getSearcher().rewrite(shardDependentQuery), 1));
+      context.bindShard(0);
+      MatcherFactory shardFactory = new MatcherFactory();
+      buildRoot(shardFactory.createScorer(context.getSearcher().rewrite(shardDependentQuery), 1));
+      GroupTerm.lookUpTerms(shardFactory.getTerms(), group.getSegments(), context.cancellation);
+      root.bindShard(context);
     }
-    root.bindShard(context);
+  }
+
+  /**
+   * Returns whether evaluating a part of a segment costs only that part of the time, and so a
+   * segment can be visited many times.
+   */
+  public boolean isIncremental() {
+    return root.getCost() != Matcher.Cost.LUCENE;
   }
 
   /** Sets {@code docs} to the matches among the live top-level documents of a segment. */
   public void findMatches(int segmentIndex, DocSet docs) throws IOException {
-    if (findSpan(segmentIndex, docs)) {
-      context.segment.fillSearchableDocs(docs);
-      retainMatches(segmentIndex, docs);
-    }
+    findCandidates(segmentIndex, docs, null);
   }
 
   /** As {@link #findMatches}, without the matches that {@code filter} removes. */
-  public void findCandidates(int segmentIndex, DocSet docs, CandidateFilter filter)
+  public void findCandidates(int segmentIndex, DocSet docs, @Nullable CandidateFilter filter)
       throws IOException {
-    candidateFilter = filter;
-    findMatches(segmentIndex, docs);
-    candidateFilter = null;
+    if (findSpan(segmentIndex, docs)) {
+      docs.fillSpan();
+      retainCandidates(root, docs, filter);
+    }
   }
 
-  /**
-   * As {@link #findMatches}, but may leave out the matches that score below {@code minScore}. If
-   * only terms score, a candidate needs one of the best terms, because the others together do not
-   * reach that score.
-   */
-  public void findCandidates(int segmentIndex, DocSet docs, float minScore) throws IOException {
+  /** As {@link #findMatches}, but may leave out the matches that score below {@code minScore}. */
+  public void findCompetitive(int segmentIndex, DocSet docs, float minScore) throws IOException {
     if (scorer == null && constantScore < minScore) {
       docs.resetSpan(0, 0);
-    } else if (scorer == null || !leaves.stream().allMatch(TermScorer.class::isInstance)) {
-      findMatches(segmentIndex, docs);
     } else if (findSpan(segmentIndex, docs)) {
-      resetMaxScores(docs);
-      if (!(scorer.getMaxScore() >= minScore)) {
-        docs.resetSpan(0, 0);
-        return;
+      boolean hasLeaves = scorer != null && scorer.findEssentialDocs(docs, minScore);
+      if (!hasLeaves) {
+        docs.fillSpan();
       }
-      DocSet candidates = context.workspace.acquireEmptySet(docs);
-      for (ScoringMatcher.Leaf leaf = findBestLeaf();
-          leaf != null && scorer.getMaxScore() >= minScore;
-          leaf = findBestLeaf()) {
-        context.countPass(docs);
-        leaf.addMatches(context, docs, candidates);
-        leaf.maxScore = ScoringMatcher.NO_MATCH;
-      }
-      // A match of the filters alone can be competitive too.
-      boolean needsLeaf = !(scorer.getMaxScore() >= minScore);
-      context.segment.fillSearchableDocs(docs);
-      if (needsLeaf) {
-        docs.intersectSet(candidates);
-      }
-      context.workspace.returnSet(candidates);
-      if (docs.trimSpan()) {
-        (needsLeaf ? rootAfterLeaves : root).retainMatches(context, docs);
-      }
+      retainCandidates(hasLeaves ? rootAfterLeaves : root, docs, null);
     }
   }
 
   /**
    * Sets the span of {@code docs} to the blocks that can match; returns false if there are none.
    */
-  private boolean findSpan(int segmentIndex, DocSet docs) throws IOException {
-    context.bindSegment(segmentIndex);
-    docs.resetSpan(0, DocSet.countBlocks(context.segment.getIndex().getMaxDoc()));
+  public boolean findSpan(int segmentIndex, DocSet docs) throws IOException {
+    bindSegment(segmentIndex);
+    docs.resetSpan(0, DocSet.countBlocks(context.segment.getMaxDoc()));
     root.narrowSpan(context, docs);
     return docs.getStart() < docs.getEnd();
   }
 
-  /** Removes from {@code docs}, live top-level documents of a segment, those that do not match. */
+  /** Removes from {@code docs} all but the matches among a segment's live top-level documents. */
   public void retainMatches(int segmentIndex, DocSet docs) throws IOException {
-    context.bindSegment(segmentIndex);
-    context.countPass(docs);
-    root.retainMatches(context, docs);
-    docs.trimSpan();
+    bindSegment(segmentIndex);
+    retainCandidates(root, docs, null);
   }
 
-  /** Returns the score of every match in the bound shard, or NaN if the scores can differ. */
+  /** Returns about which share of the documents of the last segment match, or more. */
+  public float estimateShare() {
+    return root.estimateShare(context);
+  }
+
+  /** Returns a range in which every match with exactly one value of {@code field} has it. */
+  public ColumnQuery.Range findValueRange(String field) {
+    ColumnQuery.Range range = ALL_VALUES;
+    for (Matcher filter : filters) {
+      if (filter instanceof RangeFilter rangeFilter && rangeFilter.getField().equals(field)) {
+        ColumnQuery.Range other = rangeFilter.getRange();
+        long min = Math.max(range.min(), other.min());
+        long max = Math.min(range.max(), other.max());
+        range = new ColumnQuery.Range(min, max);
+      }
+    }
+    return range;
+  }
+
+  /** Returns the score of every match in the bound shards, or NaN if the scores can differ. */
   public float getConstantScore() {
     return scorer == null ? constantScore : Float.NaN;
+  }
+
+  /** Returns the means to rank the bound group term by term, or null if other clauses score. */
+  public @Nullable TierRanker createTierRanker() {
+    return scorer == null || !scorer.hasOnlyTerms() ? null : new TierRanker(this, context, scorer);
   }
 
   /**
    * Passes to {@code collector} at least the competitive ones of {@code docs}, which are {@code
    * count} matches of the last segment, at least one, and are overwritten. The scores are not
    * constant.
-   *
-   * <p>The leaf with the highest bound has its matches scored first. The remaining documents lack
-   * that leaf, which lowers the query's bound, until it is no longer competitive.
    */
   public void scoreMatches(DocSet docs, int count, ScoreCollector collector) throws IOException {
-    ScoringMatcher rootScorer = requireNonNull(scorer);
-    resetMaxScores(docs);
-    int remainingCount = count;
-    while (remainingCount > 0 && rootScorer.getMaxScore() >= collector.getMinCompetitiveScore()) {
-      ScoringMatcher.Leaf leaf = remainingCount <= MAX_UNPRUNED_COUNT ? null : findBestLeaf();
-      if (leaf == null) {
-        scoreAll(docs, collector);
-        return;
-      }
-      DocSet leafDocs = context.workspace.acquireCopy(docs);
-      leaf.retainKnownMatches(context, leafDocs);
-      int leafCount = leafDocs.countDocs();
-      remainingCount -= leafCount;
-      docs.subtractSet(leafDocs);
-      scoreCompetitive(rootScorer, leafDocs, leafCount, collector);
-      context.workspace.returnSet(leafDocs);
-      leaf.maxScore = ScoringMatcher.NO_MATCH;
-    }
-  }
-
-  /** Scores {@code count} documents, and applies the risen threshold before each further window. */
-  private void scoreCompetitive(
-      ScoringMatcher rootScorer, DocSet docs, int count, ScoreCollector collector)
-      throws IOException {
-    DocSet window = context.workspace.acquireSet();
-    long length =
-        1 + (long) (docs.getEnd() - docs.getStart()) * FIRST_WINDOW_DOC_COUNT / (count + 1);
-    for (long start = docs.getStart();
-        start < docs.getEnd() && rootScorer.getMaxScore() >= collector.getMinCompetitiveScore();
-        start += length, length *= 2) {
-      window.copyBlocks(docs, (int) start, (int) Math.min(docs.getEnd(), start + length));
-      rootScorer.setMinScore(collector.getMinCompetitiveScore());
-      rootScorer.retainCompetitive(context, window, collector.getMinCompetitiveScore());
-      scoreAll(window, collector);
-    }
-    rootScorer.setMinScore(0);
-    context.workspace.returnSet(window);
+    requireNonNull(scorer).scoreMatches(docs, count, collector);
   }
 
   /**
@@ -239,48 +216,55 @@ public final class QueryPlan {
    * order. The collector may remove the documents that it has received from {@code docs}.
    */
   public void scoreInOrder(DocSet docs, ScoreCollector collector) throws IOException {
-    if (docs.trimSpan()) {
-      resetMaxScores(docs);
-      scoreAll(docs, collector);
+    if (scorer != null) {
+      scorer.scoreInOrder(docs, collector);
+      return;
     }
-  }
-
-  private void resetMaxScores(DocSet docs) throws IOException {
-    for (ScoringMatcher.Leaf leaf : leaves) {
-      leaf.resetMaxScore(context, docs);
-    }
-  }
-
-  private ScoringMatcher.@Nullable Leaf findBestLeaf() {
-    ScoringMatcher.Leaf best = null;
-    for (ScoringMatcher.Leaf leaf : leaves) {
-      if (leaf.maxScore > (best == null ? ScoringMatcher.NO_MATCH : best.maxScore)) {
-        best = leaf;
-      }
-    }
-    return best;
-  }
-
-  private void scoreAll(DocSet docs, ScoreCollector collector) throws IOException {
     Workspace.Batch batch = context.workspace.acquireBatch();
     DocCursor cursor = batch.cursor.resetCursor(docs);
-
     for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
-      context.cancellation.countSteps(count * (1 + leaves.size()));
-      if (scorer == null) {
-        Arrays.fill(batch.scores, 0, count, constantScore);
-      } else {
-        scorer.computeScores(context, cursor.docs, count, batch.scores);
-      }
+      context.cancellation.countSteps(count);
+      Arrays.fill(batch.scores, 0, count, constantScore);
       collector.collectScores(cursor.docs, batch.scores, count);
     }
     context.workspace.returnBatch(batch);
   }
 
+  /** Prepares to score {@code docs}, which an earlier visit has found to match in the segment. */
+  public void restoreMatches(int segmentIndex, DocSet docs) throws IOException {
+    bindSegment(segmentIndex);
+    if (scorer != null) {
+      scorer.restoreMatches(docs);
+    }
+  }
+
+  void bindSegment(int segmentIndex) throws IOException {
+    int shardIndex = context.group.getShardIndex(segmentIndex);
+    if (shardIndex != context.shardIndex) {
+      context.bindShard(shardIndex);
+      root.bindShard(context);
+    }
+    context.bindSegment(segmentIndex);
+  }
+
+  /** As {@link #retainMatches} with a filter; {@code hasLeaves} if each document matches a leaf. */
+  void retainCandidates(DocSet docs, boolean hasLeaves, CandidateFilter filter) throws IOException {
+    retainCandidates(hasLeaves ? rootAfterLeaves : root, docs, filter);
+  }
+
+  private void retainCandidates(Matcher matcher, DocSet docs, @Nullable CandidateFilter filter)
+      throws IOException {
+    docs.retainRange(0, context.segment.getMaxDoc() - 1);
+    candidateFilter = filter;
+    matcher.retainMatches(context, docs);
+    candidateFilter = null;
+    docs.trimSpan();
+  }
+
   /**
    * Takes the filters around a single scored clause, and returns that clause; null if none scores.
    */
-  private @Nullable Query separateFilters(Query query, MatcherFactory factory) throws IOException {
+  private @Nullable Query separateFilters(Query query) throws IOException {
     if (!(query instanceof BooleanQuery bool)
         || !bool.getClauses(Occur.SHOULD).isEmpty()
         || bool.getMinimumNumberShouldMatch() > 0) {
@@ -292,22 +276,22 @@ public final class QueryPlan {
       return query;
     }
     for (Query clause : filterClauses) {
-      addFilter(clause, factory);
+      addFilter(clause);
     }
     prohibitedFilters.addAll(
         factory.createFilters(MatcherFactory.getClauses(bool, Occur.MUST_NOT)));
-    return scoredClauses.isEmpty() ? null : separateFilters(scoredClauses.getFirst(), factory);
+    return scoredClauses.isEmpty() ? null : separateFilters(scoredClauses.getFirst());
   }
 
   /** Flattens conjunctions, so that all of their clauses run in the order of their costs. */
-  private void addFilter(Query query, MatcherFactory factory) throws IOException {
+  private void addFilter(Query query) throws IOException {
     if (!(query instanceof BooleanQuery bool) || MatcherFactory.getMinimumMatchCount(bool) > 0) {
       filters.add(factory.createFilter(query));
       return;
     }
     for (BooleanClause clause : bool.clauses()) {
       if (clause.isRequired()) {
-        addFilter(clause.query(), factory);
+        addFilter(clause.query());
       } else if (clause.isProhibited()) {
         prohibitedFilters.add(factory.createFilter(clause.query()));
       }
@@ -315,14 +299,12 @@ public final class QueryPlan {
   }
 
   private void buildRoot(ScoringMatcher scoredClause) {
-    leaves.clear();
     if (scoredClause instanceof ConstantScorer constant) {
       scorer = null;
       constantScore = constant.getScore();
       root = createConjunction(constant.getFilter());
     } else {
-      scorer = scoredClause;
-      scoredClause.collectLeaves(leaves);
+      scorer = new MatchScorer(context, scoredClause);
       root = createConjunction(scoredClause);
       rootAfterLeaves = scoredClause.isUnionOfLeaves() ? createConjunction(null) : root;
     }

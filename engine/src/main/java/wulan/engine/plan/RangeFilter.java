@@ -17,4 +17,8 @@ final class RangeFilter extends ColumnFilter {
   void retainMatchingValues(Column column, DocSet docs) {
     column.retainRange(docs, range.min(), range.max());
   }
+
+  ColumnQuery.Range getRange() {
+    return range;
+  }
 }

@@ -13,6 +13,9 @@ abstract class ScoringMatcher extends Matcher {
   /** The score of a document that does not match; real scores are not negative. */
   static final float NO_MATCH = -1;
 
+  /** More than the rounding errors of a sum of scores. */
+  private static final double RELATIVE_MARGIN = 1e-6;
+
   /** Sets {@code scores[i]} to the score of the ascending {@code docs[i]}, or {@link #NO_MATCH}. */
   abstract void computeScores(PlanContext context, int[] docs, int count, float[] scores)
       throws IOException;
@@ -23,8 +26,20 @@ abstract class ScoringMatcher extends Matcher {
    */
   abstract float getMaxScore();
 
-  /** Allows {@link #computeScores} to return any lower value for a score below {@code minScore}. */
-  void setMinScore(float minScore) {}
+  /**
+   * Tells the clause that only its matches with at least {@code minScore} matter, or with {@link
+   * #NO_MATCH} that documents matter whether it matches or not. {@link #computeScores} may then
+   * return any lower value for a score below {@code minScore}. A parent passes on what follows from
+   * its children's bounds.
+   */
+  abstract void setMinScore(float minScore);
+
+  /**
+   * Returns what a clause must reach so that it and {@code otherScore} can sum to {@code minScore}.
+   */
+  static double subtractScore(float minScore, double otherScore) {
+    return minScore * (1 - RELATIVE_MARGIN) - otherScore * (1 + RELATIVE_MARGIN);
+  }
 
   /** May remove from {@code docs}, which match no exhausted leaf, those below {@code minScore}. */
   void retainCompetitive(PlanContext context, DocSet docs, float minScore) throws IOException {}
@@ -38,6 +53,14 @@ abstract class ScoringMatcher extends Matcher {
   abstract static class Leaf extends ScoringMatcher {
     /** The highest score in the current segment; {@link #NO_MATCH} once all matches are ranked. */
     float maxScore;
+
+    /** The argument of the last call of {@link #setMinScore}. */
+    float minScore = NO_MATCH;
+
+    @Override
+    final void setMinScore(float newMinScore) {
+      minScore = newMinScore;
+    }
 
     /** Sets {@link #maxScore} for {@code docs}, the matches of the whole query in the segment. */
     abstract void resetMaxScore(PlanContext context, DocSet docs) throws IOException;

@@ -1,22 +1,14 @@
 package wulan.engine.plan;
 
-import java.io.IOException;
-import org.apache.lucene.index.Term;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.column.SearchSegment;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Postings;
 
 /** Matches the documents that have a term. */
 final class TermFilter extends Matcher {
-  private final Term term;
+  private final GroupTerm term;
 
-  /** The segment that {@link #postings} belong to. */
-  private @Nullable SearchSegment segment;
-
-  private @Nullable Postings postings;
-
-  TermFilter(Term term) {
+  TermFilter(GroupTerm term) {
     this.term = term;
   }
 
@@ -45,28 +37,30 @@ final class TermFilter extends Matcher {
   }
 
   @Override
-  void narrowSpan(PlanContext context, DocSet docs) throws IOException {
+  void narrowSpan(PlanContext context, DocSet docs) {
     narrowToPostings(findPostings(context), docs);
   }
 
   @Override
-  void retainMatches(PlanContext context, DocSet docs) throws IOException {
+  void retainMatches(PlanContext context, DocSet docs) {
     retainPostings(findPostings(context), docs);
   }
 
   @Override
-  void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
+  void addMatches(PlanContext context, DocSet candidates, DocSet result) {
     Postings found = findPostings(context);
     if (found != null) {
       found.addTo(result);
     }
   }
 
-  private @Nullable Postings findPostings(PlanContext context) throws IOException {
-    if (segment != context.segment) {
-      postings = context.segment.getIndex().findPostings(term.field(), term.bytes());
-      segment = context.segment;
-    }
-    return postings;
+  @Override
+  float estimateShare(PlanContext context) {
+    Postings postings = findPostings(context);
+    return postings == null ? 0 : (float) postings.getDocFreq() / context.segment.getMaxDoc();
+  }
+
+  private @Nullable Postings findPostings(PlanContext context) {
+    return term.getPostings(context.segmentIndex);
   }
 }

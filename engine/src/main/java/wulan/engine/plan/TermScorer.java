@@ -4,32 +4,50 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.Arrays;
-import org.apache.lucene.index.Term;
 import org.apache.lucene.search.TermQuery;
-import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ScoreStatistics;
 import wulan.engine.column.FieldStatistics;
-import wulan.engine.column.SearchSegment;
+import wulan.engine.column.SearchGroup;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.Postings;
 import wulan.engine.index.Workspace;
 
-/** Scores one term with BM25. */
+/**
+ * Scores one term with BM25. In each segment, its postings are ranked in up to two <em>tiers</em>:
+ * the {@link Postings.TopTier}, and then all others.
+ */
 final class TermScorer extends ScoringMatcher.Leaf {
+  private static final int MAX_NORM = 0xFF;
+
+  /** What the term's scores in one shard depend on. */
+  private record TermWeight(FieldStatistics statistics, float value) {}
+
+  /** The postings of one segment that have not been ranked. */
+  private static final class Remainder {
+    int[] impacts = {};
+    float maxScore = NO_MATCH;
+    Postings.@Nullable TopTier topTier;
+    float otherMaxScore = NO_MATCH;
+  }
+
   private final TermQuery query;
+  private final GroupTerm term;
+  private final TermFilter filter;
   private final float boost;
 
-  private @Nullable Postings[] postingsBySegment = {};
-  private @Nullable FieldStatistics statistics;
-  private float weight;
-  private @Nullable Column norms;
+  private @Nullable SearchGroup group;
+  private @Nullable TermWeight[] weightsByShard = {};
+  private @Nullable Remainder[] remaindersBySegment = {};
 
-  TermScorer(TermQuery query, float boost) {
+  TermScorer(TermQuery query, GroupTerm term, float boost) {
     this.query = query;
+    this.term = term;
     this.boost = boost;
+    filter = new TermFilter(term);
   }
 
   @Override
@@ -38,83 +56,98 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   @Override
-  void bindShard(PlanContext context) throws IOException {
-    Term term = query.getTerm();
-    SearchSegment[] segments = context.shard.getSegments();
-    postingsBySegment = ArrayUtil.grow(postingsBySegment, segments.length);
-    long docFreq = 0;
-    for (int i = 0; i < segments.length; i++) {
-      Postings postings = segments[i].getIndex().findPostings(term.field(), term.bytes());
-      postingsBySegment[i] = postings;
-      docFreq += postings == null ? 0 : postings.getDocFreq();
-    }
-    if (docFreq == 0) {
-      return;
-    }
-
-    // A rewritten fuzzy query carries the blended document frequency of its terms.
-    docFreq = query.getTermStates() == null ? docFreq : query.getTermStates().docFreq();
-    ScoreStatistics global = context.globalStatistics;
-    ScoreStatistics.FieldCounts fieldCounts =
-        global == null ? null : global.fields().get(term.field());
-    ScoreStatistics.TermCounts termCounts =
-        global == null
-            ? null
-            : global
-                .terms()
-                .get(
-                    ScoreStatistics.FieldTerm.createTerm(
-                        term.field(),
-                        term.bytes().bytes,
-                        term.bytes().offset,
-                        term.bytes().length));
-    statistics =
-        fieldCounts == null
-            ? context.shard.getFieldStatistics(term.field())
-            : new FieldStatistics(
-                term.field(), fieldCounts.docCount(), fieldCounts.sumTotalTermFreq());
-    weight = statistics.computeWeight(termCounts == null ? docFreq : termCounts.docFreq(), boost);
+  void narrowSpan(PlanContext context, DocSet docs) {
+    filter.narrowSpan(context, docs);
   }
 
   @Override
-  void narrowSpan(PlanContext context, DocSet docs) {
-    TermFilter.narrowToPostings(postingsBySegment[context.segmentIndex], docs);
+  float estimateShare(PlanContext context) {
+    return filter.estimateShare(context);
   }
 
   @Override
   void retainMatches(PlanContext context, DocSet docs) {
-    retainKnownMatches(context, docs);
+    filter.retainMatches(context, docs);
   }
 
   @Override
   void addMatches(PlanContext context, DocSet candidates, DocSet result) {
-    Postings postings = postingsBySegment[context.segmentIndex];
-    if (postings != null) {
-      postings.addTo(result);
-    }
+    filter.addMatches(context, candidates, result);
   }
 
   @Override
   void retainKnownMatches(PlanContext context, DocSet docs) {
-    TermFilter.retainPostings(postingsBySegment[context.segmentIndex], docs);
+    filter.retainMatches(context, docs);
   }
 
   @Override
   void resetMaxScore(PlanContext context, DocSet docs) throws IOException {
-    Postings postings = postingsBySegment[context.segmentIndex];
-    maxScore = NO_MATCH;
-    if (postings != null) {
-      maxScore = requireNonNull(statistics).computeMaxScore(weight, postings.getBestImpacts());
-      norms = context.segment.getIndex().findNorms(query.getTerm().field());
+    Postings postings = term.getPostings(context.segmentIndex);
+    maxScore = postings == null ? NO_MATCH : computeMaxScore(context, postings.getBestImpacts());
+  }
+
+  /** Sets {@link #maxScore} to the bound of the segment's tiers that have not been ranked. */
+  void restoreMaxScore(PlanContext context) throws IOException {
+    maxScore =
+        term.getPostings(context.segmentIndex) == null ? NO_MATCH : getRemainder(context).maxScore;
+  }
+
+  /** Returns the postings of the next tier, or a superset. The term has a tier left. */
+  Postings getNextTier(PlanContext context) throws IOException {
+    Postings.TopTier topTier = getRemainder(context).topTier;
+    return topTier != null
+        ? topTier.docs()
+        : requireNonNull(term.getPostings(context.segmentIndex));
+  }
+
+  /** Returns the bound that remains after the next tier. */
+  float getMaxScoreAfterTier(PlanContext context) throws IOException {
+    return getRemainder(context).otherMaxScore;
+  }
+
+  void finishTier(PlanContext context) throws IOException {
+    Remainder remainder = getRemainder(context);
+    if (remainder.topTier != null) {
+      remainder.impacts = remainder.topTier.otherImpacts();
     }
+    remainder.topTier = null;
+    remainder.maxScore = remainder.otherMaxScore;
+    remainder.otherMaxScore = NO_MATCH;
+    maxScore = remainder.maxScore;
+  }
+
+  /** Returns postings that include all unranked ones which reach {@link #minScore}. */
+  Postings getCompetitivePostings(PlanContext context) throws IOException {
+    return getMaxScoreAfterTier(context) < minScore
+        ? getNextTier(context)
+        : requireNonNull(term.getPostings(context.segmentIndex));
+  }
+
+  /** Removes documents that are too long for an unranked posting to reach {@link #minScore}. */
+  void retainShortDocs(PlanContext context, DocSet docs) throws IOException {
+    TermWeight weight = getWeight(context);
+    int[] impacts = getRemainder(context).impacts;
+    int frequency = Impacts.getFrequency(impacts[impacts.length - 1]);
+    Column norms = context.segment.getIndex().findNorms(query.getTerm().field());
+    if (norms == null || frequency == Impacts.MAX_FREQUENCY) {
+      return;
+    }
+    int maxNorm = 0;
+    for (int step = (MAX_NORM + 1) / 2; step > 0; step /= 2) {
+      maxNorm +=
+          weight.statistics.computeScore(weight.value, frequency, maxNorm + step) >= minScore
+              ? step
+              : 0;
+    }
+    norms.retainRange(docs, 0, maxNorm);
   }
 
   @Override
-  void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
-    FieldStatistics fieldStatistics = requireNonNull(statistics);
+  void computeScores(PlanContext context, int[] docs, int count, float[] scores)
+      throws IOException {
     Workspace.Batch batch = context.workspace.acquireBatch();
     int[] frequencies = batch.integers;
-    requireNonNull(postingsBySegment[context.segmentIndex])
+    requireNonNull(term.getPostings(context.segmentIndex))
         .readFrequencies(docs, count, frequencies);
     // The matches are gathered first, so that the cache misses of their norms overlap.
     int matchCount = 0;
@@ -122,18 +155,97 @@ final class TermScorer extends ScoringMatcher.Leaf {
       scores[i] = NO_MATCH;
       batch.indexes[matchCount] = i;
       batch.cursor.docs[matchCount] = docs[i];
-      matchCount += frequencies[i] > 0 ? 1 : 0;
+      matchCount += -frequencies[i] >>> 31;
     }
-    long[] normValues = batch.cursor.values;
-    if (norms == null) {
-      Arrays.fill(normValues, 0, matchCount, Impacts.DEFAULT_NORM);
-    } else {
-      norms.readValues(batch.cursor.docs, matchCount, normValues);
-    }
-    for (int match = 0; match < matchCount; match++) {
-      int i = batch.indexes[match];
-      scores[i] = fieldStatistics.computeScore(weight, frequencies[i], (int) normValues[match]);
+    if (matchCount > 0) {
+      long[] normValues = batch.cursor.values;
+      Column norms = context.segment.getIndex().findNorms(query.getTerm().field());
+      if (norms == null) {
+        Arrays.fill(normValues, 0, matchCount, Impacts.DEFAULT_NORM);
+      } else {
+        norms.readValues(batch.cursor.docs, matchCount, normValues);
+      }
+      TermWeight weight = getWeight(context);
+      for (int match = 0; match < matchCount; match++) {
+        int i = batch.indexes[match];
+        scores[i] =
+            weight.statistics.computeScore(weight.value, frequencies[i], (int) normValues[match]);
+      }
     }
     context.workspace.returnBatch(batch);
+  }
+
+  /** The segment has the term. */
+  private Remainder getRemainder(PlanContext context) throws IOException {
+    bindGroup(context);
+    Remainder remainder = remaindersBySegment[context.segmentIndex];
+    if (remainder == null) {
+      Postings postings = requireNonNull(term.getPostings(context.segmentIndex));
+      remainder = new Remainder();
+      remainder.impacts = postings.getBestImpacts();
+      remainder.maxScore = computeMaxScore(context, remainder.impacts);
+      remainder.topTier = postings.findTopTier();
+      if (remainder.topTier != null) {
+        remainder.otherMaxScore =
+            Math.min(
+                remainder.maxScore, computeMaxScore(context, remainder.topTier.otherImpacts()));
+      }
+      remaindersBySegment[context.segmentIndex] = remainder;
+    }
+    return remainder;
+  }
+
+  private float computeMaxScore(PlanContext context, int[] impacts) throws IOException {
+    TermWeight weight = getWeight(context);
+    return weight.statistics.computeMaxScore(weight.value, impacts);
+  }
+
+  private void bindGroup(PlanContext context) {
+    if (group != context.group) {
+      group = context.group;
+      weightsByShard = new TermWeight[group.getShardCount()];
+      remaindersBySegment = new Remainder[group.getSegments().length];
+    }
+  }
+
+  /** The shard has the term. */
+  private TermWeight getWeight(PlanContext context) throws IOException {
+    bindGroup(context);
+    TermWeight weight = weightsByShard[context.shardIndex];
+    if (weight == null) {
+      weight = computeWeight(context);
+      weightsByShard[context.shardIndex] = weight;
+    }
+    return weight;
+  }
+
+  private TermWeight computeWeight(PlanContext context) throws IOException {
+    long docFreq = 0;
+    int endIndex = context.group.getFirstSegmentIndex(context.shardIndex + 1);
+    for (int i = context.group.getFirstSegmentIndex(context.shardIndex); i < endIndex; i++) {
+      Postings postings = term.getPostings(i);
+      docFreq += postings == null ? 0 : postings.getDocFreq();
+    }
+    // A rewritten fuzzy query carries the blended document frequency of its terms.
+    docFreq = query.getTermStates() == null ? docFreq : query.getTermStates().docFreq();
+    String field = query.getTerm().field();
+    BytesRef bytes = query.getTerm().bytes();
+    ScoreStatistics global = context.globalStatistics;
+    ScoreStatistics.FieldCounts fieldCounts = global == null ? null : global.fields().get(field);
+    ScoreStatistics.TermCounts termCounts =
+        global == null
+            ? null
+            : global
+                .terms()
+                .get(
+                    ScoreStatistics.FieldTerm.createTerm(
+                        field, bytes.bytes, bytes.offset, bytes.length));
+    FieldStatistics statistics =
+        fieldCounts == null
+            ? context.shard.getFieldStatistics(field)
+            : new FieldStatistics(field, fieldCounts.docCount(), fieldCounts.sumTotalTermFreq());
+    return new TermWeight(
+        statistics,
+        statistics.computeWeight(termCounts == null ? docFreq : termCounts.docFreq(), boost));
   }
 }

@@ -31,6 +31,10 @@ record DecayWindow(
         };
     double distance = offset + scaledDistance * scale;
     distance += 1 + (distance + Math.abs(origin)) * RELATIVE_MARGIN;
+    if (column.getDocCount() == index.getMaxDoc()) {
+      column.retainRange(docs, (long) (origin - distance), (long) (origin + distance));
+      return;
+    }
     // A document without a value has no decay.
     DocSet tooFar = Workspace.getCurrent().acquireCopy(docs);
     column.retainPresent(tooFar);

@@ -70,6 +70,18 @@ public final class ScoreCombination {
             : combineScores(queryScore, maxFactor * (1 + RELATIVE_MARGIN));
   }
 
+  /** Returns a query score below which no document reaches {@code minScore}. It is at least 0. */
+  public float computeMinQueryScore(float minScore) {
+    double factor = maxFactor * (1 + RELATIVE_MARGIN);
+    double score =
+        switch (options.boostMode()) {
+          case MULTIPLY -> minScore * (1 - RELATIVE_MARGIN) / factor;
+          case SUM -> minScore * (1 - RELATIVE_MARGIN) - factor;
+          default -> 0;
+        };
+    return score >= Float.MIN_NORMAL ? (float) score : 0;
+  }
+
   /**
    * Removes from {@code docs} documents whose decay keeps them below {@code minScore}, given that
    * their query has at most {@code queryScore}.

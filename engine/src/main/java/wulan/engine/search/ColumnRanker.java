@@ -1,5 +1,7 @@
 package wulan.engine.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
@@ -9,11 +11,15 @@ import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SortKey;
+import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.DistanceBounds;
+import wulan.engine.column.EncodedBox;
+import wulan.engine.column.SearchSegment;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.ValueOrder;
 import wulan.engine.index.Workspace;
 import wulan.engine.plan.QueryPlan;
 
@@ -31,10 +37,17 @@ final class ColumnRanker extends TopHits {
   /** Set if the nearest hits come first. */
   private @Nullable DistanceBounds distanceBounds;
 
+  private SortKey.@Nullable Point origin;
   private double metersPerUnit;
 
   /** The lower bound on the haversine above which a point is not competitive. */
   private double haversineLimit = Double.POSITIVE_INFINITY;
+
+  /** A box around the competitive points. */
+  private @Nullable EncodedBox competitiveBox;
+
+  /** The query's own filter on the sort field. */
+  private ColumnQuery.Range filteredValues = new ColumnQuery.Range(Long.MIN_VALUE, Long.MAX_VALUE);
 
   private final LongHeap blockQueue = new LongHeap(16);
   private int[] queuedBlocks = {};
@@ -48,9 +61,8 @@ final class ColumnRanker extends TopHits {
     if (reducer instanceof NumericSortColumn.DistanceReducer(SortKey.GeoDistance key)
         && !key.descending()
         && !key.planar()) {
-      distanceBounds =
-          new DistanceBounds(
-              key.origins().getFirst().latitude(), key.origins().getFirst().longitude());
+      origin = key.origins().getFirst();
+      distanceBounds = new DistanceBounds(origin.latitude(), origin.longitude());
       metersPerUnit = key.metersPerUnit();
     }
   }
@@ -69,35 +81,122 @@ final class ColumnRanker extends TopHits {
   @Override
   public void findCandidates(QueryPlan plan, int segmentIndex, DocSet docs) throws IOException {
     Column column = getSegment().getIndex().findColumn(sortColumn.path());
-    if (column == null || sortColumn.toRankKey(sortColumn.missingKey()) <= getLastKey()) {
+    if (column == null || hasCompetitiveGaps(column)) {
       plan.findMatches(segmentIndex, docs);
     } else {
       plan.findCandidates(segmentIndex, docs, candidates -> retainCompetitive(column, candidates));
     }
   }
 
+  @Override
+  public boolean bindPlan(QueryPlan plan) {
+    filteredValues = plan.findValueRange(sortColumn.path());
+    return true;
+  }
+
+  @Override
+  public long computeBound(QueryPlan plan, int segmentIndex, SearchSegment segment)
+      throws IOException {
+    Column column = segment.getIndex().findColumn(sortColumn.path());
+    long bound =
+        column != null && column.getDocCount() == segment.getMaxDoc()
+            ? Long.MAX_VALUE
+            : sortColumn.toRankKey(sortColumn.missingKey());
+    if (column != null && reducer != null) {
+      return Long.MIN_VALUE;
+    } else if (column != null) {
+      boolean isFiltered = column.isSingleValued();
+      long min = Math.max(column.getMinValue(), isFiltered ? filteredValues.min() : Long.MIN_VALUE);
+      long max = Math.min(column.getMaxValue(), isFiltered ? filteredValues.max() : Long.MAX_VALUE);
+      bound = Math.min(bound, sortColumn.descending() ? ~max : min);
+    }
+    return Math.min(bound, FINISHED - 1);
+  }
+
+  @Override
+  public long rankStep(QueryPlan plan, int segmentIndex) throws IOException {
+    Column column = getSegment().getIndex().findColumn(sortColumn.path());
+    ValueOrder order = column == null || reducer != null ? null : column.getValueOrder();
+    OrderedScan scan = order == null ? null : new OrderedScan(order, sortColumn.descending());
+    if (scan != null && scanSegment(scan, requireNonNull(column), plan, segmentIndex)) {
+      return FINISHED;
+    }
+    DocSet docs = Workspace.getCurrent().acquireSet();
+    findCandidates(plan, segmentIndex, docs);
+    if (scan != null) {
+      scan.removeVisited(docs);
+    }
+    int count = docs.countDocs();
+    if (count > 0) {
+      rankMatches(plan, docs, count);
+    }
+    Workspace.getCurrent().returnSet(docs);
+    return FINISHED;
+  }
+
+  /** Returns whether the scan has ranked all competitive matches of the segment. */
+  private boolean scanSegment(OrderedScan scan, Column column, QueryPlan plan, int segmentIndex)
+      throws IOException {
+    OrderedScan.WindowRanker ranker =
+        new OrderedScan.WindowRanker() {
+          @Override
+          public ColumnQuery.Range getCompetitiveValues() {
+            return new ColumnQuery.Range(
+                getMinCompetitiveValue(column), getMaxCompetitiveValue(column));
+          }
+
+          @Override
+          public void rankWindow(DocSet docs, int count) throws IOException {
+            rankPresent(column, docs, 0);
+          }
+        };
+    return scan.scanSegment(plan, segmentIndex, getLimit(), ranker) && !hasCompetitiveGaps(column);
+  }
+
+  /** Returns whether a document of the segment without a value can be competitive. */
+  private boolean hasCompetitiveGaps(Column column) {
+    return column.getDocCount() < getSegment().getMaxDoc()
+        && sortColumn.toRankKey(sortColumn.missingKey()) <= getLastKey();
+  }
+
   private void retainCompetitive(Column column, DocSet docs) {
     if (getLastKey() < getFirstKey()) {
       docs.narrowSpan(0, 0);
     } else if (reducer == null) {
-      column.retainRange(docs, getMinCompetitiveValue(), getMaxCompetitiveValue());
-    } else if (hasUsableBounds(column)) {
+      column.retainRange(docs, getMinCompetitiveValue(column), getMaxCompetitiveValue(column));
+    } else if (competitiveBox != null && hasUsableBounds(column)) {
       column.retainPresent(docs);
-      long[] words = docs.getWords();
-      for (int block = docs.getStart(); block < docs.getEnd(); block++) {
-        if (words[block] != 0 && computeBound(column, block) > getBoundLimit()) {
-          words[block] = 0;
+      Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+      long[] words = docs.getShrinkableWords();
+      for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
+        int count = readBounds(column, docs, start, end, batch);
+        for (int i = 0; i < count; i++) {
+          if (!competitiveBox.overlapsBox(batch.minimums[i], batch.maximums[i])) {
+            words[batch.indexes[i]] = 0;
+          }
         }
       }
+      Workspace.getCurrent().returnBatch(batch);
     }
   }
 
-  private long getMinCompetitiveValue() {
-    return sortColumn.descending() ? ~getLastKey() : getFirstKey();
+  /** Reads a batch of the listed blocks from index {@code start} on, and returns its size. */
+  private static int readBounds(
+      Column column, DocSet docs, int start, int end, Workspace.Batch batch) {
+    int count = Math.min(DocCursor.BATCH_SIZE, end - start);
+    System.arraycopy(docs.getBlocks(), start, batch.indexes, 0, count);
+    column.readBounds(batch.indexes, count, batch.minimums, batch.maximums);
+    return count;
   }
 
-  private long getMaxCompetitiveValue() {
-    return sortColumn.descending() ? ~getFirstKey() : getLastKey();
+  private long getMinCompetitiveValue(Column column) {
+    long min = sortColumn.descending() ? ~getLastKey() : getFirstKey();
+    return column.isSingleValued() ? Math.max(min, filteredValues.min()) : min;
+  }
+
+  private long getMaxCompetitiveValue(Column column) {
+    long max = sortColumn.descending() ? ~getFirstKey() : getLastKey();
+    return column.isSingleValued() ? Math.min(max, filteredValues.max()) : max;
   }
 
   private boolean hasUsableBounds(Column column) {
@@ -131,7 +230,7 @@ final class ColumnRanker extends TopHits {
     Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
     DocCursor cursor = batch.cursor;
     if (hasUsableBounds(column) && count > MAX_UNPRUNED_COUNT) {
-      rankBestBlocks(column, docs, cursor);
+      rankBestBlocks(column, docs, batch);
     } else {
       cursor.resetCursor(docs);
       for (int size = cursor.readBatch(); size > 0; size = cursor.readBatch()) {
@@ -141,8 +240,9 @@ final class ColumnRanker extends TopHits {
     Workspace.getCurrent().returnBatch(batch);
   }
 
-  private void rankBestBlocks(Column column, DocSet docs, DocCursor cursor) throws IOException {
-    int blockCount = listCompetitiveBlocks(column, docs);
+  private void rankBestBlocks(Column column, DocSet docs, Workspace.Batch batch)
+      throws IOException {
+    int blockCount = listCompetitiveBlocks(column, docs, batch);
     long minBound = Long.MAX_VALUE;
     long maxBound = Long.MIN_VALUE;
     for (int i = 0; i < blockCount; i++) {
@@ -159,41 +259,38 @@ final class ColumnRanker extends TopHits {
     while (blockQueue.size() > 0
         && minBound + (blockQueue.top() >>> Integer.SIZE << shift) <= getBoundLimit()) {
       int block = queuedBlocks[(int) blockQueue.pop()];
-      long word = docs.getWords()[block];
-      if (reducer == null && isFull() && getFirstKey() <= getLastKey()) {
-        // A filter on the sort field makes the bounds weak, so the block's codes are compared too.
-        word = column.matchRange(block, word, getMinCompetitiveValue(), getMaxCompetitiveValue());
-      }
-      rankBatch(column, cursor, cursor.appendDocs(block, word, 0));
+      rankBatch(
+          column,
+          batch.cursor,
+          batch.cursor.appendDocs(block, docs.getShrinkableWords()[block], 0));
     }
   }
 
   /** Fills {@link #queuedBlocks} and {@link #queuedBounds}, and returns their length. */
-  private int listCompetitiveBlocks(Column column, DocSet docs) {
-    long[] words = docs.getWords();
+  private int listCompetitiveBlocks(Column column, DocSet docs, Workspace.Batch batch) {
     long limit = getBoundLimit();
-    int count = 0;
-    for (int block = docs.getStart(); block < docs.getEnd(); block++) {
-      if (words[block] != 0) {
-        long bound = computeBound(column, block);
-        if (bound <= limit && !isBeforePage(column, block)) {
-          queuedBlocks = ArrayUtil.grow(queuedBlocks, count + 1);
-          queuedBounds = ArrayUtil.grow(queuedBounds, count + 1);
-          queuedBlocks[count] = block;
-          queuedBounds[count++] = bound;
+    int end = docs.listBlocks();
+    queuedBlocks = ArrayUtil.growNoCopy(queuedBlocks, end);
+    queuedBounds = ArrayUtil.growNoCopy(queuedBounds, end);
+    int queuedCount = 0;
+    for (int start = 0; start < end; start += DocCursor.BATCH_SIZE) {
+      for (int i = 0, count = readBounds(column, docs, start, end, batch); i < count; i++) {
+        long bound = computeBlockBound(batch.minimums[i], batch.maximums[i]);
+        if (bound <= limit && !isBeforePage(batch.minimums[i], batch.maximums[i])) {
+          queuedBlocks[queuedCount] = batch.indexes[i];
+          queuedBounds[queuedCount++] = bound;
         }
       }
     }
-    return count;
+    return queuedCount;
   }
 
   /** Returns a long that is above {@link #getBoundLimit} if no hit of the block is competitive. */
-  private long computeBound(Column column, int block) {
+  private long computeBlockBound(long min, long max) {
     if (distanceBounds != null) {
-      return NumericUtils.doubleToSortableLong(
-          distanceBounds.computeLowerBound(column.getBlockMin(block), column.getBlockMax(block)));
+      return NumericUtils.doubleToSortableLong(distanceBounds.computeLowerBound(min, max));
     }
-    return sortColumn.descending() ? ~column.getBlockMax(block) : column.getBlockMin(block);
+    return sortColumn.descending() ? ~max : min;
   }
 
   private long getBoundLimit() {
@@ -203,11 +300,10 @@ final class ColumnRanker extends TopHits {
   }
 
   /** Returns whether all hits of the block precede the {@code search_after} position. */
-  private boolean isBeforePage(Column column, int block) {
+  private boolean isBeforePage(long min, long max) {
     return distanceBounds == null
         && getFirstKey() != Long.MIN_VALUE
-        && (sortColumn.descending() ? ~column.getBlockMin(block) : column.getBlockMax(block))
-            < getFirstKey();
+        && (sortColumn.descending() ? ~min : max) < getFirstKey();
   }
 
   /** Offers the first {@code count} documents of {@code cursor}, which have values. */
@@ -224,14 +320,11 @@ final class ColumnRanker extends TopHits {
       rankComputedKeys(reducer, cursor, count);
       return;
     }
-    long lastKey = getLastKey();
     long inversion = sortColumn.descending() ? -1 : 0;
     for (int i = 0; i < count; i++) {
-      long rankKey = cursor.values[i] ^ inversion;
-      if (rankKey <= lastKey && offerHit(cursor.docs[i], rankKey)) {
-        lastKey = getLastKey();
-      }
+      cursor.values[i] ^= inversion;
     }
+    offerBatch(cursor.docs, cursor.values, count);
   }
 
   private long readKeyOfSeveral(Column column, int doc) throws IOException {
@@ -246,16 +339,19 @@ final class ColumnRanker extends TopHits {
 
   private void rankComputedKeys(NumericSortColumn.Reducer keys, DocCursor cursor, int count)
       throws IOException {
+    double meters = -1;
     for (int i = 0; i < count; i++) {
       long value = cursor.values[i];
       if ((distanceBounds == null || distanceBounds.computeLowerBound(value) <= haversineLimit)
           && offerHit(cursor.docs[i], sortColumn.toRankKey(keys.toKey(value, 0)))
           && distanceBounds != null
           && isFull()) {
-        haversineLimit =
-            DistanceBounds.computeOuterLimit(
-                sortColumn.encoding().toDouble(getLastKey()) * metersPerUnit);
+        meters = sortColumn.encoding().toDouble(getThreshold()) * metersPerUnit;
+        haversineLimit = DistanceBounds.computeOuterLimit(meters);
       }
+    }
+    if (origin != null && meters >= 0) {
+      competitiveBox = EncodedBox.encloseCircle(origin.latitude(), origin.longitude(), meters);
     }
   }
 }

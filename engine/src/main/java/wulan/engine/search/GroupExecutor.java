@@ -5,31 +5,24 @@ import java.util.List;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
-import wulan.api.search.SearchBody;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.engine.aggregation.Aggregator;
-import wulan.engine.aggregation.Segment;
-import wulan.engine.column.SearchSegment;
-import wulan.engine.column.SearchShard;
 import wulan.engine.index.Cancellation;
-import wulan.engine.index.DocSet;
-import wulan.engine.index.Workspace;
 import wulan.engine.plan.QueryPlan;
-import wulan.engine.store.ShardSnapshot;
 
 /**
- * Searches a node's group of shards of one index. Each segment's matches are found once, as a set,
- * and then counted, aggregated and ranked against one threshold for the whole group. Once the count
- * has passed {@code track_total_hits}, only the matches that can reach that threshold are found.
+ * Searches a node's group of shards of one index, with one threshold for the whole group.
+ *
+ * <p>Most searches take two passes. The first aggregates the matches, and counts them until {@code
+ * track_total_hits} is passed. The second is a {@link BestFirstSearch}, which reads only what can
+ * be on the page. The other searches rank each segment's matches as the first pass finds them.
  */
 final class GroupExecutor implements SearchExecutor {
   private final CompiledSearch search;
-  private final SearchBody body;
   private final MatchLimits limits;
 
   GroupExecutor(CompiledSearch search) {
     this.search = search;
-    body = search.job().body();
     limits = new MatchLimits(search);
   }
 
@@ -38,74 +31,36 @@ final class GroupExecutor implements SearchExecutor {
       throws IOException {
     MatchRanker ranker = limit == 0 ? null : MatchRanker.createRanker(search, limit);
     boolean scored =
-        body.minScore() != null
+        search.job().body().minScore() != null
             || (ranker != null && ranker.needsScores())
             || (aggregator != null && aggregator.needsScores());
     QueryPlan plan = search.createPlan(query, scored);
-    QueryPlan postFilter = search.createPostFilterPlan();
-    Workspace workspace = Workspace.getCurrent();
-    DocSet docs = workspace.acquireSet();
-    long totalCount = 0;
-    for (Shard target : shards) {
+    MatchPass pass = new MatchPass(search, limits, plan, aggregator);
+    QueryPlan rankedPlan =
+        ranker instanceof BoundedRanker && search.postFilter() != null
+            ? search.createPlan(IndexSearch.addFilter(query, search.postFilter()), scored)
+            : plan;
+    int groupSize = plan.isShardDependent() ? 1 : shards.size();
+    for (int start = 0; start < shards.size(); start += groupSize) {
+      TargetGroup targets = new TargetGroup(shards.subList(start, start + groupSize));
       Cancellation.getCurrent().checkNow();
-      SearchShard shard = SearchShard.getShard(LuceneNodeSearcher.getSnapshot(target));
-      long lastSeqNo = limits.findLastSeqNo(shard);
-      plan.bindShard(shard);
-      if (postFilter != null) {
-        postFilter.bindShard(shard);
+      pass.bindGroup(targets);
+      if (rankedPlan != plan) {
+        rankedPlan.bindGroup(targets.group());
       }
-      SearchSegment[] segments = shard.getSegments();
-      for (int step = 0; step < segments.length; step++) {
-        int index = ranker != null && ranker.prefersNewest() ? segments.length - 1 - step : step;
-        if (ranker != null) {
-          ranker.bindSegment(target.ordinal(), shard.getSnapshot(), segments[index]);
-        }
-        if (aggregator != null || totalCount <= body.totalHitsLimit()) {
-          plan.findMatches(index, docs);
-        } else if (ranker != null) {
-          ranker.findCandidates(plan, index, docs);
-        } else {
-          continue;
-        }
-        limits.retainAccepted(plan, segments[index], docs, lastSeqNo);
-        if (aggregator != null) {
-          aggregateMatches(aggregator, target.ordinal(), shard, segments[index], plan, docs);
-        }
-        if (postFilter != null) {
-          postFilter.retainMatches(index, docs);
-        }
-        int count = docs.countDocs();
-        totalCount += count;
-        if (count > 0 && ranker != null) {
-          ranker.rankMatches(plan, docs, count);
-        }
+      if (!limits.acceptsAll() || !rankedPlan.isIncremental()) {
+        pass.rankSegments(ranker);
+      } else if (ranker == null) {
+        pass.countSegments();
+      } else if (ranker instanceof BoundedRanker bounded && bounded.bindPlan(rankedPlan)) {
+        BestFirstSearch.rankGroup(targets, rankedPlan, bounded, pass.countSegments());
+      } else {
+        pass.rankSegments(ranker);
       }
     }
-    workspace.returnSet(docs);
-    return ranker == null ? new Hits(totalCount, Float.NaN, List.of()) : ranker.toHits(totalCount);
-  }
-
-  private void aggregateMatches(
-      Aggregator aggregator,
-      int shardOrdinal,
-      SearchShard shard,
-      SearchSegment segment,
-      QueryPlan plan,
-      DocSet docs)
-      throws IOException {
-    ShardSnapshot snapshot = shard.getSnapshot();
-    aggregator.beginSegment(
-        new Segment(
-            shardOrdinal,
-            snapshot,
-            () -> search.createSearcher(snapshot),
-            segment.getLeaf(),
-            shard));
-    if (aggregator.needsScores()) {
-      plan.scoreInOrder(docs, aggregator::collectScores);
-    } else {
-      aggregator.collectSegment(segment, docs);
-    }
+    return ranker == null
+        ? new Hits(pass.getTotalCount(), Float.NaN, List.of())
+        : ranker.toHits(pass.getTotalCount());
   }
 
   @Override

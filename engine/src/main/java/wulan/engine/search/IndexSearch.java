@@ -153,7 +153,7 @@ final class IndexSearch {
         schema.hasNestedFields() ? new FieldExistsQuery(MetaFields.PRIMARY_TERM) : null);
   }
 
-  private static Query addFilter(Query query, @Nullable Query filter) {
+  static Query addFilter(Query query, @Nullable Query filter) {
     return filter == null
         ? query
         : new BooleanQuery.Builder()

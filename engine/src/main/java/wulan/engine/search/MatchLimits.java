@@ -102,4 +102,9 @@ final class MatchLimits {
           });
     }
   }
+
+  /** Returns whether the search has neither limit. */
+  boolean acceptsAll() {
+    return minScore == null && maxHitCount == 0;
+  }
 }

@@ -30,7 +30,10 @@ interface MatchRanker {
     return false;
   }
 
-  /** Selects the segment of the next matches. Shards come in ascending ordinal order. */
+  /**
+   * Selects the segment of the next matches. Shards come in ascending ordinal order, except for a
+   * {@link BoundedRanker}.
+   */
   void bindSegment(int shardOrdinal, ShardSnapshot snapshot, SearchSegment segment)
       throws IOException;
 

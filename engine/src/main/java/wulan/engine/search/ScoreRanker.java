@@ -3,12 +3,19 @@ package wulan.engine.search;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchAfter;
+import wulan.engine.column.ColumnQuery;
+import wulan.engine.column.SearchSegment;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.ValueOrder;
+import wulan.engine.index.Workspace;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.plan.ScoreCollector;
+import wulan.engine.plan.TierRanker;
 
 /** Ranks by descending score first, and lets the plan skip the matches that cannot compete. */
 final class ScoreRanker extends TopHits implements ScoreCollector {
+  private @Nullable TierRanker tierRanker;
+
   ScoreRanker(HitRanker ranker, int limit, @Nullable SearchAfter after) {
     super(ranker, limit, after);
   }
@@ -20,7 +27,7 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
 
   @Override
   public void findCandidates(QueryPlan plan, int segmentIndex, DocSet docs) throws IOException {
-    plan.findCandidates(segmentIndex, docs, getMinCompetitiveScore());
+    plan.findCompetitive(segmentIndex, docs, getMinCompetitiveScore());
   }
 
   @Override
@@ -39,11 +46,67 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
 
   @Override
   public void collectScores(int[] docs, float[] scores, int count) throws IOException {
-    float minScore = getMinCompetitiveScore();
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    int matchCount = 0;
     for (int i = 0; i < count; i++) {
-      if (scores[i] >= minScore && offerHit(docs[i], toRankKey(scores[i]))) {
-        minScore = getMinCompetitiveScore();
-      }
+      batch.integers[matchCount] = docs[i];
+      batch.words[matchCount] = toRankKey(scores[i]);
+      matchCount += ~Float.floatToRawIntBits(scores[i] + 0f) >>> 31;
     }
+    offerBatch(batch.integers, batch.words, matchCount);
+    Workspace.getCurrent().returnBatch(batch);
+  }
+
+  @Override
+  public boolean bindPlan(QueryPlan plan) {
+    tierRanker = plan.createTierRanker();
+    return tierRanker != null || !Float.isNaN(plan.getConstantScore());
+  }
+
+  @Override
+  public long computeBound(QueryPlan plan, int segmentIndex, SearchSegment segment)
+      throws IOException {
+    return toBound(
+        tierRanker == null ? plan.getConstantScore() : tierRanker.computeMaxScore(segmentIndex));
+  }
+
+  @Override
+  public long rankStep(QueryPlan plan, int segmentIndex) throws IOException {
+    if (tierRanker != null) {
+      return toBound(tierRanker.rankNextTier(segmentIndex, this));
+    }
+    // All matches tie, so the best ones have the lowest sequence numbers.
+    long rankKey = toRankKey(plan.getConstantScore());
+    ValueOrder order = hasOneKey() ? getSeqNos().getValueOrder() : null;
+    OrderedScan scan = order == null ? null : new OrderedScan(order, false);
+    OrderedScan.WindowRanker ranker =
+        new OrderedScan.WindowRanker() {
+          @Override
+          public ColumnQuery.Range getCompetitiveValues() {
+            return new ColumnQuery.Range(0, getLastSeqNo(rankKey));
+          }
+
+          @Override
+          public void rankWindow(DocSet docs, int count) throws IOException {
+            offerAll(docs, rankKey);
+          }
+        };
+    if (scan == null || !scan.scanSegment(plan, segmentIndex, getLimit(), ranker)) {
+      DocSet docs = Workspace.getCurrent().acquireSet();
+      plan.findCandidates(
+          segmentIndex,
+          docs,
+          candidates -> getSeqNos().retainRange(candidates, 0, getLastSeqNo(rankKey)));
+      if (scan != null) {
+        scan.removeVisited(docs);
+      }
+      offerAll(docs, rankKey);
+      Workspace.getCurrent().returnSet(docs);
+    }
+    return FINISHED;
+  }
+
+  private static long toBound(float maxScore) {
+    return maxScore < 0 ? FINISHED : toRankKey(maxScore);
   }
 }

@@ -3,6 +3,7 @@ package wulan.engine.search;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,34 +20,36 @@ import wulan.api.search.SortKey;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
+import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 import wulan.engine.store.ShardSnapshot;
 
 /**
- * The best hits of all of a node's shards of one index, so that each shard starts with the bound
- * that the previous ones reached. A <em>rank key</em> is a sort value as a long, of which lower is
- * better. A subclass offers documents with the rank keys of their first sort values.
+ * The best hits of all of a node's shards of one index, so that all segments share one threshold. A
+ * subclass offers documents with the rank keys of their first sort values.
  */
-abstract class TopHits implements MatchRanker {
+abstract class TopHits implements BoundedRanker {
   /** A hit whose further sort values are read only to break a tie or to return it. */
   private final class Candidate {
     final long rankKey;
     final int shardOrdinal = currentOrdinal;
     final ShardSnapshot snapshot = requireNonNull(currentSnapshot);
     final LeafReaderContext leaf = getSegment().getLeaf();
-    final Column seqNos = requireNonNull(currentSeqNos);
+    final Column seqNos = getSeqNos();
     final @Nullable Column secondValues = currentSecondValues;
     final int doc;
     private @Nullable List<@Nullable Object> furtherValues;
-    private long seqNo = -1;
+    private long seqNo;
 
-    Candidate(long rankKey, int doc) {
+    Candidate(long rankKey, int doc, long seqNo) {
+      this.seqNo = seqNo;
       this.rankKey = rankKey;
       this.doc = doc;
     }
 
     long getSeqNo() {
-      if (seqNo < 0) {
+      if (seqNo == UNREAD) {
         seqNo = seqNos.readValue(doc);
       }
       return seqNo;
@@ -74,6 +77,9 @@ abstract class TopHits implements MatchRanker {
       return values;
     }
   }
+
+  /** The sequence number of a document until it is read. */
+  private static final long UNREAD = -1;
 
   private final HitsRequest request;
   private final List<SortColumn> columns;
@@ -175,7 +181,7 @@ abstract class TopHits implements MatchRanker {
     currentOrdinal = shardOrdinal;
     currentSnapshot = snapshot;
     currentSegment = segment;
-    currentSeqNos = segment.getSeqNos();
+    currentSeqNos = null;
     currentSecondValues =
         secondColumn == null ? null : segment.getIndex().findColumn(secondColumn.path());
     updateLastKey();
@@ -183,6 +189,43 @@ abstract class TopHits implements MatchRanker {
 
   final SearchSegment getSegment() {
     return requireNonNull(currentSegment);
+  }
+
+  final Column getSeqNos() {
+    if (currentSeqNos == null) {
+      try {
+        currentSeqNos = getSegment().getSeqNos();
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return currentSeqNos;
+  }
+
+  final int getLimit() {
+    return limit;
+  }
+
+  @Override
+  public final long getThreshold() {
+    return isFull() ? heap[0].rankKey : Long.MAX_VALUE;
+  }
+
+  /** Returns whether equal first sort values are in the order of shards and sequence numbers. */
+  final boolean hasOneKey() {
+    return columns.size() == 1;
+  }
+
+  /**
+   * Returns a bound on the sequence numbers of the segment's competitive hits with {@code rankKey}.
+   */
+  final long getLastSeqNo(long rankKey) {
+    if (rankKey < firstKey || rankKey > lastKey) {
+      return -1;
+    }
+    return hasOneKey() && isTieWithWorst(rankKey) && heap[0].shardOrdinal == currentOrdinal
+        ? heap[0].getSeqNo()
+        : Long.MAX_VALUE;
   }
 
   final Cancellation getCancellation() {
@@ -193,7 +236,8 @@ abstract class TopHits implements MatchRanker {
     return firstKey;
   }
 
-  final long getLastKey() {
+  @Override
+  public final long getLastKey() {
     return lastKey;
   }
 
@@ -210,24 +254,49 @@ abstract class TopHits implements MatchRanker {
     }
   }
 
-  /** Offers {@code docs}, which all have {@code rankKey}. */
+  /** Offers {@code docs}, which all have {@code rankKey}, and are overwritten. */
   final void offerAll(DocSet docs, long rankKey) throws IOException {
-    long[] words = docs.getWords();
-    Column seqNos = requireNonNull(currentSeqNos);
-    for (int block = docs.getStart();
-        block < docs.getEnd() && rankKey >= firstKey && rankKey <= lastKey;
-        block++) {
-      long word = words[block];
-      if (word != 0
-          && !(columns.size() == 1
-              && isTieWithWorst(rankKey)
-              && seqNos.getBlockMin(block) > heap[0].getSeqNo())) {
-        cancellation.countSteps(Long.bitCount(word));
-        for (; word != 0; word &= word - 1) {
-          offerHit((block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(word), rankKey);
-        }
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    DocSet window = Workspace.getCurrent().acquireSet();
+    for (long start = docs.getStart(), length = 1;
+        start < docs.getEnd();
+        start += length, length *= 4) {
+      window.copyBlocks(docs, (int) start, (int) Math.min(docs.getEnd(), start + length));
+      getSeqNos().retainRange(window, 0, getLastSeqNo(rankKey));
+      DocCursor cursor = batch.cursor.resetCursor(window);
+      for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
+        Arrays.fill(cursor.values, 0, count, rankKey);
+        offerBatch(cursor.docs, cursor.values, count);
       }
     }
+    Workspace.getCurrent().returnSet(window);
+    Workspace.getCurrent().returnBatch(batch);
+  }
+
+  /** Offers the ascending {@code docs} with their {@code rankKeys}. */
+  final void offerBatch(int[] docs, long[] rankKeys, int docCount) throws IOException {
+    cancellation.countSteps(docCount);
+    if (firstKey > lastKey) {
+      return;
+    }
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    int[] offeredDocs = batch.integers;
+    long[] offeredKeys = batch.minimums;
+    long[] offeredSeqNos = batch.maximums;
+    int count = 0;
+    for (int i = 0; i < docCount; i++) {
+      offeredDocs[count] = docs[i];
+      offeredKeys[count] = rankKeys[i];
+      count += 1 - (int) Column.countIfOutside(rankKeys[i], firstKey, lastKey);
+    }
+    if (count > 0) {
+      // The cache misses of a batch overlap, while those of single ties would not.
+      getSeqNos().readValues(offeredDocs, count, offeredSeqNos);
+    }
+    for (int i = 0; i < count; i++) {
+      offerHit(offeredDocs[i], offeredKeys[i], offeredSeqNos[i]);
+    }
+    Workspace.getCurrent().returnBatch(batch);
   }
 
   private boolean isTieWithWorst(long rankKey) {
@@ -236,10 +305,16 @@ abstract class TopHits implements MatchRanker {
 
   /** Returns whether {@code doc} is among the best hits so far. */
   final boolean offerHit(int doc, long rankKey) throws IOException {
-    if (rankKey < firstKey || rankKey > lastKey || (isTieWithWorst(rankKey) && losesTie(doc))) {
+    return offerHit(doc, rankKey, UNREAD);
+  }
+
+  private boolean offerHit(int doc, long rankKey, long seqNo) throws IOException {
+    if (rankKey < firstKey
+        || rankKey > lastKey
+        || (isTieWithWorst(rankKey) && losesTie(doc, seqNo))) {
       return false;
     }
-    Candidate candidate = new Candidate(rankKey, doc);
+    Candidate candidate = new Candidate(rankKey, doc, seqNo);
     if (after != null && rankKey == firstKey) {
       int order = compareFurtherValues(candidate.getFurtherValues(), furtherAfterValues);
       if (order < 0
@@ -259,13 +334,13 @@ abstract class TopHits implements MatchRanker {
   }
 
   /** Returns true if one column shows that {@code doc} ranks after the worst hit, which it ties. */
-  private boolean losesTie(int doc) {
+  private boolean losesTie(int doc, long seqNo) {
     Candidate worst = heap[0];
     if (secondColumn != null) {
       return secondColumn.toRankKey(selectValue(secondColumn, currentSecondValues, doc))
           > secondColumn.toRankKey(selectValue(secondColumn, worst.secondValues, worst.doc));
     }
-    return columns.size() == 1 && requireNonNull(currentSeqNos).readValue(doc) > worst.getSeqNo();
+    return seqNo > getLastSeqNo(worst.rankKey);
   }
 
   @Override

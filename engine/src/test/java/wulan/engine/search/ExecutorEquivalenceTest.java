@@ -51,7 +51,7 @@ import wulan.state.mapping.Mapping;
  */
 class ExecutorEquivalenceTest {
   private static final int SHARD_COUNT = 3;
-  private static final int SEARCH_COUNT = 400;
+  private static final int SEARCH_COUNT = 800;
 
   private final IndexSchemas schemas = new IndexSchemas();
   private final List<ShardStore> stores = new ArrayList<>();
@@ -96,7 +96,12 @@ class ExecutorEquivalenceTest {
         for (int i = 0; i < 100; i++) {
           provider.findFilterStatistics(id).recordSearch(filteredFields);
         }
-        editShard(shard, List.of(4_000, 150, 1_500).get(shard), true, documents, editRandom);
+        editShard(
+            shard,
+            List.of(4_000, 150, seed % 2 == 0 ? 1_500 : 12_000).get(shard),
+            true,
+            documents,
+            editRandom);
       }
       LuceneNodeSearcher executor = new LuceneNodeSearcher(provider, schemas);
       LuceneNodeSearcher lucene = new LuceneNodeSearcher(provider, schemas, LuceneExecutor::new);
@@ -107,11 +112,11 @@ class ExecutorEquivalenceTest {
                 () ->
                     editShard(
                         editRandom.nextInt(SHARD_COUNT),
-                        editRandom.nextInt(30),
+                        editRandom.nextInt(15),
                         editRandom.nextInt(40) == 0,
                         documents,
                         editRandom));
-        String json = searches.generateBody();
+        String json = i % 2 == 0 ? searches.generateBody() : searches.generatePrunedBody();
         compareResults(
             executor,
             lucene,
@@ -139,7 +144,7 @@ class ExecutorEquivalenceTest {
           new Operation(
               1,
               seqNo,
-              "id" + random.nextInt(6_000),
+              "id" + random.nextInt(shard == 2 ? 20_000 : 6_000),
               null,
               seqNo + 1,
               source,

@@ -103,9 +103,58 @@ final class RandomSearches {
     return "{" + String.join(",", fields) + "}";
   }
 
+  /** Returns a search of terms and column filters with a low count limit, which prunes the most. */
+  String generatePrunedBody() {
+    List<String> clauses = new ArrayList<>();
+    addField(clauses, 65, "must", generateTermQuery(2));
+    addField(clauses, 10, "should", generateTermQuery(1));
+    addField(clauses, 10, "must_not", generateLeaf(14, 22));
+    addField(
+        clauses,
+        70,
+        "filter",
+        "[" + generateLeaf(14, 22) + pickChoice("", "," + generateLeaf(14, 19)) + "]");
+    List<String> fields = new ArrayList<>();
+    addField(fields, 100, "query", "{\"bool\":{" + String.join(",", clauses) + "}}");
+    addField(fields, 10, "post_filter", generateLeaf(14, 22));
+    addField(fields, 70, "size", pickChoice(1, 3, 20, 20, 150));
+    addField(fields, 45, "sort", "[" + generateSortKey() + pickChoice("", "", ",\"time\"") + "]");
+    addField(fields, 90, "track_total_hits", pickChoice("false", "50", "700", "2500"));
+    return "{" + String.join(",", fields) + "}";
+  }
+
+  private String generateTermQuery(int depth) {
+    return switch (depth == 0 ? -1 : random.nextInt(8)) {
+      case 0, 1 -> generateFunctionScore(generateTermQuery(depth - 1));
+      case 2 ->
+          "{\"bool\":{\"%s\":%s,\"should\":[%s,%s]}}"
+              .formatted(
+                  pickChoice("must", "filter", "must_not"),
+                  generateTermQuery(0),
+                  generateTermQuery(depth - 1),
+                  generateLeaf(14, 16));
+      case 3 ->
+          "{\"dis_max\":{\"tie_breaker\":%s,\"queries\":[%s,%s,%s]}}"
+              .formatted(
+                  pickChoice(0, 0.3, 1),
+                  generateTermQuery(depth - 1),
+                  generateTermQuery(0),
+                  generateTermQuery(0));
+      default -> generateLeaf(8, 14);
+    };
+  }
+
+  private String generateLeaf(int firstKind, int endKind) {
+    return generateQuery(0, random.nextInt(firstKind, endKind));
+  }
+
   private String generateQuery(int depth) {
-    return switch (random.nextInt(depth == 0 ? 8 : -2, 27)) {
-      case -2, -1 -> generateFunctionScore(depth);
+    return generateQuery(depth, random.nextInt(depth == 0 ? 8 : -2, 27));
+  }
+
+  private String generateQuery(int depth, int kind) {
+    return switch (kind) {
+      case -2, -1 -> generateFunctionScore(generateQuery(depth - 1));
       case 0, 1, 2, 3, 4, 5 -> generateBool(depth);
       case 6 ->
           "{\"dis_max\":{\"tie_breaker\":%s,\"queries\":%s}}"
@@ -183,14 +232,14 @@ final class RandomSearches {
     return "{\"bool\":{" + String.join(",", fields) + "}}";
   }
 
-  private String generateFunctionScore(int depth) {
+  private String generateFunctionScore(String query) {
     String functions =
         Stream.generate(this::generateFunction)
             .limit(pickChoice(1, 1, 2, 3))
             .collect(Collectors.joining(","));
     return "{\"function_score\":{\"query\":%s,\"functions\":[%s],\"score_mode\":\"%s\",\"boost_mode\":\"%s\"}}"
         .formatted(
-            generateQuery(depth - 1),
+            query,
             functions,
             pickChoice("multiply", "multiply", "multiply", "sum", "avg", "first", "max", "min"),
             pickChoice("multiply", "multiply", "multiply", "replace", "sum", "avg", "max", "min"));

@@ -177,7 +177,8 @@ public final class KernelBenchmark implements Callable<Integer> {
   }
 
   private void updateShard(int shard, int editCount) throws IOException {
-    List<Edit> edits = Stream.generate(histories.get(shard)::generateEdit).limit(editCount).toList();
+    List<Edit> edits =
+        Stream.generate(histories.get(shard)::generateEdit).limit(editCount).toList();
     for (ShardGroup group : groups.values()) {
       group.applyEdits(shard, edits);
     }

@@ -44,13 +44,20 @@ public final class StoredShardGroup implements ShardGroup {
         createRecord(
             IndexMetadata.class,
             Map.of(
-                "uuid", new IndexUuid(1),
-                "name", "listings",
-                "shardCount", shardCount,
-                "settings", new Settings(new TreeMap<>()),
-                "mapping", Mapping.EMPTY.mergePatch(Json.parseJson(mappings)),
-                "aliases", new TreeMap<>(),
-                "analysisVersion", IndexMetadata.LATEST_ANALYSIS_VERSION));
+                "uuid",
+                new IndexUuid(1),
+                "name",
+                "listings",
+                "shardCount",
+                shardCount,
+                "settings",
+                new Settings(new TreeMap<>()),
+                "mapping",
+                Mapping.EMPTY.mergePatch(Json.parseJson(mappings)),
+                "aliases",
+                new TreeMap<>(),
+                "analysisVersion",
+                IndexMetadata.LATEST_ANALYSIS_VERSION));
     IndexSchemas schemas = new IndexSchemas();
     provider = new LuceneStoreProvider(directory, schemas);
     searcher = new LuceneNodeSearcher(provider, schemas);

@@ -7,6 +7,7 @@ import java.util.function.LongUnaryOperator;
 import org.apache.lucene.store.IndexOutput;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.ValueOrder;
 import wulan.engine.index.format.IndexLayout.ColumnParts;
 import wulan.engine.index.format.IndexLayout.DictionaryParts;
 
@@ -20,6 +21,8 @@ final class ColumnWriter {
     /** Ordinals and the store's own numbers are ranked and counted, and so have bounds. */
     BOUNDED,
 
+    /** Sequence numbers are also read in their order. */
+    ORDERED,
     /** Numbers are also filtered by ranges, and so have codes. */
     NUMBERS,
 
@@ -31,6 +34,9 @@ final class ColumnWriter {
   private static final int MAX_UNUSED_BITS_PER_VALUE = 64;
 
   private static final int CACHE_LINE_BYTES = 64;
+
+  /** Filtering all blocks of a smaller column costs no more than searching its order. */
+  private static final int MIN_ORDERED_DOC_COUNT = 2048;
 
   private final IndexOutput output;
   private final PostingBuffer buffer;
@@ -44,6 +50,7 @@ final class ColumnWriter {
 
   private final int blockCount;
   private final long minValue;
+  private final long maxValue;
   private final int exactWidth;
   private final boolean direct;
 
@@ -68,6 +75,7 @@ final class ColumnWriter {
     }
     // A box's corners are not between the lowest and the highest point.
     minValue = usage == Usage.POINTS ? 0 : range.getMin();
+    maxValue = range.getMax();
     exactWidth =
         usage == Usage.POINTS ? Long.SIZE : PackedArray.computeWidth(range.getMax() - minValue);
     direct =
@@ -84,9 +92,11 @@ final class ColumnWriter {
     return offset == 0 ? firstValues[rank] : reader.readValue(buffer.addresses[rank], offset);
   }
 
-  /** Narrow values take whole bytes, so that a block of them can be read as a vector. */
+  /** Narrow values take one bit or whole bytes, so that a block of them can be read at once. */
   private int getDirectWidth() {
-    return exactWidth <= Short.SIZE ? Math.ceilDiv(exactWidth, Byte.SIZE) * Byte.SIZE : exactWidth;
+    return exactWidth > 1 && exactWidth <= Short.SIZE
+        ? Math.ceilDiv(exactWidth, Byte.SIZE) * Byte.SIZE
+        : exactWidth;
   }
 
   ColumnParts writeColumn(@Nullable DictionaryParts terms) throws IOException {
@@ -118,23 +128,30 @@ final class ColumnWriter {
         direct,
         starts,
         minValue,
+        maxValue,
         values,
         bounds,
         usage == Usage.POINTS,
         hasCodes ? writeCodes(values) : null,
-        hasCodes && blockCount >= RangeMatcher.MIN_BLOCK_COUNT_FOR_SEARCH
-            ? writeDocsByValue()
+        (hasCodes || (direct && usage == Usage.ORDERED)) && buffer.docCount >= MIN_ORDERED_DOC_COUNT
+            ? writeOrder()
             : null,
         terms);
   }
 
-  private PackedArray writeDocsByValue() throws IOException {
-    int[] ranks = Ranks.rankKeys(firstValues).sortIndexes();
-    return PackedArray.writeArray(
-        output,
-        PackedArray.computeWidth(buffer.docs[buffer.docCount - 1]),
-        ranks.length,
-        index -> buffer.docs[ranks[index]]);
+  private IndexLayout.OrderParts writeOrder() throws IOException {
+    int[] ranks = Ranks.sortIndexes(firstValues, minValue, exactWidth);
+    return new IndexLayout.OrderParts(
+        PackedArray.writeArray(
+            output,
+            PackedArray.computeWidth(buffer.docs[buffer.docCount - 1]),
+            ranks.length,
+            index -> buffer.docs[ranks[index]]),
+        PackedArray.writeArray(
+            output,
+            exactWidth,
+            Math.ceilDiv(ranks.length, ValueOrder.RUN_LENGTH),
+            run -> firstValues[ranks[run * ValueOrder.RUN_LENGTH]] - minValue));
   }
 
   private RangeCodes writeCodes(PackedArray values) throws IOException {

@@ -3,7 +3,9 @@ package wulan.engine.index.format;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.store.DataOutput;
+import wulan.engine.index.BlockKernels;
 import wulan.engine.index.Column;
+import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SortedDocs;
 import wulan.engine.index.Workspace;
@@ -35,6 +37,9 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
 
   /** From this density on, a bitmap is under three times the size of a list, and much faster. */
   private static final int MIN_BITMAP_DOCS_PER_BLOCK = 2;
+
+  /** Finding a document in a list costs as much as decoding this many of its members. */
+  private static final int DOCS_PER_PROBE = 12;
 
   /** The mean size of a list's buckets is at most this. */
   private static final int MAX_DOCS_PER_BUCKET = 16;
@@ -179,7 +184,10 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
 
   /** Sets {@code result[i]} to what {@link #findRank} returns for the ascending {@code docs[i]}. */
   void findRanks(MemorySegment memory, int[] docs, int docCount, int[] result) {
-    if (encoding < LIST) {
+    if (encoding == RANKED_BITMAP) {
+      findBitmapRanks(memory, docs, docCount, result);
+      return;
+    } else if (encoding < LIST) {
       for (int i = 0; i < docCount; i++) {
         result[i] = findRank(memory, docs[i]);
       }
@@ -207,6 +215,21 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
         }
         result[i] = low == target ? rank : ABSENT;
       }
+    }
+  }
+
+  /** Has no branch on a document's membership, so that the cache misses overlap. */
+  private void findBitmapRanks(MemorySegment memory, int[] docs, int docCount, int[] result) {
+    PackedArray ranks = getRanks();
+    for (int i = 0; i < docCount; i++) {
+      int doc = Math.min(Math.max(docs[i], firstDoc), lastDoc);
+      int block = doc >> DocSet.BLOCK_SHIFT;
+      long word = getWord(memory, block);
+      int rank =
+          (int) ranks.getElement(memory, block - getFirstBlock())
+              + Long.bitCount(word & ((1L << doc) - 1));
+      int isMember = (int) (word >>> doc) & (1 - DocSet.countIfNonZero(doc ^ docs[i]));
+      result[i] = rank | (isMember - 1);
     }
   }
 
@@ -249,19 +272,38 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
   }
 
   /** Removes from {@code docs} the documents that are not members. */
-  void retainIn(MemorySegment memory, DocSet docs) {
+  void retainIn(Section section, DocSet docs) {
     docs.retainRange(firstDoc, lastDoc);
-    if (encoding >= LIST) {
-      Workspace workspace = Workspace.getCurrent();
+    if (encoding == RANGE || docs.getStart() == docs.getEnd()) {
+      return;
+    }
+    MemorySegment memory = loadDocs(section);
+    if (encoding < LIST) {
+      docs.intersectBitmap(memory, offset - (long) Long.BYTES * getFirstBlock());
+      return;
+    }
+    Workspace workspace = Workspace.getCurrent();
+    long countInSpan = (long) count * (docs.getEnd() - docs.getStart()) / getBlockCount();
+    if (docs.isSparse() && (long) docs.countDocs() * DOCS_PER_PROBE < countInSpan) {
+      Workspace.Batch batch = workspace.acquireBatch();
+      retainByProbes(memory, docs, batch);
+      workspace.returnBatch(batch);
+    } else {
       DocSet members = workspace.acquireEmptySet(docs);
       addTo(memory, members);
       docs.intersectSet(members);
       workspace.returnSet(members);
-    } else if (encoding != RANGE) {
-      long[] words = docs.getWords();
-      long base = offset - (long) Long.BYTES * getFirstBlock();
-      for (int block = docs.getStart(), end = docs.getEnd(); block < end; block++) {
-        words[block] &= memory.get(PackedArray.WORD, base + (long) Long.BYTES * block);
+    }
+  }
+
+  private void retainByProbes(MemorySegment memory, DocSet docs, Workspace.Batch batch) {
+    long[] words = docs.getShrinkableWords();
+    DocCursor cursor = batch.cursor.resetCursor(docs);
+    for (int docCount = cursor.readBatch(); docCount > 0; docCount = cursor.readBatch()) {
+      findRanks(memory, cursor.docs, docCount, batch.integers);
+      for (int i = 0; i < docCount; i++) {
+        int doc = cursor.docs[i];
+        words[doc >> DocSet.BLOCK_SHIFT] ^= (long) (batch.integers[i] >>> 31) << doc;
       }
     }
   }
@@ -281,9 +323,7 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
       }
     } else if (encoding < LIST) {
       long base = offset - (long) Long.BYTES * getFirstBlock();
-      for (int block = startBlock; block < endBlock; block++) {
-        words[block] |= memory.get(PackedArray.WORD, base + (long) Long.BYTES * block);
-      }
+      BlockKernels.INSTANCE.unionWords(words, startBlock, endBlock, memory, base);
     } else {
       addListed(
           memory,

@@ -10,6 +10,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.FieldInfoFactory;
+import wulan.engine.index.ValueOrder;
 import wulan.engine.store.file.Section;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
@@ -95,7 +96,7 @@ record IndexLayout(
    * @param bounds the lower and upper bound of each block of 64 documents, alternately
    * @param hasBoxes whether the values are points and the bounds are corners
    * @param codes a code for each document of a direct column
-   * @param docsByValue in a large column with codes, its documents in the order of their values
+   * @param order in a large direct column of numbers, its documents in the order of their values
    * @param terms the terms that the values are ordinals of, which the field's postings can share
    */
   record ColumnParts(
@@ -103,12 +104,21 @@ record IndexLayout(
       boolean direct,
       @Nullable PackedArray starts,
       long minValue,
+      long maxValue,
       PackedArray values,
       @Nullable PackedArray bounds,
       boolean hasBoxes,
       @Nullable RangeCodes codes,
-      @Nullable PackedArray docsByValue,
+      @Nullable OrderParts order,
       @Nullable DictionaryParts terms) {}
+
+  /**
+   * A column's {@link ValueOrder}.
+   *
+   * @param docs the documents in the order of their values
+   * @param runStarts the first value of each run, as its distance from the column's lowest
+   */
+  record OrderParts(PackedArray docs, PackedArray runStarts) {}
 
   /**
    * A field's terms. The rest of each dictionary entry is a {@link TermEntry}.

@@ -23,6 +23,7 @@ import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.format.IndexLayout.ColumnParts;
 import wulan.engine.index.format.IndexLayout.DictionaryParts;
 import wulan.engine.index.format.IndexLayout.PostingsParts;
+import wulan.engine.store.MetaFields;
 
 /**
  * Writes the live documents of any segments as one sorted index section, without analyzing them
@@ -196,7 +197,9 @@ public final class IndexMerger {
 
   private ColumnWriter.Usage selectUsage(FieldInfo info) {
     if (info.getDocValuesType() != DocValuesType.SORTED_NUMERIC) {
-      return ColumnWriter.Usage.BOUNDED;
+      return info.name.equals(MetaFields.SEQ_NO)
+          ? ColumnWriter.Usage.ORDERED
+          : ColumnWriter.Usage.BOUNDED;
     }
     return goal.isPointField().test(info.name)
         ? ColumnWriter.Usage.POINTS

@@ -36,8 +36,8 @@ final class PostingsMerger implements PostingBuffer.ValueReader {
       throws IOException {
     this.docMaps = docMaps;
     this.buffer = buffer;
-    hasFrequencies = TermEntry.hasFrequencies(info);
-    hasPositions = TermEntry.hasPositions(info);
+    hasFrequencies = TermEntry.Options.selectOptions(info).hasFrequencies();
+    hasPositions = TermEntry.Options.selectOptions(info) == TermEntry.Options.POSITIONS;
     for (IndexMerger.Input input : inputs) {
       Terms inputTerms = input.index().findTerms(info.name);
       terms.add(inputTerms == null ? TermsEnum.EMPTY : inputTerms.iterator());

@@ -21,7 +21,9 @@ final class PostingsWriter {
   private static final int MAX_INLINE_BYTES = 32;
 
   private final IndexOutput output;
-  private final FieldInfo info;
+  private final TermEntry.Options options;
+  private final TierSelector tierSelector;
+  private final ByteBuffersDataOutput impactData = ByteBuffersDataOutput.newResettableInstance();
   private final byte[] normByDoc;
   private final DictionaryWriter dictionary;
   private final Impacts impacts = new Impacts();
@@ -36,7 +38,8 @@ final class PostingsWriter {
   PostingsWriter(IndexOutput output, FieldInfo info, byte[] normByDoc) {
     this.output = output;
     dictionary = new DictionaryWriter(output);
-    this.info = info;
+    options = TermEntry.Options.selectOptions(info);
+    tierSelector = new TierSelector(normByDoc);
     this.normByDoc = normByDoc;
     docsWithTerms = new FixedBitSet(normByDoc.length);
   }
@@ -54,7 +57,7 @@ final class PostingsWriter {
     }
     sumDocFreq += docCount;
     sumTotalTermFreq += postings.getValueCount();
-    boolean hasPositions = TermEntry.hasPositions(info);
+    boolean hasPositions = options == TermEntry.Options.POSITIONS;
     PackedArray positions =
         PackedArray.writeArray(
             output,
@@ -68,7 +71,8 @@ final class PostingsWriter {
                 termData, chunk.size(), postings.docs, docCount, hasPositions || maxFrequency > 1),
             (long) postings.getValueCount() - docCount,
             PackedArray.computeWidth(maxFrequency - 1),
-            -1,
+            0,
+            0,
             positions.width(),
             positions.offset());
     PackedArray.writeElements(
@@ -87,13 +91,19 @@ final class PostingsWriter {
             return (long) starts[rank] - rank;
           });
     }
+    impactData.reset();
+    TermEntry.writeImpacts(impactData, impacts.removeBestImpacts());
+    int topCount =
+        options == TermEntry.Options.DOCS ? 0 : tierSelector.selectTopTier(postings, impacts);
+    if (topCount > 0) {
+      TermEntry.writeImpacts(impactData, impacts.removeBestImpacts());
+      TermEntry.writeDocIds(
+          impactData, DocIds.writeDocs(termData, 0, tierSelector.getTopDocs(), topCount, false));
+    }
     boolean inline = termData.size() <= MAX_INLINE_BYTES;
     DataOutput entryOutput = dictionary.addTerm(term);
     entry.writeEntry(
-        entryOutput,
-        info,
-        impacts.removeBestImpacts(),
-        inline ? TermEntry.INLINE : chunkOffsets.length);
+        entryOutput, options, impactData, inline ? TermEntry.INLINE : chunkOffsets.length);
     if (termData.size() > 0) {
       termData.copyTo(inline ? entryOutput : chunk);
     }

@@ -39,4 +39,20 @@ record Ranks(int[] values, int count) {
     }
     return indexes;
   }
+
+  /**
+   * As {@link #sortIndexes()} for keys whose distances from {@code minKey} have {@code width} bits.
+   */
+  static int[] sortIndexes(long[] keys, long minKey, int width) {
+    int indexWidth = PackedArray.computeWidth(keys.length);
+    if (width + indexWidth >= Long.SIZE) {
+      return rankKeys(keys).sortIndexes();
+    }
+    long[] entries = new long[keys.length];
+    Arrays.setAll(entries, index -> (keys[index] - minKey) << indexWidth | index);
+    Arrays.sort(entries);
+    int[] indexes = new int[keys.length];
+    Arrays.setAll(indexes, position -> (int) (entries[position] & ((1L << indexWidth) - 1)));
+    return indexes;
+  }
 }

@@ -9,6 +9,7 @@ import wulan.engine.store.file.Section;
 /** Reads bytes and Lucene's variable-length integers from a section. Used by one thread. */
 final class SectionCursor {
   private static final int LOAD_LENGTH = 64;
+  private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
   private final Section section;
   private MemorySegment memory = MemorySegment.NULL;
@@ -28,23 +29,30 @@ final class SectionCursor {
     offset += length;
   }
 
-  byte readByte() {
-    if (offset >= loadedEnd) {
+  /** Returns the next 8 bytes, which the section's trailer keeps within its bounds. */
+  private long peekWord() {
+    if (offset + Long.BYTES > loadedEnd) {
       loadedEnd = Math.min(section.getLength(), offset + LOAD_LENGTH);
       memory = section.loadRange(offset, loadedEnd - offset);
     }
-    return memory.get(ValueLayout.JAVA_BYTE, offset++);
+    return memory.get(PackedArray.WORD, offset);
   }
 
+  /** Reads a value of at most 56 bits, without a branch on its length. */
   long readVarLong() {
-    long value = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte next = readByte();
-      value |= (next & 0x7FL) << shift;
-      if (next >= 0) {
-        return value;
-      }
+    long word = peekWord();
+    long lastBytes = ~word & CONTINUATION_BITS;
+    offset += (Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
+    return Long.compress(word & (lastBytes ^ (lastBytes - 1)), ~CONTINUATION_BITS);
+  }
+
+  /** Reads a count and as many integers. */
+  int[] readVarInts() {
+    int[] values = new int[readVarInt()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = readVarInt();
     }
+    return values;
   }
 
   int readVarInt() {
@@ -73,9 +81,10 @@ final class SectionCursor {
       return false;
     }
     for (int i = 0; i < term.length; i++) {
-      if (readByte() != term.bytes[term.offset + i]) {
+      if ((byte) peekWord() != term.bytes[term.offset + i]) {
         return false;
       }
+      offset++;
     }
     return true;
   }

@@ -3,22 +3,19 @@ package wulan.engine.index.format;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.BlockKernels;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.TermTable;
+import wulan.engine.index.ValueOrder;
+import wulan.engine.index.Workspace;
 import wulan.engine.store.file.Section;
 
 /** A column in the section; see {@link IndexLayout.ColumnParts}. */
 final class StoredColumn extends Column {
 
-  /** With fewer candidates, reading each one's ordinal costs less than reading block bounds. */
-  private static final int MIN_DOCS_PER_BLOCK_FOR_BOUNDS = 3;
-
-  /** Comparing a block's bytes with one ordinal costs as much as counting this many documents. */
-  private static final int DOCS_PER_COMPARISON = 6;
-
-  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-  private static final long HIGH_BITS = LOW_BITS << (Byte.SIZE - 1);
+  /** A range of more codes probably has too many matches to be looked up by value. */
+  private static final int MAX_NARROW_CODE_COUNT = 512;
 
   private final Section section;
   private final DocIds docs;
@@ -28,7 +25,9 @@ final class StoredColumn extends Column {
   private final PackedArray values;
   private final @Nullable PackedArray bounds;
   private final boolean hasBoxes;
-  private final IndexLayout.ColumnParts parts;
+  private final long maxValue;
+  private final @Nullable RangeCodes codes;
+  private final @Nullable ValueOrder order;
   private final @Nullable StoredDictionary terms;
 
   StoredColumn(Section section, IndexLayout.ColumnParts parts) {
@@ -40,7 +39,13 @@ final class StoredColumn extends Column {
     values = parts.values();
     bounds = parts.bounds();
     hasBoxes = parts.hasBoxes();
-    this.parts = parts;
+    maxValue = parts.maxValue();
+    codes = parts.codes();
+    order =
+        parts.order() == null
+            ? null
+            : new StoredValueOrder(
+                section, parts.order().docs(), parts.order().runStarts(), minValue, maxValue);
     terms = parts.terms() == null ? null : new StoredDictionary(section, parts.terms());
   }
 
@@ -99,7 +104,35 @@ final class StoredColumn extends Column {
 
   @Override
   public void retainPresent(DocSet candidates) {
-    docs.retainIn(docs.loadDocs(section), candidates);
+    docs.retainIn(section, candidates);
+  }
+
+  @Override
+  public long getMinValue() {
+    return hasBoxes ? Long.MIN_VALUE : minValue;
+  }
+
+  @Override
+  public long getMaxValue() {
+    return maxValue;
+  }
+
+  @Override
+  public @Nullable ValueOrder getValueOrder() {
+    return order;
+  }
+
+  @Override
+  public void readBounds(int[] blocks, int count, long[] minimums, long[] maximums) {
+    if (bounds == null || count == 0) {
+      super.readBounds(blocks, count, minimums, maximums);
+      return;
+    }
+    MemorySegment memory = bounds.loadElements(section, 2 * blocks[0], 2 * blocks[count - 1] + 2);
+    for (int i = 0; i < count; i++) {
+      minimums[i] = minValue + bounds.getElement(memory, 2 * blocks[i]);
+      maximums[i] = minValue + bounds.getElement(memory, 2 * blocks[i] + 1);
+    }
   }
 
   @Override
@@ -130,69 +163,95 @@ final class StoredColumn extends Column {
   }
 
   @Override
-  public void retainRange(DocSet candidates, long min, long max) {
-    if (direct) {
-      retainPresent(candidates);
-      new RangeMatcher(section, parts, min, max).retainMatches(candidates);
-    } else {
-      super.retainRange(candidates, min, max);
-    }
+  protected boolean isNarrowRange(long min, long max) {
+    return codes == null
+        || codes.scale().computeCode(max) - codes.scale().computeCode(min) <= MAX_NARROW_CODE_COUNT;
   }
 
   @Override
-  public long matchRange(int block, long word, long min, long max) {
-    return direct
-        ? new RangeMatcher(section, parts, min, max).matchBlock(block, word)
-        : super.matchRange(block, word, min, max);
+  public void matchRange(int[] blocks, long[] words, int count, long min, long max) {
+    if (codes != null) {
+      matchCodes(codes, blocks, words, count, min, max);
+    } else if (!direct || (values.width() != 1 && values.width() != Byte.SIZE)) {
+      super.matchRange(blocks, words, count, min, max);
+    } else {
+      MemorySegment memory = loadBlocks(values, blocks, count);
+      int minElement = (int) (Math.max(min, minValue) - minValue);
+      int maxElement = (int) (Math.min(max, maxValue) - minValue);
+      if (values.width() == Byte.SIZE) {
+        BlockKernels.INSTANCE.matchBytes(
+            memory, values.offset(), blocks, count, minElement, maxElement, words);
+        return;
+      }
+      for (int i = 0; i < count; i++) {
+        long bits = memory.get(PackedArray.WORD, values.offset() + (long) Long.BYTES * blocks[i]);
+        words[i] &= (bits & -maxElement) | (~bits & (minElement - 1L));
+      }
+    }
+  }
+
+  /** Reads a value only if its code equals that of an end of the range. */
+  private void matchCodes(
+      RangeCodes rangeCodes, int[] blocks, long[] words, int count, long min, long max) {
+    Workspace workspace = Workspace.getCurrent();
+    Workspace.Batch batch = workspace.acquireBatch();
+    long[] edges = batch.words;
+    BlockKernels.INSTANCE.matchCodes(
+        loadBlocks(rangeCodes.array(), blocks, count),
+        rangeCodes.array().offset(),
+        blocks,
+        count,
+        rangeCodes.scale().computeCode(min),
+        rangeCodes.scale().computeCode(max),
+        words,
+        edges);
+    int edgeCount = 0;
+    for (int i = 0; i < count; i++) {
+      batch.indexes[edgeCount] = i;
+      edgeCount += DocSet.countIfNonZero(edges[i]);
+    }
+    if (edgeCount > 0) {
+      for (int edge = 0; edge < edgeCount; edge++) {
+        int i = batch.indexes[edge];
+        words[i] ^= edges[i];
+        batch.integers[edge] = blocks[i];
+        edges[edge] = edges[i];
+      }
+      super.matchRange(batch.integers, edges, edgeCount, min, max);
+      for (int edge = 0; edge < edgeCount; edge++) {
+        words[batch.indexes[edge]] |= edges[edge];
+      }
+    }
+    workspace.returnBatch(batch);
+  }
+
+  private MemorySegment loadBlocks(PackedArray array, int[] blocks, int count) {
+    return array.loadElements(
+        section, blocks[0] << DocSet.BLOCK_SHIFT, (blocks[count - 1] + 1) << DocSet.BLOCK_SHIFT);
   }
 
   @Override
   public void countOrdinals(DocSet candidates, int[] counts) {
-    if (!direct || bounds == null || !candidates.isDense(MIN_DOCS_PER_BLOCK_FOR_BOUNDS)) {
+    if (direct && bounds != null && maxValue > minValue && values.width() == 1) {
+      int highCount = countSetBits(candidates);
+      counts[(int) maxValue] += highCount;
+      counts[(int) minValue] += candidates.countDocs() - highCount;
+    } else if (direct && bounds != null) {
+      OrdinalCounter.countByBlock(this, candidates, counts);
+    } else {
       super.countOrdinals(candidates, counts);
-      return;
-    }
-    long[] words = candidates.getWords();
-    int start = candidates.getStart();
-    int end = candidates.getEnd();
-    MemorySegment boundMemory = bounds.loadElements(section, 2 * start, 2 * end);
-    MemorySegment memory =
-        values.loadElements(section, start << DocSet.BLOCK_SHIFT, end << DocSet.BLOCK_SHIFT);
-    for (int block = start; block < end; block++) {
-      long word = words[block];
-      if (word == 0) {
-        continue;
-      }
-      long blockMin = bounds.getElement(boundMemory, 2 * block);
-      long blockMax = bounds.getElement(boundMemory, 2 * block + 1);
-      if (blockMin == blockMax
-          || (values.width() == Byte.SIZE
-              && (blockMax - blockMin) * DOCS_PER_COMPARISON < Long.bitCount(word))) {
-        for (long element = blockMin; element < blockMax; element++) {
-          long matches = word & matchBytes(memory, block, element);
-          counts[(int) (minValue + element)] += Long.bitCount(matches);
-          word ^= matches;
-        }
-        counts[(int) (minValue + blockMax)] += Long.bitCount(word);
-        continue;
-      }
-      for (; word != 0; word &= word - 1) {
-        int doc = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(word);
-        counts[(int) (minValue + values.getElement(memory, doc))]++;
-      }
     }
   }
 
-  /** Returns a bit for each document of {@code block} whose 8-bit element is {@code element}. */
-  private long matchBytes(MemorySegment memory, int block, long element) {
-    long offset = values.offset() + (long) block * DocSet.BLOCK_SIZE;
-    long matches = 0;
-    for (int index = 0; index < DocSet.BLOCK_SIZE; index += Long.BYTES) {
-      long differences = memory.get(PackedArray.WORD, offset + index) ^ (element * LOW_BITS);
-      // The addition carries into a byte's highest bit if any of its lower bits is set.
-      long nonZero = ((differences & ~HIGH_BITS) + ~HIGH_BITS) | differences;
-      matches |= Long.compress(~nonZero, HIGH_BITS) << index;
-    }
-    return matches;
+  /** Returns how many of {@code candidates} have the element 1 in a column of single bits. */
+  private int countSetBits(DocSet candidates) {
+    DocSet copy = Workspace.getCurrent().acquireCopy(candidates);
+    copy.intersectBitmap(
+        values.loadElements(
+            section, copy.getStart() << DocSet.BLOCK_SHIFT, copy.getEnd() << DocSet.BLOCK_SHIFT),
+        values.offset());
+    int count = copy.countDocs();
+    Workspace.getCurrent().returnSet(copy);
+    return count;
   }
 }

@@ -1,7 +1,6 @@
 package wulan.engine.index.format;
 
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.FieldInfo;
@@ -10,8 +9,9 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
-import wulan.engine.index.Postings;
+import wulan.engine.index.FieldNumbers;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.TermLookup;
 import wulan.engine.store.file.Section;
 
 /**
@@ -19,31 +19,33 @@ import wulan.engine.store.file.Section;
  * IndexLayout} on the heap.
  */
 public final class StoredIndex implements SegmentIndex {
-  private record Field(
-      @Nullable StoredColumn norms, @Nullable StoredTerms terms, @Nullable StoredColumn values) {}
-
-  private static final Field MISSING_FIELD = new Field(null, null, null);
-
   private final IndexLayout layout;
+  private final int maxDoc;
   private final FieldInfos fieldInfos;
-  private final Map<String, Field> fields = new HashMap<>();
+  private final FieldNumbers numbers;
+  private final @Nullable StoredColumn[] norms;
+  private final @Nullable StoredTerms[] terms;
+  private final @Nullable StoredColumn[] values;
 
   public StoredIndex(Section section) throws IOException {
     layout = IndexLayout.readLayout(section);
+    maxDoc = layout.maxDoc();
     FieldInfo[] infos = new FieldInfo[layout.fields().size()];
+    norms = new StoredColumn[infos.length];
+    terms = new StoredTerms[infos.length];
+    values = new StoredColumn[infos.length];
     for (int number = 0; number < infos.length; number++) {
       IndexLayout.Field field = layout.fields().get(number);
       infos[number] = field.createFieldInfo(number);
-      fields.put(
-          field.name(),
-          new Field(
-              field.norms() == null ? null : new StoredColumn(section, field.norms()),
-              field.postings() == null
-                  ? null
-                  : new StoredTerms(section, infos[number], field.postings()),
-              field.values() == null ? null : new StoredColumn(section, field.values())));
+      norms[number] = field.norms() == null ? null : new StoredColumn(section, field.norms());
+      terms[number] =
+          field.postings() == null
+              ? null
+              : new StoredTerms(section, infos[number], field.postings());
+      values[number] = field.values() == null ? null : new StoredColumn(section, field.values());
     }
     fieldInfos = new FieldInfos(infos);
+    numbers = FieldNumbers.getShared(fieldInfos);
   }
 
   /** Returns the fields that order the documents, most significant first. */
@@ -58,7 +60,7 @@ public final class StoredIndex implements SegmentIndex {
 
   @Override
   public int getMaxDoc() {
-    return layout.maxDoc();
+    return maxDoc;
   }
 
   @Override
@@ -68,22 +70,22 @@ public final class StoredIndex implements SegmentIndex {
 
   @Override
   public @Nullable Column findColumn(String field) {
-    return fields.getOrDefault(field, MISSING_FIELD).values();
+    return numbers.findElement(values, field);
   }
 
   @Override
   public @Nullable Column findNorms(String field) {
-    return fields.getOrDefault(field, MISSING_FIELD).norms();
+    return numbers.findElement(norms, field);
   }
 
   @Override
-  public @Nullable Postings findPostings(String field, BytesRef term) {
-    StoredTerms terms = fields.getOrDefault(field, MISSING_FIELD).terms();
-    return terms == null ? null : terms.findPostings(term);
+  public TermLookup startLookup(String field, BytesRef term) {
+    StoredTerms fieldTerms = numbers.findElement(terms, field);
+    return fieldTerms == null ? TermLookup.EMPTY : fieldTerms.startLookup(term);
   }
 
   @Override
   public @Nullable Terms findTerms(String field) {
-    return fields.getOrDefault(field, MISSING_FIELD).terms();
+    return numbers.findElement(terms, field);
   }
 }

@@ -1,6 +1,7 @@
 package wulan.engine.index.format;
 
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.Postings;
@@ -27,7 +28,7 @@ record StoredPostings(Section section, TermEntry entry) implements Postings {
 
   @Override
   public void retainIn(DocSet docs) {
-    entry.docs().retainIn(entry.docs().loadDocs(section), docs);
+    entry.docs().retainIn(section, docs);
   }
 
   @Override
@@ -42,20 +43,34 @@ record StoredPostings(Section section, TermEntry entry) implements Postings {
     MemorySegment memory = repeats.loadElements(section, 0, repeats.length());
     for (int i = 0; i < count; i++) {
       int rank = frequencies[i];
-      frequencies[i] = rank == DocIds.ABSENT ? 0 : 1 + (int) repeats.getElement(memory, rank);
+      int memberMask = ~rank >> 31;
+      frequencies[i] = (1 + (int) repeats.getElement(memory, rank & memberMask)) & memberMask;
     }
   }
 
   @Override
   public int[] getBestImpacts() {
-    if (entry.impactsOffset() < 0) {
-      return DEFAULT_IMPACTS;
+    return entry.impactsLength() == 0
+        ? DEFAULT_IMPACTS
+        : new SectionCursor(section, entry.impactsOffset()).readVarInts();
+  }
+
+  @Override
+  public @Nullable TopTier findTopTier() {
+    if (entry.impactsLength() == 0) {
+      return null;
     }
     SectionCursor cursor = new SectionCursor(section, entry.impactsOffset());
-    int[] impacts = new int[cursor.readVarInt()];
-    for (int i = 0; i < impacts.length; i++) {
-      impacts[i] = cursor.readVarInt();
+    for (int count = cursor.readVarInt(); count > 0; count--) {
+      cursor.readVarInt();
     }
-    return impacts;
+    if (cursor.getOffset() == entry.impactsOffset() + entry.impactsLength()) {
+      return null;
+    }
+    int[] otherImpacts = cursor.readVarInts();
+    DocIds docs = TermEntry.readDocIds(cursor, entry.getTopTierOffset());
+    return new TopTier(
+        new StoredPostings(section, new TermEntry(docs, 0, 0, 0, 0, 0, TermEntry.NO_POSITIONS)),
+        otherImpacts);
   }
 }

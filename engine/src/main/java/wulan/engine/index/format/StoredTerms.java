@@ -11,13 +11,14 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
+import wulan.engine.index.TermLookup;
 import wulan.engine.store.file.Section;
 
 /** The terms, postings and statistics of one field in the section. Immutable. */
 final class StoredTerms extends FieldTerms {
   private final Section section;
-  private final FieldInfo info;
-  private final IndexLayout.PostingsParts parts;
+  private final TermEntry.Options options;
+  private final long[] chunkOffsets;
   private final StoredDictionary dictionary;
 
   StoredTerms(Section section, FieldInfo info, IndexLayout.PostingsParts parts) {
@@ -29,18 +30,45 @@ final class StoredTerms extends FieldTerms {
             parts.sumDocFreq(),
             parts.sumTotalTermFreq()));
     this.section = section;
-    this.info = info;
-    this.parts = parts;
+    options = TermEntry.Options.selectOptions(info);
+    chunkOffsets = parts.chunkOffsets();
     dictionary = new StoredDictionary(section, parts.terms());
   }
 
-  @Nullable Postings findPostings(BytesRef term) {
-    SectionCursor cursor = dictionary.findEntry(term);
-    return cursor == null ? null : new StoredPostings(section, readEntry(cursor));
+  TermLookup startLookup(BytesRef term) {
+    return new TermLookup() {
+      private int hash;
+      private boolean hashed;
+
+      /** Keeps the JIT from removing the loads. */
+      @SuppressWarnings("UnusedVariable")
+      private long prefetched;
+
+      @Override
+      public void prefetchStep(int step) {
+        switch (step) {
+          case 0 -> computeHash();
+          case 1 -> prefetched = dictionary.readFirstSlot(hash);
+          default -> prefetched = dictionary.prefetchEntry(hash);
+        }
+      }
+
+      @Override
+      public @Nullable Postings findPostings() {
+        SectionCursor cursor = dictionary.findEntry(term, hashed ? hash : computeHash());
+        return cursor == null ? null : new StoredPostings(section, readEntry(cursor));
+      }
+
+      private int computeHash() {
+        hash = dictionary.computeHash(term);
+        hashed = true;
+        return hash;
+      }
+    };
   }
 
   private TermEntry readEntry(SectionCursor cursor) {
-    return TermEntry.readEntry(cursor, info, parts.chunkOffsets());
+    return TermEntry.readEntry(cursor, options, chunkOffsets);
   }
 
   @Override
@@ -65,7 +93,7 @@ final class StoredTerms extends FieldTerms {
     @Override
     public boolean seekExact(BytesRef target) {
       cancellation.countSteps(1);
-      SectionCursor found = dictionary.findEntry(target);
+      SectionCursor found = dictionary.findEntry(target, dictionary.computeHash(target));
       if (found != null) {
         term.copyBytes(target);
         ordinal = UNKNOWN_ORDINAL;

@@ -2,7 +2,7 @@ package wulan.engine.index.format;
 
 import java.io.IOException;
 import org.apache.lucene.index.FieldInfo;
-import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 
 /**
@@ -13,23 +13,27 @@ import org.apache.lucene.store.DataOutput;
  *       the last one and the encoding of the {@link DocIds};
  *   <li>in a field with frequencies, the number of <em>repeats</em>, which are the occurrences
  *       after a document's first; if there are any, the width of a document's repeat count;
- *   <li>in a field with frequencies or norms, the number of best impacts, and each of them;
+ *   <li>in a field with frequencies or norms, the length in bytes of the following impacts: the
+ *       number of best impacts and each of them; and for a term with a top tier, the same for its
+ *       other postings, and the tier's documents as in the first item;
  *   <li>in a field with positions, the width of a position and the offset of the first one;
  *   <li>0 and the term's data, or the number of the chunk that holds the data plus 1, and the
  *       data's distance from the start of the chunk.
  * </ol>
  *
  * <p>The data is the {@link DocIds}, each document's repeat count, and in a field with positions
- * the sum of the repeats before every 32nd document. Positions are stored apart from it, so that
- * only phrases load them.
+ * the sum of the repeats before every 32nd document. The {@link DocIds} of a top tier come last.
+ * Positions are stored apart from the data, so that only phrases load them.
  *
- * @param impactsOffset where the number of impacts is, or -1
+ * @param impactsOffset where the impacts are
+ * @param impactsLength their length in bytes, or 0 in a field without them
  */
 record TermEntry(
     DocIds docs,
     long repeatCount,
     int repeatWidth,
     long impactsOffset,
+    int impactsLength,
     int positionWidth,
     long positionsOffset) {
   static final int DOCS_PER_REPEAT_SUM = 32;
@@ -37,39 +41,47 @@ record TermEntry(
   /** The chunk number of data that is in the entry. */
   static final int INLINE = -1;
 
-  static boolean hasFrequencies(FieldInfo info) {
-    return info.getIndexOptions().compareTo(IndexOptions.DOCS_AND_FREQS) >= 0;
-  }
+  /** The {@code positionsOffset} in a field without positions. */
+  static final long NO_POSITIONS = -1;
 
-  static boolean hasPositions(FieldInfo info) {
-    return info.getIndexOptions().compareTo(IndexOptions.DOCS_AND_FREQS_AND_POSITIONS) >= 0;
-  }
+  /** What the entries of one field hold. */
+  enum Options {
+    DOCS,
+    NORMS,
+    FREQUENCIES,
+    POSITIONS;
 
-  static boolean hasImpacts(FieldInfo info) {
-    return hasFrequencies(info) || info.hasNorms();
-  }
-
-  /** Writes the entry, up to inline data. {@code docs.offset()} is the distance in the chunk. */
-  void writeEntry(DataOutput output, FieldInfo info, int[] impacts, int chunk) throws IOException {
-    output.writeVInt(docs.count());
-    output.writeVInt(docs.firstDoc());
-    if (docs.count() > 1) {
-      output.writeVInt(docs.lastDoc() - docs.firstDoc());
-      output.writeVInt(docs.encoding());
+    static Options selectOptions(FieldInfo info) {
+      return switch (info.getIndexOptions()) {
+        case NONE, DOCS -> info.hasNorms() ? NORMS : DOCS;
+        case DOCS_AND_FREQS -> FREQUENCIES;
+        default -> POSITIONS;
+      };
     }
-    if (hasFrequencies(info)) {
+
+    boolean hasFrequencies() {
+      return this == FREQUENCIES || this == POSITIONS;
+    }
+  }
+
+  /**
+   * Writes the entry, up to inline data. {@code docs.offset()} is the distance in the chunk, and
+   * {@code impacts} is what {@link #writeImpacts} wrote.
+   */
+  void writeEntry(DataOutput output, Options options, ByteBuffersDataOutput impacts, int chunk)
+      throws IOException {
+    writeDocIds(output, docs);
+    if (options.hasFrequencies()) {
       output.writeVLong(repeatCount);
     }
     if (repeatCount > 0) {
       output.writeVInt(repeatWidth);
     }
-    if (hasImpacts(info)) {
-      output.writeVInt(impacts.length);
-      for (int impact : impacts) {
-        output.writeVInt(impact);
-      }
+    if (options != Options.DOCS) {
+      output.writeVInt((int) impacts.size());
+      impacts.copyTo(output);
     }
-    if (hasPositions(info)) {
+    if (options == Options.POSITIONS) {
       output.writeVInt(positionWidth);
       output.writeVLong(positionsOffset);
     }
@@ -79,28 +91,55 @@ record TermEntry(
     }
   }
 
-  static TermEntry readEntry(SectionCursor cursor, FieldInfo info, long[] chunkOffsets) {
-    int docFreq = cursor.readVarInt();
-    int firstDoc = cursor.readVarInt();
-    int lastDoc = firstDoc + (docFreq > 1 ? cursor.readVarInt() : 0);
-    int encoding = docFreq > 1 ? cursor.readVarInt() : DocIds.RANGE;
-    long repeatCount = hasFrequencies(info) ? cursor.readVarLong() : 0;
-    int repeatWidth = repeatCount > 0 ? cursor.readVarInt() : 0;
-    long impactsOffset = hasImpacts(info) ? cursor.getOffset() : -1;
-    for (int count = hasImpacts(info) ? cursor.readVarInt() : 0; count > 0; count--) {
-      cursor.readVarInt();
+  static void writeImpacts(DataOutput output, int[] impacts) throws IOException {
+    output.writeVInt(impacts.length);
+    for (int impact : impacts) {
+      output.writeVInt(impact);
     }
-    int positionWidth = hasPositions(info) ? cursor.readVarInt() : 0;
-    long positionsOffset = hasPositions(info) ? cursor.readVarLong() : 0;
+  }
+
+  static void writeDocIds(DataOutput output, DocIds ids) throws IOException {
+    output.writeVInt(ids.count());
+    output.writeVInt(ids.firstDoc());
+    if (ids.count() > 1) {
+      output.writeVInt(ids.lastDoc() - ids.firstDoc());
+      output.writeVInt(ids.encoding());
+    }
+  }
+
+  /** Reads what {@link #writeDocIds} wrote, for data at {@code offset}. */
+  static DocIds readDocIds(SectionCursor cursor, long offset) {
+    int count = cursor.readVarInt();
+    int firstDoc = cursor.readVarInt();
+    int lastDoc = firstDoc + (count > 1 ? cursor.readVarInt() : 0);
+    return new DocIds(
+        count, firstDoc, lastDoc, count > 1 ? cursor.readVarInt() : DocIds.RANGE, offset);
+  }
+
+  static TermEntry readEntry(SectionCursor cursor, Options options, long[] chunkOffsets) {
+    DocIds ids = readDocIds(cursor, 0);
+    long repeatCount = options.hasFrequencies() ? cursor.readVarLong() : 0;
+    int repeatWidth = repeatCount > 0 ? cursor.readVarInt() : 0;
+    int impactsLength = options != Options.DOCS ? cursor.readVarInt() : 0;
+    long impactsOffset = cursor.getOffset();
+    cursor.skipBytes(impactsLength);
+    int positionWidth = options == Options.POSITIONS ? cursor.readVarInt() : 0;
+    long positionsOffset = options == Options.POSITIONS ? cursor.readVarLong() : NO_POSITIONS;
     int chunk = cursor.readVarInt() - 1;
     long offset = chunk == INLINE ? cursor.getOffset() : chunkOffsets[chunk] + cursor.readVarLong();
     return new TermEntry(
-        new DocIds(docFreq, firstDoc, lastDoc, encoding, offset),
+        new DocIds(ids.count(), ids.firstDoc(), ids.lastDoc(), ids.encoding(), offset),
         repeatCount,
         repeatWidth,
         impactsOffset,
+        impactsLength,
         positionWidth,
         positionsOffset);
+  }
+
+  /** Returns where the {@link DocIds} of a top tier start. */
+  long getTopTierOffset() {
+    return (positionsOffset == NO_POSITIONS ? getRepeats() : getRepeatSums()).getEndOffset();
   }
 
   /** Returns each document's repeat count, by its rank. */

@@ -35,6 +35,7 @@ import wulan.engine.index.DocSet;
 import wulan.engine.index.FieldInfoFactory;
 import wulan.engine.index.Postings;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.TermLookup;
 
 /**
  * The index of a segment that release 0.1.0 wrote, which is a Lucene segment. It serves searches
@@ -92,6 +93,11 @@ public final class DecodedLuceneIndex implements SegmentIndex {
   public @Nullable Terms findTerms(String field) throws IOException {
     Terms terms = reader.terms(field);
     return terms == null ? null : new CancellableTerms(terms);
+  }
+
+  @Override
+  public TermLookup startLookup(String field, BytesRef term) {
+    return () -> findPostings(field, term);
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TermSource;
 import wulan.engine.document.AnalyzedField;
 import wulan.engine.index.FieldTerms;
+import wulan.engine.index.Impacts;
 
 /** Inverts one field as {@link IndexWriter} does, without offsets or payloads. One thread. */
 final class InvertedField {
@@ -25,6 +26,7 @@ final class InvertedField {
 
   private int docCount;
   private int docLimit;
+  private int minNorm = 0xFF;
   private long postingCount;
   private long occurrenceCount;
 
@@ -107,7 +109,9 @@ final class InvertedField {
 
   void finishDocument(int doc) {
     if (norms != null) {
-      norms.addValue(length == 0 ? 0 : Byte.toUnsignedLong((byte) computeNorm()));
+      int norm = length == 0 ? 0 : Byte.toUnsignedInt((byte) computeNorm());
+      minNorm = length == 0 ? minNorm : Math.min(minNorm, norm);
+      norms.addValue(norm);
       norms.finishDocument(doc);
     }
     docLimit = doc + 1;
@@ -145,7 +149,13 @@ final class InvertedField {
     TermDictionary.View terms = dictionary.createView();
     FieldTerms.Statistics statistics =
         new FieldTerms.Statistics(terms.getTermCount(), docCount, postingCount, occurrenceCount);
-    return new TailTerms(terms, lists, options, docLimit, statistics);
+    return new TailTerms(
+        terms,
+        lists,
+        options,
+        docLimit,
+        norms == null ? Impacts.DEFAULT_NORM : minNorm,
+        statistics);
   }
 
   long getMemoryBytes() {

@@ -3,7 +3,9 @@ package wulan.engine.store.tail;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Impacts;
 
 /**
  * The postings of one field, as a contiguous list for each term in one pool of ints. A full list is
@@ -33,6 +35,9 @@ final class PostingLists {
 
   private long docSetBytes;
 
+  /** For each term ID, its highest repeat count in a document, which saturates; else it is 0. */
+  private volatile byte[] maxRepeatCounts = {};
+
   /** For each term ID, the list's address in the high half and its entry count in the low half. */
   private volatile long[] lists = new long[4];
 
@@ -55,6 +60,21 @@ final class PostingLists {
   long @Nullable [] findDocSet(int termId) {
     long[][] sets = docSets;
     return termId < sets.length ? (long[]) DOC_SET.getAcquire(sets, termId) : null;
+  }
+
+  /** Returns a bound on the term's frequency, or {@link Impacts#MAX_FREQUENCY}. */
+  int getMaxFrequency(int termId) {
+    byte[] counts = maxRepeatCounts;
+    int repeatCount = termId < counts.length ? counts[termId] : 0;
+    return repeatCount == Byte.MAX_VALUE ? Impacts.MAX_FREQUENCY : repeatCount + 1;
+  }
+
+  /** Loads both ends of a list that is not empty, and returns a value that depends on them. */
+  int prefetchList(int termId) {
+    long list = getList(termId);
+    int[] entries = pool;
+    return entries[getAddress(list)]
+        + entries[getAddress(list) + (getEntryCount(list) - 1) * entryLength];
   }
 
   int[] getPool() {
@@ -106,6 +126,7 @@ final class PostingLists {
     if (entryCount > 0 && pool[address + length - entryLength] == doc) {
       if (entryLength > 1) {
         addRepeat(address, address + length, position);
+        recordFrequency(termId, getFrequency(pool, address + length - entryLength, entryLength));
       }
       return false;
     }
@@ -125,7 +146,10 @@ final class PostingLists {
   }
 
   long getMemoryBytes() {
-    return docSetBytes + (long) Long.BYTES * lists.length + (long) Integer.BYTES * pool.length;
+    return docSetBytes
+        + maxRepeatCounts.length
+        + (long) Long.BYTES * lists.length
+        + (long) Integer.BYTES * pool.length;
   }
 
   /**
@@ -155,6 +179,14 @@ final class PostingLists {
     }
     docSetBytes += (long) Long.BYTES * (grown.length - (words == null ? 0 : words.length));
     DOC_SET.setRelease(docSets, termId, grown);
+  }
+
+  private void recordFrequency(int termId, int frequency) {
+    byte[] counts = ArrayUtil.grow(maxRepeatCounts, termId + 1);
+    counts[termId] = (byte) Math.max(counts[termId], Math.min(Byte.MAX_VALUE, frequency - 1));
+    if (counts != maxRepeatCounts) {
+      maxRepeatCounts = counts;
+    }
   }
 
   private void addRepeat(int start, int end, int position) {

@@ -1,6 +1,5 @@
 package wulan.engine.store.tail;
 
-import com.github.benmanes.caffeine.cache.Interner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,8 +13,9 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
-import wulan.engine.index.Postings;
+import wulan.engine.index.FieldNumbers;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.TermLookup;
 
 /**
  * An append-only index on the heap that can be searched while it is written. One thread at a time
@@ -30,24 +30,21 @@ public final class TailIndex {
     private static final TailField.View MISSING_FIELD = new TailField.View(null, null, null);
 
     private final FieldInfos fieldInfos;
-    private final Map<String, Integer> numbersByName;
+    private final FieldNumbers numbers;
     private final TailField.View[] fields;
     private final int docCount;
 
     private View(
-        FieldInfos fieldInfos,
-        Map<String, Integer> numbersByName,
-        TailField.View[] fields,
-        int docCount) {
-      this.numbersByName = numbersByName;
+        FieldInfos fieldInfos, FieldNumbers numbers, TailField.View[] fields, int docCount) {
+      this.numbers = numbers;
       this.fieldInfos = fieldInfos;
       this.fields = fields;
       this.docCount = docCount;
     }
 
     private TailField.View getField(String name) {
-      Integer number = numbersByName.get(name);
-      return number == null ? MISSING_FIELD : fields[number];
+      TailField.View field = numbers.findElement(fields, name);
+      return field == null ? MISSING_FIELD : field;
     }
 
     @Override
@@ -71,9 +68,9 @@ public final class TailIndex {
     }
 
     @Override
-    public @Nullable Postings findPostings(String field, BytesRef term) {
+    public TermLookup startLookup(String field, BytesRef term) {
       TailTerms terms = getField(field).terms();
-      return terms == null ? null : terms.findPostings(term);
+      return terms == null ? TermLookup.EMPTY : terms.startLookup(term);
     }
 
     @Override
@@ -82,15 +79,12 @@ public final class TailIndex {
     }
   }
 
-  /** Tails with the same fields share one map, which therefore stays in the processor's cache. */
-  private static final Interner<Map<String, Integer>> SHARED_NUMBERS = Interner.newWeakInterner();
-
   private final Map<String, TailField> fieldsByName = new HashMap<>();
   private final List<TailField> fields = new ArrayList<>();
   private final List<TailField> documentFields = new ArrayList<>();
   private final TokenBatch batch = new TokenBatch();
   private @Nullable FieldInfos fieldInfos;
-  private Map<String, Integer> numbersByName = Map.of();
+  private FieldNumbers numbers = new FieldNumbers(Map.of());
   private int docCount;
 
   /** Adds a document with the next doc ID. */
@@ -125,15 +119,13 @@ public final class TailIndex {
     if (fieldInfos == null) {
       fieldInfos =
           new FieldInfos(fields.stream().map(TailField::createFieldInfo).toArray(FieldInfo[]::new));
-      Map<String, Integer> numbers = new HashMap<>();
-      fieldInfos.forEach(info -> numbers.put(info.name, info.number));
-      numbersByName = SHARED_NUMBERS.intern(numbers);
+      numbers = FieldNumbers.getShared(fieldInfos);
     }
     TailField.View[] views = new TailField.View[fields.size()];
     for (int number = 0; number < views.length; number++) {
       views[number] = fields.get(number).createView();
     }
-    return new View(fieldInfos, numbersByName, views, docCount);
+    return new View(fieldInfos, numbers, views, docCount);
   }
 
   /** Returns the heap size of the arrays, in time proportional to the field count. */

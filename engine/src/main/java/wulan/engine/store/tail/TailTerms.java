@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.ArrayPostings;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.FieldTerms;
+import wulan.engine.index.Impacts;
 import wulan.engine.index.Postings;
 import wulan.engine.index.SortedDocs;
+import wulan.engine.index.TermLookup;
 
 /** The terms, postings and exact statistics of one field, for doc IDs below a limit. Immutable. */
 final class TailTerms extends FieldTerms {
@@ -21,20 +23,50 @@ final class TailTerms extends FieldTerms {
 
   private final int docLimit;
 
+  /** No document with a term has a lower norm. */
+  private final int minNorm;
+
   TailTerms(
       TermDictionary.View dictionary,
       PostingLists lists,
       IndexOptions options,
       int docLimit,
+      int minNorm,
       Statistics statistics) {
     super(options, statistics);
     this.dictionary = dictionary;
     this.lists = lists;
 
     this.docLimit = docLimit;
+    this.minNorm = minNorm;
   }
 
-  @Nullable Postings findPostings(BytesRef term) {
+  TermLookup startLookup(BytesRef term) {
+    return new TermLookup() {
+      private int candidateId;
+
+      /** Keeps the JIT from removing the loads. */
+      @SuppressWarnings("UnusedVariable")
+      private long prefetched;
+
+      @Override
+      public void prefetchStep(int step) {
+        switch (step) {
+          case 0 -> candidateId = dictionary.findCandidateId(term);
+          case 1 -> prefetched = dictionary.getTermOffset(candidateId) + lists.getList(candidateId);
+          default ->
+              prefetched = dictionary.getFirstByte(candidateId) ^ lists.prefetchList(candidateId);
+        }
+      }
+
+      @Override
+      public @Nullable Postings findPostings() {
+        return TailTerms.this.findPostings(term);
+      }
+    };
+  }
+
+  private @Nullable Postings findPostings(BytesRef term) {
     int termId = dictionary.findTerm(term);
     if (termId < 0) {
       return null;
@@ -51,6 +83,11 @@ final class TailTerms extends FieldTerms {
       @Override
       protected int getFrequency(int index) {
         return PostingLists.getFrequency(pool, index, entryLength);
+      }
+
+      @Override
+      public int[] getBestImpacts() {
+        return new int[] {Impacts.toImpact(lists.getMaxFrequency(termId), minNorm)};
       }
     };
   }

@@ -45,6 +45,20 @@ public final class TermDictionary {
       }
     }
 
+    /** Returns the ID in the first slot of {@code term}, or any ID if that is not in the view. */
+    int findCandidateId(BytesRef term) {
+      int id = slots[computeHash(term) & (slots.length - 1)] - 1;
+      return id & ~(id >> 31) & (id - count) >> 31;
+    }
+
+    int getTermOffset(int id) {
+      return offsets[id];
+    }
+
+    byte getFirstByte(int id) {
+      return bytes[offsets[id]];
+    }
+
     /** Points {@code result} at the bytes of term {@code id} and returns it. */
     public BytesRef getTerm(int id, BytesRef result) {
       result.bytes = bytes;

@@ -22,6 +22,15 @@ final class ValueColumn {
   /** The values of the document of rank {@code r} are at {@code [starts[r], starts[r + 1])}. */
   private int[] starts = new int[4];
 
+  /** The lowest and highest value of each block before {@link #lastBlock}, alternately. */
+  private long[] bounds = {};
+
+  private boolean hasBounds = true;
+  private int lastBlock;
+  private long lastBlockMin = Long.MAX_VALUE;
+  private long lastBlockMax = Long.MIN_VALUE;
+  private long minValue = Long.MAX_VALUE;
+  private long maxValue = Long.MIN_VALUE;
   private int valueCount;
   private int docCount;
 
@@ -55,11 +64,31 @@ final class ValueColumn {
   /** Assigns the values added since the last call, if there are any, to {@code doc}. */
   void finishDocument(int doc) {
     if (valueCount > starts[docCount]) {
+      extendBounds(doc >> DocSet.BLOCK_SHIFT, values[starts[docCount]], values[valueCount - 1]);
       docs = TailArrays.growArray(docs, docCount + 1);
       starts = TailArrays.growArray(starts, docCount + 2);
       docs[docCount++] = doc;
       starts[docCount] = valueCount;
     }
+  }
+
+  /** A column with fewer documents than blocks stops recording bounds, which could outgrow it. */
+  private void extendBounds(int block, long min, long max) {
+    if (block != lastBlock) {
+      hasBounds = hasBounds && block <= docCount;
+      if (hasBounds) {
+        bounds = TailArrays.growArray(bounds, 2 * block);
+        bounds[2 * lastBlock] = lastBlockMin;
+        bounds[2 * lastBlock + 1] = lastBlockMax;
+      }
+      lastBlock = block;
+      lastBlockMin = min;
+      lastBlockMax = max;
+    }
+    lastBlockMin = Math.min(lastBlockMin, min);
+    lastBlockMax = Math.max(lastBlockMax, max);
+    minValue = Math.min(minValue, min);
+    maxValue = Math.max(maxValue, max);
   }
 
   /**
@@ -71,7 +100,8 @@ final class ValueColumn {
   }
 
   long getMemoryBytes() {
-    return (long) Long.BYTES * values.length + (long) Integer.BYTES * (docs.length + starts.length);
+    return (long) Long.BYTES * (values.length + bounds.length)
+        + (long) Integer.BYTES * (docs.length + starts.length);
   }
 
   /** An immutable prefix of a column. */
@@ -82,6 +112,11 @@ final class ValueColumn {
     private final int docCount;
     private final int lastDoc;
     private final boolean singleValued;
+    private final long @Nullable [] bounds;
+    private final long lastBlockMin;
+    private final long lastBlockMax;
+    private final long minValue;
+    private final long maxValue;
     private final TermDictionary.@Nullable View terms;
 
     View(ValueColumn column, TermDictionary.@Nullable View terms) {
@@ -92,6 +127,58 @@ final class ValueColumn {
       lastDoc = docs[docCount - 1];
       singleValued = starts[docCount] == docCount;
       this.terms = terms;
+      // The bounds of term IDs say nothing about ordinals.
+      bounds = terms == null && column.hasBounds ? column.bounds : null;
+      lastBlockMin = column.lastBlockMin;
+      lastBlockMax = column.lastBlockMax;
+      minValue = terms == null ? column.minValue : Long.MIN_VALUE;
+      maxValue = terms == null ? column.maxValue : Long.MAX_VALUE;
+    }
+
+    @Override
+    public Bounds getBounds() {
+      return bounds == null ? Bounds.NONE : Bounds.RANGE;
+    }
+
+    @Override
+    public long getBlockMin(int block) {
+      return bounds == null
+          ? minValue
+          : block < lastDoc >> DocSet.BLOCK_SHIFT ? bounds[2 * block] : lastBlockMin;
+    }
+
+    @Override
+    public long getBlockMax(int block) {
+      return bounds == null
+          ? maxValue
+          : block < lastDoc >> DocSet.BLOCK_SHIFT ? bounds[2 * block + 1] : lastBlockMax;
+    }
+
+    @Override
+    public long getMinValue() {
+      return minValue;
+    }
+
+    @Override
+    public long getMaxValue() {
+      return maxValue;
+    }
+
+    @Override
+    public void readValues(int[] batch, int count, long[] result) {
+      if (!singleValued || lastDoc + 1 != docCount) {
+        super.readValues(batch, count, result);
+        return;
+      }
+      for (int i = 0; i < count; i++) {
+        result[i] = values[batch[i]];
+      }
+      if (terms != null) {
+        int[] ordinals = terms.getPermutation().getRanks();
+        for (int i = 0; i < count; i++) {
+          result[i] = ordinals[(int) result[i]];
+        }
+      }
     }
 
     /** Returns the rank of {@code doc}, or {@code -1 - insertionPoint}. */

@@ -340,6 +340,7 @@ class IndexFormatTest {
                 doc -> Arrays.stream(valuesByDoc.get(doc)).anyMatch(v -> v >= min && v <= max)));
     DocSet present = new DocSet().copyFrom(candidates);
     column.retainPresent(present);
+    assertThat(column.countRange(present, min, max)).isEqualTo(inRange.countDocs());
     int[] presentDocs = listDocs(candidates, doc -> valuesByDoc.get(doc).length > 0);
     assertThat(listDocs(present, _ -> true)).isEqualTo(presentDocs);
     long[] firstValues = new long[presentDocs.length];
@@ -362,14 +363,21 @@ class IndexFormatTest {
       throws IOException {
     Postings postings = index.findPostings(field, terms.term());
     Column norms = index.findNorms(field);
+    Postings.TopTier topTier = postings.findTopTier();
+    DocSet topDocs = new DocSet();
+    topDocs.resetSpan(0, DocSet.countBlocks(index.getMaxDoc()));
+    if (topTier != null) {
+      topTier.docs().addTo(topDocs);
+    }
     int[] frequencyByDoc = new int[index.getMaxDoc()];
     PostingsEnum iterator = terms.postings(null, PostingsEnum.FREQS);
     while (iterator.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
       int frequency = iterator.freq();
       long norm = norms == null ? Impacts.DEFAULT_NORM : norms.readValue(iterator.docID());
       frequencyByDoc[iterator.docID()] = frequency;
+      boolean isTop = topTier == null || topDocs.containsDoc(iterator.docID());
       assertThat(
-              Arrays.stream(postings.getBestImpacts())
+              Arrays.stream(isTop ? postings.getBestImpacts() : topTier.otherImpacts())
                   .anyMatch(
                       best ->
                           Impacts.getFrequency(best) >= frequency && Impacts.getNorm(best) <= norm))
@@ -399,12 +407,15 @@ class IndexFormatTest {
     int blockCount = DocSet.countBlocks(maxDoc);
     DocSet docs = new DocSet();
     docs.resetSpan(0, blockCount);
-    int maskCount = random.nextInt(4);
+    int maskCount = random.nextBoolean() ? random.nextInt(4) : 9;
     Arrays.setAll(
         docs.getWords(), _ -> random.longs(maskCount).reduce(-1L, (left, right) -> left & right));
     int firstDoc = random.nextBoolean() ? 0 : random.nextInt(maxDoc);
     docs.retainRange(
         firstDoc, random.nextBoolean() ? maxDoc - 1 : random.nextInt(firstDoc, maxDoc));
+    if (random.nextBoolean()) {
+      docs.listBlocks();
+    }
     return docs;
   }
 

@@ -1,0 +1,47 @@
+package wulan.engine.index;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The loops over a {@link DocSet}'s words that vector instructions make faster. In each, {@code
+ * offset} is the position in {@code memory} of the data of block 0. Stateless.
+ */
+public sealed interface BlockKernels permits ScalarKernels, VectorKernels {
+  /** The vector kernels where the JVM has the incubator module and compiles them well. */
+  BlockKernels INSTANCE =
+      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
+              && VectorKernels.isSupported()
+          ? new VectorKernels()
+          : new ScalarKernels();
+
+  /**
+   * Writes the indexes of the non-zero words in {@code [start, end)} to {@code blocks}, and returns
+   * their number.
+   */
+  int listBlocks(long[] words, int start, int end, int[] blocks);
+
+  /** Intersects the words {@code [start, end)} with a bitmap. */
+  void intersectWords(long[] words, int start, int end, MemorySegment memory, long offset);
+
+  /** Adds a bitmap to the words {@code [start, end)}. */
+  void unionWords(long[] words, int start, int end, MemorySegment memory, long offset);
+
+  /**
+   * Compares the 16-bit codes of {@code count} blocks with an inclusive range of codes below
+   * 2<sup>15</sup>. It keeps in {@code words[i]} the documents of {@code blocks[i]} that are in the
+   * range, and sets {@code edges[i]} to those of them whose code equals one of its ends.
+   */
+  void matchCodes(
+      MemorySegment memory,
+      long offset,
+      int[] blocks,
+      int count,
+      int minCode,
+      int maxCode,
+      long[] words,
+      long[] edges);
+
+  /** As {@link #matchCodes} for unsigned bytes, without the edges. */
+  void matchBytes(
+      MemorySegment memory, long offset, int[] blocks, int count, int min, int max, long[] words);
+}

@@ -1,0 +1,135 @@
+package wulan.engine.index;
+
+/**
+ * Tests one range of values on a column. Each step is its own loop without unpredictable branches,
+ * so that the processor overlaps the cache misses of many blocks. Used by one thread.
+ */
+final class RangeMatcher {
+  /** Filtering fewer blocks is faster than a search of the column's {@link ValueOrder}. */
+  private static final int MIN_BLOCK_COUNT_FOR_SEARCH = 64;
+
+  /** Bounds are read for the next batch if they decided one block in this many. */
+  private static final int BLOCKS_PER_DECIDED_BLOCK = 4;
+
+  /** Otherwise they are skipped for this many batches. */
+  private static final int SKIPPED_BATCH_COUNT = 3;
+
+  private final Column column;
+  private final long min;
+  private final long max;
+  private final Workspace workspace = Workspace.getCurrent();
+  private int remainingSkipCount;
+
+  /** The documents of the last batch whose blocks are wholly inside the range. */
+  private int insideCount;
+
+  /** The range is inclusive, and overlaps the column's bounds. */
+  RangeMatcher(Column column, long min, long max) {
+    this.column = column;
+    this.min = min;
+    this.max = max;
+  }
+
+  /** Keeps the matches in {@code docs}, which all have a value. */
+  void retainMatches(DocSet docs) {
+    retainListed(docs);
+    Workspace.Batch batch = workspace.acquireBatch();
+    long[] words = docs.getShrinkableWords();
+    for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
+      int count = matchBatch(docs, start, end, batch, true);
+      for (int i = 0; i < count; i++) {
+        words[batch.indexes[i]] = batch.words[i];
+      }
+    }
+    workspace.returnBatch(batch);
+  }
+
+  /** Returns the number of matches in {@code docs}, which all have a value. */
+  int countMatches(DocSet docs) {
+    Workspace.Batch batch = workspace.acquireBatch();
+    int matchCount = 0;
+    for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
+      int count = matchBatch(docs, start, end, batch, false);
+      matchCount += insideCount;
+      for (int i = 0; i < count; i++) {
+        matchCount += Long.bitCount(batch.words[i]);
+      }
+    }
+    workspace.returnBatch(batch);
+    return matchCount;
+  }
+
+  /** Keeps only the documents of the runs that overlap the range, if those runs are few. */
+  private void retainListed(DocSet docs) {
+    ValueOrder order = column.getValueOrder();
+    int blockCount = docs.isSparse() ? docs.listBlocks() : docs.getEnd() - docs.getStart();
+    if (order == null
+        || blockCount < MIN_BLOCK_COUNT_FOR_SEARCH
+        || !column.isNarrowRange(min, max)) {
+      return;
+    }
+    int maxRunCount = blockCount / ValueOrder.BLOCKS_PER_RUN;
+    int from = order.findFirstRun(min, 0, order.getRunCount());
+    int to = order.findEndRun(max, from, Math.min(order.getRunCount(), from + maxRunCount + 1));
+    if (to - from <= maxRunCount) {
+      DocSet listed = workspace.acquireEmptySet(docs);
+      order.addDocs(from, to, listed);
+      docs.intersectSet(listed);
+      workspace.returnSet(listed);
+    }
+  }
+
+  /**
+   * Tests a batch of the listed blocks from index {@code start} on. It leaves those that their
+   * bounds do not decide in {@code batch.indexes}, their matches in {@code batch.words}, and
+   * returns their number.
+   */
+  private int matchBatch(
+      DocSet docs, int start, int end, Workspace.Batch batch, boolean clearsOutside) {
+    int count = Math.min(DocCursor.BATCH_SIZE, end - start);
+    int[] blocks = batch.indexes;
+    long[] words = docs.getShrinkableWords();
+    System.arraycopy(docs.getBlocks(), start, blocks, 0, count);
+    insideCount = 0;
+    if (column.getBounds() == Column.Bounds.RANGE && remainingSkipCount-- <= 0) {
+      int crossingCount = applyBounds(words, batch, count, clearsOutside ? 0 : -1);
+      boolean isUseful = (count - crossingCount) * BLOCKS_PER_DECIDED_BLOCK >= count;
+      remainingSkipCount = isUseful ? 0 : SKIPPED_BATCH_COUNT;
+      count = crossingCount;
+    }
+    for (int i = 0; i < count; i++) {
+      batch.words[i] = words[blocks[i]];
+    }
+    if (count > 0) {
+      column.matchRange(blocks, batch.words, count, min, max);
+    }
+    return count;
+  }
+
+  /** Intersects the blocks outside the range with {@code outsideMask}. */
+  private int applyBounds(long[] words, Workspace.Batch batch, int count, long outsideMask) {
+    int[] blocks = batch.indexes;
+    column.readBounds(blocks, count, batch.minimums, batch.maximums);
+    int crossingCount = 0;
+    int docCount = 0;
+    for (int i = 0; i < count; i++) {
+      int block = blocks[i];
+      long blockMin = batch.minimums[i];
+      long blockMax = batch.maximums[i];
+      long outside = countIfLess(max, blockMin) | countIfLess(blockMax, min);
+      long exceeds = countIfLess(blockMin, min) | countIfLess(max, blockMax);
+      docCount += Long.bitCount(words[block] & (exceeds - 1));
+      words[block] &= (outside - 1) | outsideMask;
+      blocks[crossingCount] = block;
+      crossingCount += (int) (exceeds & ~outside);
+    }
+    insideCount = docCount;
+    return crossingCount;
+  }
+
+  /** The JIT would compile a comparison to a branch if it had been predictable so far. */
+  private static long countIfLess(long left, long right) {
+    long difference = left - right;
+    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
+  }
+}

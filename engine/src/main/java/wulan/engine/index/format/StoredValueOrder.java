@@ -1,0 +1,73 @@
+package wulan.engine.index.format;
+
+import java.lang.foreign.MemorySegment;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.ValueOrder;
+import wulan.engine.store.file.Section;
+
+/** The order of a column's documents in the section; see {@link IndexLayout.OrderParts}. */
+record StoredValueOrder(
+    Section section, PackedArray docs, PackedArray runStarts, long minValue, long maxValue)
+    implements ValueOrder {
+  /** A search reads one value less than this at a time, so that their cache misses overlap. */
+  private static final int SEARCH_WIDTH = 8;
+
+  @Override
+  public int getRunCount() {
+    return runStarts.length();
+  }
+
+  @Override
+  public int findFirstRun(long min, int from, int to) {
+    if (min <= minValue || from == to) {
+      return from;
+    }
+    // The last run that starts below the value can still reach it.
+    return min > maxValue
+        ? to
+        : Math.max(from, findRunAbove(min - 1, from, Math.min(to + 1, getRunCount())) - 1);
+  }
+
+  @Override
+  public int findEndRun(long max, int from, int to) {
+    return max >= maxValue ? to : findRunAbove(max, from, to);
+  }
+
+  /** Returns the first run in {@code [from, to)} that starts above {@code value}, or {@code to}. */
+  private int findRunAbove(long value, int from, int to) {
+    MemorySegment memory = runStarts.loadElements(section, from, to);
+    int low = from;
+    int high = to;
+    while (low < high) {
+      int step = Math.max(1, (high - low) / SEARCH_WIDTH);
+      int probeCount = Math.min(SEARCH_WIDTH - 1, high - low);
+      int lowerCount = 0;
+      for (int probe = 1; probe <= probeCount; probe++) {
+        lowerCount +=
+            minValue + runStarts.getElement(memory, low + probe * step - 1) <= value ? 1 : 0;
+      }
+      high = lowerCount == probeCount ? high : low + (lowerCount + 1) * step - 1;
+      low += lowerCount * step;
+    }
+    return low;
+  }
+
+  @Override
+  public void addDocs(int from, int to, DocSet result) {
+    int start = result.getStart();
+    int length = result.getEnd() - start;
+    if (from >= to || length == 0) {
+      return;
+    }
+    int end = (int) Math.min(docs.length(), (long) to * RUN_LENGTH);
+    MemorySegment memory = docs.loadElements(section, from * RUN_LENGTH, end);
+    long[] words = result.getWords();
+    for (int index = from * RUN_LENGTH; index < end; index++) {
+      int doc = (int) docs.getElement(memory, index);
+      int distance = (doc >> DocSet.BLOCK_SHIFT) - start;
+      // A document outside the span adds no bit to the span's first word, which needs no branch.
+      int insideMask = (~distance & (distance - length)) >> 31;
+      words[start + (distance & insideMask)] |= (1L << doc) & insideMask;
+    }
+  }
+}

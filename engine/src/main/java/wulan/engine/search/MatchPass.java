@@ -1,0 +1,200 @@
+package wulan.engine.search;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.aggregation.Aggregator;
+import wulan.engine.aggregation.Segment;
+import wulan.engine.column.SearchGroup;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.column.SearchShard;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
+import wulan.engine.plan.QueryPlan;
+import wulan.engine.store.ShardSnapshot;
+
+/**
+ * Visits a group's segments in order, and aggregates and counts their matches. Used by one thread.
+ */
+@SuppressWarnings("NullAway.Init") // A group is bound before it is visited.
+final class MatchPass {
+  /** A segment with more matches is ranked faster by finding its competitive ones again. */
+  private static final int MAX_KEPT_DOC_COUNT = 64;
+
+  /** The blocks that are counted before the density of the matches is known. */
+  private static final int FIRST_WINDOW_LENGTH = 32;
+
+  /** A window has at most this many times the blocks that have been counted. */
+  private static final int MAX_WINDOW_GROWTH = 4;
+
+  private static final int[] NO_DOCS = {};
+
+  private final CompiledSearch search;
+  private final MatchLimits limits;
+  private final QueryPlan plan;
+  private final @Nullable QueryPlan postFilter;
+  private final @Nullable Aggregator aggregator;
+  private final long countLimit;
+  private final Workspace workspace = Workspace.getCurrent();
+
+  private TargetGroup targets;
+  private long totalCount;
+  private long countedBlockCount;
+
+  MatchPass(
+      CompiledSearch search, MatchLimits limits, QueryPlan plan, @Nullable Aggregator aggregator)
+      throws IOException {
+    this.search = search;
+    this.limits = limits;
+    this.plan = plan;
+    this.aggregator = aggregator;
+    postFilter = search.createPostFilterPlan();
+    countLimit = search.job().body().totalHitsLimit();
+  }
+
+  /** Returns the number of hits so far, which is exact up to {@code track_total_hits}. */
+  long getTotalCount() {
+    return totalCount;
+  }
+
+  void bindGroup(TargetGroup newTargets) throws IOException {
+    targets = newTargets;
+    plan.bindGroup(targets.group());
+    if (postFilter != null) {
+      postFilter.bindGroup(targets.group());
+    }
+  }
+
+  /**
+   * Counts the hits of an incremental plan without {@link MatchLimits}. Returns for each segment
+   * its hits if all have been found and they are few, and otherwise null.
+   */
+  int[] @Nullable [] countSegments() throws IOException {
+    int[][] hitsBySegment = new int[targets.group().getSegments().length][];
+    DocSet docs = workspace.acquireSet();
+    for (int index = 0; index < hitsBySegment.length && needsAllMatches(); index++) {
+      if (aggregator != null) {
+        plan.findMatches(index, docs);
+        hitsBySegment[index] = appendDocs(NO_DOCS, docs, countMatches(index, docs));
+      } else {
+        plan.findSpan(index, docs);
+        hitsBySegment[index] = countSegment(index, docs);
+      }
+    }
+    workspace.returnSet(docs);
+    return hitsBySegment;
+  }
+
+  /** Counts in the span of {@code docs}, in windows that are expected to pass the limit. */
+  private int @Nullable [] countSegment(int index, DocSet docs) throws IOException {
+    int[] hits = NO_DOCS;
+    int start = docs.getStart();
+    for (int end = docs.getEnd(); start < end && needsAllMatches(); ) {
+      int length = (int) Math.min(end - start, estimateWindowLength());
+      docs.resetSpan(start, start + length);
+      docs.fillSpan();
+      plan.retainMatches(index, docs);
+      hits = appendDocs(hits, docs, countMatches(index, docs));
+      countedBlockCount += length;
+      start += length;
+      if (start < end && !needsAllMatches()) {
+        return null;
+      }
+    }
+    return hits;
+  }
+
+  private double estimateWindowLength() {
+    long remainingCount = countLimit + 1 - totalCount;
+    double minLength = remainingCount / (double) DocSet.BLOCK_SIZE;
+    double expectedLength = 1.25 * remainingCount * countedBlockCount / (totalCount + 1);
+    return FIRST_WINDOW_LENGTH
+        + Math.max(
+            minLength, Math.min(expectedLength, MAX_WINDOW_GROWTH * (double) countedBlockCount));
+  }
+
+  /**
+   * Returns {@code hits} and the {@code count} members of {@code docs}, or null if they are many.
+   */
+  private int @Nullable [] appendDocs(int @Nullable [] hits, DocSet docs, int count) {
+    if (hits == null || hits.length + count > MAX_KEPT_DOC_COUNT) {
+      return null;
+    } else if (count == 0) {
+      return hits;
+    }
+    Workspace.Batch batch = workspace.acquireBatch();
+    int[] extended = Arrays.copyOf(hits, hits.length + count);
+    System.arraycopy(
+        batch.cursor.docs, 0, extended, hits.length, batch.cursor.resetCursor(docs).readBatch());
+    workspace.returnBatch(batch);
+    return extended;
+  }
+
+  /**
+   * Visits every segment once. After the count, it finds only the matches that can be on the page.
+   */
+  void rankSegments(@Nullable MatchRanker ranker) throws IOException {
+    SearchGroup group = targets.group();
+    DocSet docs = workspace.acquireSet();
+    for (int shardIndex = 0; shardIndex < group.getShardCount(); shardIndex++) {
+      Cancellation.getCurrent().checkNow();
+      long lastSeqNo = limits.findLastSeqNo(group.getShard(shardIndex));
+      int start = group.getFirstSegmentIndex(shardIndex);
+      int end = group.getFirstSegmentIndex(shardIndex + 1);
+      for (int step = start; step < end && (ranker != null || needsAllMatches()); step++) {
+        int index = ranker != null && ranker.prefersNewest() ? start + end - 1 - step : step;
+        if (ranker != null) {
+          targets.selectSegment(ranker, index);
+        }
+        if (ranker != null && !needsAllMatches()) {
+          ranker.findCandidates(plan, index, docs);
+        } else {
+          plan.findMatches(index, docs);
+        }
+        limits.retainAccepted(plan, group.getSegments()[index], docs, lastSeqNo);
+        int count = countMatches(index, docs);
+        if (count > 0 && ranker != null) {
+          ranker.rankMatches(plan, docs, count);
+        }
+      }
+    }
+    workspace.returnSet(docs);
+  }
+
+  private boolean needsAllMatches() {
+    return aggregator != null || totalCount <= countLimit;
+  }
+
+  /** Aggregates {@code docs}, applies the post filter to them, and counts and returns the rest. */
+  private int countMatches(int index, DocSet docs) throws IOException {
+    if (aggregator != null) {
+      aggregateMatches(aggregator, index, docs);
+    }
+    if (postFilter != null) {
+      postFilter.retainMatches(index, docs);
+    }
+    int count = docs.countDocs();
+    totalCount += count;
+    return count;
+  }
+
+  private void aggregateMatches(Aggregator target, int index, DocSet docs) throws IOException {
+    int shardIndex = targets.group().getShardIndex(index);
+    SearchShard shard = targets.group().getShard(shardIndex);
+    SearchSegment segment = targets.group().getSegments()[index];
+    ShardSnapshot snapshot = shard.getSnapshot();
+    target.beginSegment(
+        new Segment(
+            targets.shards().get(shardIndex).ordinal(),
+            snapshot,
+            () -> search.createSearcher(snapshot),
+            segment.getLeaf(),
+            shard));
+    if (target.needsScores()) {
+      plan.scoreInOrder(docs, target::collectScores);
+    } else {
+      target.collectSegment(segment, docs);
+    }
+  }
+}
