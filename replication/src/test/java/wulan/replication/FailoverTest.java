@@ -66,7 +66,11 @@ final class FailoverTest {
     first.link.setConnected(false);
     fixture.partitionNodes(first, second);
     Reply<WriteResponse.Outcome> write = fixture.startWrite(first, createIndexItem("a", "2"));
-    fixture.runForMillis(8000);
+    fixture.runForMillis(1800);
+    assertThat(first.service.createNodeReport().unreachablePeers())
+        .extracting(NodeIdentity::id)
+        .containsExactly(second.getId());
+    fixture.runForMillis(6200);
     assertThat(write.done).isFalse();
 
     first.link.sendsRequests = true;
@@ -80,9 +84,6 @@ final class FailoverTest {
                 .successfulCopyCount())
         .isEqualTo(1);
     assertThat(fixture.master.executedRequests).contains(new AnnounceRemovalRequest());
-    assertThat(first.service.createNodeReport().unreachablePeers())
-        .extracting(NodeIdentity::id)
-        .containsExactly(second.getId());
   }
 
   @Test
