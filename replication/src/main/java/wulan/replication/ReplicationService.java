@@ -1,6 +1,7 @@
 package wulan.replication;
 
 import java.io.IOException;
+import wulan.replication.protocol.ConversionLeaseRequest;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
@@ -38,6 +39,11 @@ public final class ReplicationService {
     stats = collectStats();
     new ShardRequestHandlers(context, copies)
         .registerHandlers(runtime.getLane(Lane.Kind.DATA).rpc());
+    StoreConversions conversions = new StoreConversions(context, copies);
+    context
+        .dataLane
+        .rpc()
+        .registerHandler(ConversionLeaseRequest.class, conversions::handleRequest);
     clusterView.addListener((_, state, changes) -> copies.applyState(state, changes));
     context.scheduler.executeTask(
         () -> {
@@ -47,6 +53,7 @@ public final class ReplicationService {
               () -> {
                 copies.handleTick();
                 replayReporter.handleTick();
+                conversions.handleTick();
               });
           context.scheduler.scheduleRepeating(STATUS_INTERVAL_NANOS, () -> stats = collectStats());
         });

@@ -178,6 +178,15 @@ public interface ShardStore extends Closeable {
   /** Returns what any thread, also a search or a merge, has found wrong. Never blocks. */
   @Nullable Fault findFault();
 
+  /**
+   * Returns whether the store has files of an older format that it is converting or could convert
+   * now. Never blocks.
+   */
+  boolean needsConversion();
+
+  /** Starts that conversion in the background, unless it is running or not needed. Never blocks. */
+  void startConversion();
+
   /** Merges down to at most {@code maxSegmentCount} segments and drops deleted documents. */
   void forceMerge(int maxSegmentCount) throws IOException;
 

@@ -110,6 +110,14 @@ final class StoreDriver implements StoreApplier.Owner {
     return store.acquireRetentionLease(afterSeqNo);
   }
 
+  boolean needsConversion() {
+    return store.needsConversion();
+  }
+
+  void startConversion() {
+    store.startConversion();
+  }
+
   /** Commits the store with everything up to the current commit point. */
   void requestFlush() {
     flushTarget = Math.max(flushTarget, log.getCommitPoint());

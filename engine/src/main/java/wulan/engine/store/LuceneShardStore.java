@@ -64,6 +64,7 @@ final class LuceneShardStore implements ShardStore {
   private final ValueCollector collector;
   private final StoreVerifier verifier;
   private final StoreMaintenance.Shard maintenance;
+  private final StoreMigrator migrator = new StoreMigrator(this);
   private final Object commitLock = new Object();
   private volatile IndexMetadata index;
 
@@ -272,10 +273,23 @@ final class LuceneShardStore implements ShardStore {
     verifier.verifyFile(name, _ -> {});
   }
 
+  @Override
+  public boolean needsConversion() {
+    return migrator.needsConversion();
+  }
+
+  @Override
+  public void startConversion() {
+    migrator.startConversion();
+  }
+
+  boolean hasLayout2Segments() {
+    return state.peekSegments().listDiskSegments().stream().anyMatch(DiskSegment::isLayout2);
+  }
+
   /** Converts one segment that release 0.1.0 wrote. Returns false if none can be converted. */
   boolean convertSegment() throws IOException {
-    if (state.peekSegments().listDiskSegments().stream().noneMatch(DiskSegment::isLayout2)
-        || !compactor.mergeSegments(MergePlanner::selectConversion)) {
+    if (!compactor.mergeSegments(MergePlanner::selectConversion)) {
       return false;
     }
     recommitIdleStore();

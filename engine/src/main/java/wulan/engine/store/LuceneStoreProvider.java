@@ -47,7 +47,6 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   private final IndexSchemas schemas;
   private final Function<Path, StoreDirectory> directoryFactory;
   private final BlockCache cache;
-  private final StoreMigrator migrator = new StoreMigrator();
   private final StoreMaintenance maintenance;
   private final StoreScrubber scrubber;
   private final Map<ShardId, LuceneShardStore> openStores = new ConcurrentHashMap<>();
@@ -70,10 +69,8 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
         schemas,
         new StoreMaintenance(StoreLimits.createDefault(memory)),
         StoreDirectory::new);
-    migrator.startMigration(openStores.values());
   }
 
-  /** Converts no segment of release 0.1.0 by itself. */
   LuceneStoreProvider(
       Path directory,
       IndexSchemas schemas,
@@ -227,8 +224,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public void close() throws IOException {
     try (maintenance;
-        scrubber;
-        migrator) {
+        scrubber) {
       IOUtils.close(List.copyOf(openStores.values()));
     }
   }

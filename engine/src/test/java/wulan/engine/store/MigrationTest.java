@@ -87,16 +87,19 @@ class MigrationTest {
   }
 
   @Test
-  void convertsByItselfWhileItIsWritten() throws IOException {
+  void convertsInTheBackgroundWhileItIsWritten() throws IOException {
     try (LuceneStoreProvider migrating =
         new LuceneStoreProvider(root.resolve("source"), new IndexSchemas())) {
       ShardStore copy = migrating.openStore(SHARD_ID, INDEX);
+      assertThat(copy.needsConversion()).isTrue();
+      copy.startConversion();
       TestIndices.waitUntil(
           () -> {
             copy.applyOperations(INDEX, List.of(history.addSource("small0", "{}")));
             copy.refreshReader();
             copy.commitStore(new byte[0]);
-            return ReleasedStore.listReleasedSegments(indexPath).isEmpty();
+            return !copy.needsConversion()
+                && ReleasedStore.listReleasedSegments(indexPath).isEmpty();
           });
       history.verifyDocuments(copy, history.getLastSeqNo());
     }

@@ -88,7 +88,7 @@ public final class TestIndices {
             512 << 20, tailBudgetBytes, tailDocCount, tailDocCount, 256 << 20, VALUE_FILE_BYTES));
   }
 
-  /** Returns a provider with small value files, which converts no segment by itself. */
+  /** Returns a provider with small value files. */
   static LuceneStoreProvider createProvider(
       Path root, Function<Path, StoreDirectory> directoryFactory) throws IOException {
     return new LuceneStoreProvider(

@@ -73,6 +73,8 @@ public final class MemoryStore implements ShardStore {
   private @Nullable Fault fault;
   private boolean mergedSinceCommit;
   private boolean writesFail;
+  private boolean conversionNeeded;
+  private boolean converting;
   private boolean closed;
 
   MemoryStore(MemoryStoreProvider provider, ShardId shardId, IndexMetadata index, Content content) {
@@ -349,6 +351,26 @@ public final class MemoryStore implements ShardStore {
   /**
    * Drops the expired tombstones that no lease retains. It needs the store's size in free space.
    */
+  /** Makes the store need a conversion, which runs from its start until the next call. */
+  public void setConversionNeeded(boolean needed) {
+    conversionNeeded = needed;
+    converting = false;
+  }
+
+  public boolean isConverting() {
+    return converting;
+  }
+
+  @Override
+  public boolean needsConversion() {
+    return conversionNeeded;
+  }
+
+  @Override
+  public void startConversion() {
+    converting = conversionNeeded;
+  }
+
   @Override
   public void forceMerge(int maxSegmentCount) throws IOException {
     beginWrite();
