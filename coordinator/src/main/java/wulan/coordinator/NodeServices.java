@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.coordinator.cluster.ClusterService;
@@ -23,6 +24,7 @@ import wulan.replication.DocumentProcessor;
 import wulan.replication.FilterCompiler;
 import wulan.replication.ReplicationOptions;
 import wulan.replication.ReplicationService;
+import wulan.replication.ReplicationStats;
 import wulan.replication.ShardStoreProvider;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
@@ -102,17 +104,19 @@ public final class NodeServices {
     }
     ClusterView view = cluster.getClusterView();
     MasterClient masterClient = cluster.getMasterClient();
-    runtime
-        .getLane(Lane.Kind.DATA)
-        .rpc()
-        .setRelayCandidates(
-            () ->
-                view.getState().nodes().values().stream()
-                    .filter(
-                        node ->
-                            node.online() && !node.getId().equals(dependencies.localNode.getId()))
-                    .map(NodeInfo::getAddress)
-                    .toList());
+    for (Lane.Kind kind : List.of(Lane.Kind.DATA, Lane.Kind.SEARCH)) {
+      runtime
+          .getLane(kind)
+          .rpc()
+          .setRelayCandidates(
+              () ->
+                  view.getState().nodes().values().stream()
+                      .filter(
+                          node ->
+                              node.online() && !node.getId().equals(dependencies.localNode.getId()))
+                      .map(NodeInfo::getAddress)
+                      .toList());
+    }
     Storage storage = dependencies.storage;
     if (storage == null) {
       replication = null;
@@ -129,6 +133,7 @@ public final class NodeServices {
               storage.documents,
               storage.filters,
               storage.options);
+      Supplier<ReplicationStats> stats = replication::getStats;
       ShardSearchCounter searchCounter = new ShardSearchCounter();
       SearchLoadReporter.startReporting(
           runtime.getLane(Lane.Kind.DATA).scheduler(), searchCounter, masterClient);
@@ -139,6 +144,7 @@ public final class NodeServices {
               replication.getReadableCopies(),
               storage.searcher,
               searchCounter,
+              () -> stats.get().recoveryBytesSent() + stats.get().recoveryBytesReceived(),
               replication::recordSearchLatency);
       cluster.startService(replication::createNodeReport);
     }

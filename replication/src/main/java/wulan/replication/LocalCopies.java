@@ -2,9 +2,11 @@ package wulan.replication;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
@@ -25,6 +27,10 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
 
   private final ReplicationContext context;
   private final NavigableMap<ShardId, LocalCopy> copies = new TreeMap<>();
+
+  /** The stores of the copies that a search has found in sync in the current state. */
+  private final Map<ShardId, StoreApplier> searchedAppliers = new ConcurrentHashMap<>();
+
   private final WalTrimmer walTrimmer;
   private boolean joined;
   private long tickCount;
@@ -49,6 +55,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
 
   /** Takes time in proportion to the changes and the local copies, except after a snapshot. */
   void applyState(ClusterState state, @Nullable List<StateChange> changes) {
+    searchedAppliers.clear();
     NodeInfo localNode = state.getNode(context.identity.id());
     boolean wasJoined = joined;
     // An earlier state can lack indices and assignments that this disk holds.
@@ -101,13 +108,27 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   @Override
   public void removeCopy(ShardId shardId) {
     copies.remove(shardId);
+    searchedAppliers.remove(shardId);
     context.nodeLog.removeLog(shardId);
   }
 
   @Override
   public boolean isReadable(ShardId shardId) {
     LocalCopy copy = copies.get(shardId);
-    return copy != null && copy.searchGate.isReadable();
+    if (copy == null) {
+      return false;
+    }
+    StoreApplier applier = copy.findApplier();
+    if (applier != null && copy.isInSync()) {
+      searchedAppliers.put(shardId, applier);
+    }
+    return copy.searchGate.isReadable();
+  }
+
+  @Override
+  public @Nullable Object findReadableStore(ShardId shardId) {
+    StoreApplier applier = searchedAppliers.get(shardId);
+    return applier != null && applier.isReadableAtOnce() ? applier : null;
   }
 
   @Override

@@ -87,6 +87,9 @@ final class StoreApplier {
   private @Nullable Cancellable refreshTimer;
   private boolean closed;
 
+  /** Until when a search needs no {@link #registerSearch}; the minimum while it has to wait. */
+  private volatile long readableUntilNanos = Long.MIN_VALUE;
+
   StoreApplier(ReplicationContext context, ShardLog log, IndexMetadata index, Owner owner) {
     this.context = context;
     this.log = log;
@@ -145,6 +148,7 @@ final class StoreApplier {
   /** Permits no search until {@link #startServing}, because the store belongs to a new copy. */
   void stopServing() {
     servingSeqNo = NOT_SERVING;
+    publishReadability();
   }
 
   /**
@@ -153,14 +157,32 @@ final class StoreApplier {
    */
   long registerSearch() {
     searchedUntilNanos = context.scheduler.getNanos() + SEARCH_IDLE_NANOS;
-    if (hasRefreshInterval()) {
-      return servingSeqNo;
+    long requiredSeqNo = getRequiredSeqNo();
+    if (!hasRefreshInterval() && visibleSeqNo > Math.max(refreshedSeqNo, refreshTarget)) {
+      requestRefresh(visibleSeqNo);
     }
-    long seqNo = visibleSeqNo;
-    if (seqNo > Math.max(refreshedSeqNo, refreshTarget)) {
-      requestRefresh(seqNo);
-    }
-    return Math.max(seqNo, servingSeqNo);
+    publishReadability();
+    return requiredSeqNo;
+  }
+
+  /**
+   * Returns whether the store has refreshed what {@link #registerSearch} would return, and counts
+   * as searched for some time yet. Callable from any thread.
+   */
+  boolean isReadableAtOnce() {
+    return context.scheduler.getNanos() < readableUntilNanos;
+  }
+
+  private long getRequiredSeqNo() {
+    return hasRefreshInterval() ? servingSeqNo : Math.max(visibleSeqNo, servingSeqNo);
+  }
+
+  /** Call it after every change of the numbers that it reads, before a write is acknowledged. */
+  private void publishReadability() {
+    readableUntilNanos =
+        !closed && getRequiredSeqNo() <= refreshedSeqNo && isRecentlySearched()
+            ? searchedUntilNanos - SEARCH_IDLE_NANOS / 2
+            : Long.MIN_VALUE;
   }
 
   IndexMetadata getIndex() {
@@ -219,6 +241,7 @@ final class StoreApplier {
   /** Starts no further batch, and ignores the result of a running one. */
   void close() {
     closed = true;
+    publishReadability();
   }
 
   boolean isRecentlySearched() {
@@ -243,6 +266,7 @@ final class StoreApplier {
         isAwaitedBySearches()
             ? Math.max(visibleSeqNo, Math.max(shortBacklogSeqNo, refreshedSeqNo))
             : log.getCommitPoint();
+    publishReadability();
   }
 
   private void scheduleTimers() {

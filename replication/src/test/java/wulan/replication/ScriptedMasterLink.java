@@ -53,7 +53,8 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   }
 
   /** Returns whether this process has received the states within a lease. */
-  boolean hasLease() {
+  @Override
+  public boolean hasLease() {
     return scheduler.getNanos() < leaseExpiryNanos;
   }
 

@@ -26,4 +26,29 @@ public interface Callback<T> {
   default <S> Callback<S> onResult(Consumer<S> nextStep) {
     return createCallback(nextStep, this::onFailure);
   }
+
+  /** Returns a callback that runs {@code action} and then passes the outcome to this one. */
+  default Callback<T> runBefore(Runnable action) {
+    Callback<T> next = this;
+    return new Callback<>() {
+      @Override
+      public void onSuccess(T result) {
+        action.run();
+        next.onSuccess(result);
+      }
+
+      @Override
+      public void onFailure(WulanException failure) {
+        action.run();
+        next.onFailure(failure);
+      }
+    };
+  }
+
+  /** Returns a callback for any thread, which passes the outcome to this one on {@code loop}. */
+  default Callback<T> dispatchOn(Scheduler loop) {
+    return createCallback(
+        result -> loop.executeTask(() -> onSuccess(result)),
+        failure -> loop.executeTask(() -> onFailure(failure)));
+  }
 }

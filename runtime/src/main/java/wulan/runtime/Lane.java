@@ -8,10 +8,12 @@ public record Lane(Scheduler scheduler, Network network, Rpc rpc) {
     CONTROL,
     /** Master requests, publication and state snapshots. */
     STATE,
-    /** Client requests and replication. */
+    /** Document requests and replication. */
     DATA,
     /** File copies. Its handlers run on the loop of {@link #DATA}, but its sockets need not. */
-    RECOVERY
+    RECOVERY,
+    /** Searches: their coordination, their reduction and the requests to data nodes. */
+    SEARCH
   }
 
   public Lane(Scheduler scheduler, Network network, NodeIdentity identity) {

@@ -33,6 +33,11 @@ public final class Limit {
   public static final Limit TRANSFER_TIMEOUT = defineTimeout("http.transfer_timeout", "120s");
   public static final Limit IDLE_TIMEOUT = defineTimeout("http.idle_timeout", "10m");
   public static final Limit KEEP_ALIVE = defineTimeout("search.max_keep_alive", "24h");
+
+  /** -1 and 0 stand for no timeout. */
+  public static final Limit SEARCH_TIMEOUT =
+      new Limit("search.default_search_timeout", Kind.NANOS, "120s", -1, Units.MAX_NANOS);
+
   public static final Limit CONNECTION_COUNT =
       defineCount("http.max_connections", 65_536, 16, 1 << 24);
   public static final Limit JSON_DEPTH = defineCount("http.max_json_depth", 100, 10, 200);

@@ -21,7 +21,9 @@ public interface NodeRuntime {
     /** Long tasks: opening, flushing and deleting shards, and encoding snapshots. */
     BACKGROUND,
     /** The disk work of file copies, at a low CPU priority. */
-    COPY
+    COPY,
+    /** Parsing of large requests, and reduction and rendering of large responses. */
+    REQUEST
   }
 
   NodeIdentity getIdentity();
@@ -39,6 +41,9 @@ public interface NodeRuntime {
 
   /** Returns an executor that runs tasks in {@code pool} and callbacks on {@code callbackLoop}. */
   BlockingExecutor getExecutor(Pool pool, Scheduler callbackLoop);
+
+  /** Returns the executor of {@link Pool#SEARCH}, with callbacks on the loop of the search lane. */
+  PriorityExecutor getSearchExecutor();
 
   /**
    * Stops the node as a crash would, for example after a failed fsync. Callable from any thread.

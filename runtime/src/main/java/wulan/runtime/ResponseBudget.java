@@ -7,7 +7,22 @@ package wulan.runtime;
 public final class ResponseBudget implements AutoCloseable {
   private static final long SEND_POLL_INTERVAL_NANOS = Nanos.ofMillis(5);
 
+  /** Keeps every message and every rendered response far below the 2 GiB of an array. */
+  private static final long MAX_RESPONSE_BYTES = 512L << 20;
+
   private final MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation();
+
+  /** Returns the limit of one response. */
+  public static long getMaxResponseBytes() {
+    return Math.min(Limit.RESPONSE_SIZE.getValue(), MAX_RESPONSE_BYTES);
+  }
+
+  /** Returns the 400 for a response that exceeds {@link #getMaxResponseBytes}. */
+  public static WulanException createSizeFailure() {
+    return WulanException.createIllegalArgument(
+        "the response takes more than the %d bytes of %s; request fewer documents or buckets at a time"
+            .formatted(getMaxResponseBytes(), Limit.RESPONSE_SIZE));
+  }
 
   /**
    * Counts {@code byteCount} more. Throws a 400 if the response is too large, and a 429 if it does
@@ -16,10 +31,8 @@ public final class ResponseBudget implements AutoCloseable {
    */
   public void reserveBytes(long byteCount) {
     long heldBytes = reservation.getHeldBytes();
-    if (heldBytes > 0 && heldBytes + byteCount > Limit.RESPONSE_SIZE.getValue()) {
-      throw WulanException.createIllegalArgument(
-          "the response takes more than the %d bytes of %s; request fewer documents or buckets at a time"
-              .formatted(Limit.RESPONSE_SIZE.getValue(), Limit.RESPONSE_SIZE));
+    if (heldBytes > 0 && heldBytes + byteCount > getMaxResponseBytes()) {
+      throw createSizeFailure();
     }
     reservation.reserveBytes(byteCount);
   }
@@ -30,15 +43,7 @@ public final class ResponseBudget implements AutoCloseable {
 
   /** Returns a callback that closes this budget and then calls {@code next}. */
   public <T> Callback<T> closeBefore(Callback<T> next) {
-    return Callback.createCallback(
-        result -> {
-          close();
-          next.onSuccess(result);
-        },
-        failure -> {
-          close();
-          next.onFailure(failure);
-        });
+    return next.runBefore(this::close);
   }
 
   /**

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.MessageTypes;
@@ -35,6 +35,23 @@ public final class Rpc {
     void handleRequest(NodeIdentity sender, Q request, Callback<R> reply);
   }
 
+  /** Serves one request type whose work can be aborted. */
+  @FunctionalInterface
+  public interface AbortableHandler<Q, R> {
+    /** {@code isAborted} is thread-safe. The handler replies to an aborted request too. */
+    void handleRequest(
+        NodeIdentity sender, Q request, BooleanSupplier isAborted, Callback<R> reply);
+  }
+
+  /** A call that this node has sent. */
+  public interface CallHandle extends Cancellable {
+    /**
+     * Tells the destination that the result is not needed, unless the call has ended. The callback
+     * still runs. The notice can be lost.
+     */
+    void abortCall();
+  }
+
   /** A request on the network. */
   @TypeId(103)
   public record Call(long callId, Message request) implements Message {}
@@ -51,14 +68,79 @@ public final class Rpc {
   @TypeId(105)
   record ProbeReply(List<Long> lostCallIds) implements Message {}
 
-  private record PendingCall(
-      NodeAddress destination,
-      @Nullable NodeAddress relay,
-      long startTick,
-      Callback<Message> callback,
-      Cancellable timer) {
+  @TypeId(163)
+  record Abort(long callId) implements Message {}
+
+  /** Its {@link #run} is the timeout. */
+  private final class PendingCall implements CallHandle, Runnable {
+    final long callId = nextCallId++;
+    final long startTick = tick;
+    final NodeAddress destination;
+    final @Nullable NodeAddress relay;
+    final long timeoutNanos;
+    final Callback<Message> callback;
+    final Cancellable timer;
+    boolean ended;
+
+    PendingCall(NodeAddress destination, long timeoutNanos, Callback<Message> callback) {
+      this.destination = destination;
+      this.timeoutNanos = timeoutNanos;
+      this.callback = callback;
+      timer = scheduler.scheduleTask(timeoutNanos, this);
+      relay = router.selectRelay(destination);
+    }
+
     NodeAddress getNextHop() {
       return relay == null ? destination : relay;
+    }
+
+    @Override
+    public void run() {
+      failCall(
+          callId,
+          TIMEOUT,
+          "no response from " + destination + " within " + Nanos.toMillis(timeoutNanos) + " ms");
+    }
+
+    @Override
+    public void cancelTask() {
+      removeCall(callId);
+    }
+
+    @Override
+    public void abortCall() {
+      if (!ended) {
+        router.sendMessage(destination, relay, new Abort(callId));
+      }
+    }
+  }
+
+  /** A call that this node is handling. */
+  private final class HandledCall implements Callback<Message>, BooleanSupplier {
+    final NodeIdentity caller;
+    final @Nullable NodeAddress relay;
+    final long callId;
+    volatile boolean aborted;
+
+    HandledCall(NodeIdentity caller, @Nullable NodeAddress relay, long callId) {
+      this.caller = caller;
+      this.relay = relay;
+      this.callId = callId;
+    }
+
+    @Override
+    public void onSuccess(Message result) {
+      sendReply(caller, relay, new Reply(callId, result, null));
+    }
+
+    @Override
+    public void onFailure(WulanException failure) {
+      sendReply(caller, relay, new Reply(callId, null, failure.getFailure()));
+    }
+
+    @Override
+    public boolean getAsBoolean() {
+      return aborted;
     }
   }
 
@@ -71,10 +153,10 @@ public final class Rpc {
 
   private final RelayRouter router;
   private final Scheduler scheduler;
-  private final Map<Class<?>, Handler<Message, Message>> handlers = new HashMap<>();
+  private final Map<Class<?>, AbortableHandler<Message, Message>> handlers = new HashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
   private final RepeatedCallFilter repeatedCalls = new RepeatedCallFilter();
-  private final SequencedSet<Long> handledCallIds = new LinkedHashSet<>();
+  private final SequencedMap<Long, HandledCall> handledCalls = new LinkedHashMap<>();
   private long nextCallId;
   private long tick;
   private boolean tickScheduled;
@@ -85,7 +167,7 @@ public final class Rpc {
     this.scheduler = scheduler;
     this.nextCallId = bootId;
     for (Class<? extends Message> type :
-        List.of(Call.class, Reply.class, Probe.class, ProbeReply.class)) {
+        List.of(Call.class, Reply.class, Probe.class, ProbeReply.class, Abort.class)) {
       network.registerHandler(type, (sender, message) -> handleMessage(sender, null, message));
     }
     network.addDisconnectListener(this::handleDisconnect);
@@ -104,45 +186,40 @@ public final class Rpc {
   }
 
   /** Registers the one handler of {@code type} and, if it is sealed, of all its subtypes. */
-  @SuppressWarnings("unchecked")
   public <R extends Message, Q extends Request<R>> void registerHandler(
       Class<Q> type, Handler<Q, R> handler) {
+    this.<R, Q>registerAbortableHandler(
+        type, (sender, request, _, reply) -> handler.handleRequest(sender, request, reply));
+  }
+
+  /** As {@link #registerHandler}, for a handler that observes {@link CallHandle#abortCall}. */
+  @SuppressWarnings("unchecked")
+  public <R extends Message, Q extends Request<R>> void registerAbortableHandler(
+      Class<Q> type, AbortableHandler<Q, R> handler) {
     for (Class<?> concreteType : MessageTypes.registerTypes(type)) {
       Object previous =
-          handlers.put(concreteType, (Handler<Message, Message>) (Handler<?, ?>) handler);
+          handlers.put(
+              concreteType, (AbortableHandler<Message, Message>) (AbortableHandler<?, ?>) handler);
       Invariants.checkInvariant(previous == null, "%s already has a handler", concreteType);
     }
   }
 
   /** Sends {@code request}. The callback never runs inline, and never runs after cancellation. */
   @SuppressWarnings("unchecked")
-  public <R extends Message> Cancellable callNode(
+  public <R extends Message> CallHandle callNode(
       NodeAddress destination, Request<R> request, long timeoutNanos, Callback<R> callback) {
     MessageTypes.registerTypes(request.getClass());
-    long callId = nextCallId++;
-    Cancellable timer =
-        scheduler.scheduleTask(
-            timeoutNanos,
-            () ->
-                failCall(
-                    callId,
-                    TIMEOUT,
-                    "no response from "
-                        + destination
-                        + " within "
-                        + Nanos.toMillis(timeoutNanos)
-                        + " ms"));
-    NodeAddress relay = router.selectRelay(destination);
-    pendingCalls.put(
-        callId, new PendingCall(destination, relay, tick, (Callback<Message>) callback, timer));
+    PendingCall call = new PendingCall(destination, timeoutNanos, (Callback<Message>) callback);
+    long callId = call.callId;
+    pendingCalls.put(callId, call);
     try {
-      router.sendMessage(destination, relay, new Call(callId, request));
+      router.sendMessage(destination, call.relay, new Call(callId, request));
     } catch (WulanException refusal) {
       // The request uses something that the cluster's format version lacks.
       scheduler.executeTask(() -> handleReply(new Reply(callId, null, refusal.getFailure())));
     }
     scheduleTick();
-    return () -> removeCall(callId);
+    return call;
   }
 
   private void handleMessage(NodeIdentity sender, @Nullable NodeAddress relay, Message message) {
@@ -162,6 +239,12 @@ public final class Rpc {
                     DISCONNECTED,
                     "the request to " + sender.address() + " or its response was lost"));
       }
+      case Abort(long callId) -> {
+        HandledCall call = handledCalls.get(callId);
+        if (call != null) {
+          call.aborted = true;
+        }
+      }
       default -> {} // Only this class's messages are relayed.
     }
   }
@@ -171,15 +254,12 @@ public final class Rpc {
     if (!repeatedCalls.acceptCall(sender.bootId(), callId)) {
       return;
     }
-    handledCallIds.add(callId);
-    if (handledCallIds.size() > MAX_HANDLED_CALL_COUNT) {
-      handledCallIds.removeFirst();
+    HandledCall reply = new HandledCall(sender, relay, callId);
+    handledCalls.put(callId, reply);
+    if (handledCalls.size() > MAX_HANDLED_CALL_COUNT) {
+      handledCalls.pollFirstEntry();
     }
-    Callback<Message> reply =
-        Callback.createCallback(
-            result -> sendReply(sender, relay, new Reply(callId, result, null)),
-            failure -> sendReply(sender, relay, new Reply(callId, null, failure.getFailure())));
-    Handler<Message, Message> handler = handlers.get(call.request().getClass());
+    AbortableHandler<Message, Message> handler = handlers.get(call.request().getClass());
     try {
       if (handler == null) {
         throw new WulanException(
@@ -187,7 +267,7 @@ public final class Rpc {
             "action_not_found_transport_exception",
             "this node does not serve " + call.request().getClass().getSimpleName());
       }
-      handler.handleRequest(sender, call.request(), reply);
+      handler.handleRequest(sender, call.request(), reply, reply);
     } catch (WulanException failure) {
       reply.onFailure(failure);
     }
@@ -196,13 +276,13 @@ public final class Rpc {
   /** A call that is reported as lost counts as seen, so that it cannot arrive after its retry. */
   private void handleProbe(NodeIdentity sender, @Nullable NodeAddress relay, List<Long> callIds) {
     List<Long> lostCallIds =
-        callIds.stream().filter(callId -> !handledCallIds.contains(callId)).toList();
+        callIds.stream().filter(callId -> !handledCalls.containsKey(callId)).toList();
     lostCallIds.forEach(callId -> repeatedCalls.acceptCall(sender.bootId(), callId));
     router.sendMessage(sender.address(), relay, new ProbeReply(lostCallIds));
   }
 
   private void sendReply(NodeIdentity caller, @Nullable NodeAddress relay, Reply reply) {
-    handledCallIds.remove(reply.callId());
+    handledCalls.remove(reply.callId());
     try {
       router.sendMessage(caller.address(), relay, reply);
     } catch (WulanException refusal) {
@@ -236,12 +316,11 @@ public final class Rpc {
     Map<NodeAddress, List<Long>> overdueCallIds = new HashMap<>();
     for (Map.Entry<Long, PendingCall> entry : pendingCalls.entrySet()) {
       PendingCall call = entry.getValue();
-      if (tick - call.startTick() < OVERDUE_TICKS) {
+      if (tick - call.startTick < OVERDUE_TICKS) {
         break;
       }
-      router.addSuspect(call.destination());
-      List<Long> callIds =
-          overdueCallIds.computeIfAbsent(call.destination(), _ -> new ArrayList<>());
+      router.addSuspect(call.destination);
+      List<Long> callIds = overdueCallIds.computeIfAbsent(call.destination, _ -> new ArrayList<>());
       if (callIds.size() < MAX_PROBED_CALL_COUNT) {
         callIds.add(entry.getKey());
       }
@@ -278,7 +357,8 @@ public final class Rpc {
     if (call == null) {
       return null;
     }
-    call.timer().cancelTask();
-    return call.callback();
+    call.ended = true;
+    call.timer.cancelTask();
+    return call.callback;
   }
 }

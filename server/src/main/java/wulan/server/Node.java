@@ -20,6 +20,7 @@ import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
 import wulan.server.runtime.DataDirectory;
 import wulan.server.runtime.ProcessRuntime;
+import wulan.server.security.HandshakeExecutors;
 import wulan.server.security.SecurityDirectory;
 import wulan.transport.ChannelSecurity;
 import wulan.transport.EventLoops;
@@ -31,7 +32,8 @@ public final class Node implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   /**
-   * Below this many processors for each HTTP thread, HTTP runs on the data loop without hand-offs.
+   * Below this many processors for each HTTP thread, HTTP runs on the search loop without
+   * hand-offs.
    */
   private static final int PROCESSORS_PER_HTTP_THREAD = 6;
 
@@ -58,7 +60,7 @@ public final class Node implements Closeable {
     int httpThreadCount = Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_HTTP_THREAD;
     httpLoops =
         httpThreadCount == 0
-            ? dataLoop.getLoop().parent()
+            ? runtime.getScheduler(Lane.Kind.SEARCH).getLoop().parent()
             : EventLoops.createGroup("http", httpThreadCount);
     try {
       assembly = new NodeAssembly(runtime, options);
@@ -80,11 +82,12 @@ public final class Node implements Closeable {
         new HttpServer(
             assembly.getRouter(),
             dataLoop,
-            runtime.getPool(NodeRuntime.Pool.WRITE),
+            runtime.getPool(NodeRuntime.Pool.REQUEST),
             guard,
             assembly.getMetrics(),
             activeRequests,
             security == null ? null : security.createHttpContext(),
+            HandshakeExecutors.createExecutor("http-tls"),
             options.getMaxBodyBytes());
     ChannelFuture transportBinding =
         runtime.getTransport().bindAddress(options.getTransportBindAddress());

@@ -409,6 +409,11 @@ class LimitsTest {
             "/notes/_doc/2",
             "{\"n\":" + "[".repeat(10) + "]".repeat(10) + "}"),
         Arguments.of("http.max_response_size", "1mb", "/cars/_search?size=10000", ""),
+        Arguments.of(
+            "http.max_response_size",
+            "1mb",
+            "/cars/_search?size=0",
+            "{\"aggs\":{\"empty\":{\"histogram\":{\"field\":\"absent\",\"interval\":1,\"extended_bounds\":{\"min\":0,\"max\":9000}},\"aggs\":{\"a\":{\"extended_stats\":{\"field\":\"price\"}}}}}}"),
         Arguments.of("http.max_response_memory", "1mb", "/cars/_search?size=10000", ""));
   }
 

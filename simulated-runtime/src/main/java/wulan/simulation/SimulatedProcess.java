@@ -17,11 +17,14 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.PriorityExecutor;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
 /** One run of a node. Its events are dropped when it stops. */
 final class SimulatedProcess implements NodeRuntime {
+  private static final int SEARCH_THREAD_COUNT = 8;
+
   private final Simulation simulation;
   private final SimulatedMachine machine;
   private final NodeFormat format;
@@ -98,6 +101,28 @@ final class SimulatedProcess implements NodeRuntime {
             () -> poolThread.runTask(() -> runBlockingTask(pool, task, callbackLoop, callback));
         long delayNanos = drawTaskDelay(pool) + (pool == Pool.SYNC ? machine.getSyncNanos() : 0);
         simulation.scheduleEvent(delayNanos, () -> machine.runUnlessStalled(pool, work));
+      }
+    };
+  }
+
+  /** Tasks have random delays instead of a queue, so the rank has no effect. */
+  @Override
+  public PriorityExecutor getSearchExecutor() {
+    BlockingExecutor executor = getExecutor(Pool.SEARCH, getLane(Lane.Kind.SEARCH).scheduler());
+    return new PriorityExecutor() {
+      @Override
+      public int getThreadCount() {
+        return SEARCH_THREAD_COUNT;
+      }
+
+      @Override
+      public <T> void submitTask(long rank, BlockingExecutor.Task<T> task, Callback<T> callback) {
+        executor.submitTask(task, callback);
+      }
+
+      @Override
+      public long yieldThread() {
+        return 0;
       }
     };
   }

@@ -18,6 +18,12 @@ public interface ClusterView {
   /** Returns the latest applied state. Callable from any thread. */
   ClusterState getState();
 
+  /**
+   * Returns whether this node holds the state lease. If so, the listeners have seen every state
+   * that the lease covers. Callable from any thread.
+   */
+  boolean hasLease();
+
   /** Adds a listener for the life of the node. */
   void addListener(Listener listener);
 

@@ -20,6 +20,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Rpc;
+import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
@@ -36,10 +37,23 @@ final class Connection extends ByteToMessageDecoder {
   private static final Codec<NodeIdentity> IDENTITY_CODEC =
       RecordCodec.getCodec(NodeIdentity.class);
   private static final int MAX_IDENTITY_BYTES = 1024;
-  private static final long MAX_MESSAGE_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
+  /**
+   * The same on every node, so that a sender can refuse a message instead of losing the connection.
+   */
+  private static final int MAX_MESSAGE_BYTES = 1 << 30;
+
+  private static final long MAX_RECEIVED_BYTES =
+      Math.min(MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 2);
   private static final long MAX_QUEUED_BYTES =
       Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
-  private static final int MAX_RETAINED_BUFFER_BYTES = 16 * 1024;
+
+  /** Messages of this size in all are written without waiting for the end of the iteration. */
+  private static final int MAX_BATCH_BYTES = 32 * 1024;
+
+  /** Holds a full batch, so that a busy connection does not allocate a buffer for each. */
+  private static final int MAX_RETAINED_BUFFER_BYTES = 2 * MAX_BATCH_BYTES;
+
   private static final long HANDSHAKE_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
   private final LaneNetwork network;
@@ -78,7 +92,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void sendMessage(Message message) {
-    if (getQueuedBytes() > MAX_QUEUED_BYTES) {
+    if (getQueuedBytes() > MAX_QUEUED_BYTES + network.getBudgetedBytes()) {
       LOG.warn(
           "closing the connection to {}: it has not read {} queued bytes",
           address,
@@ -100,7 +114,9 @@ final class Connection extends ByteToMessageDecoder {
       return;
     }
     appendMessage(pending, message);
-    if (!flushScheduled) {
+    if (pending.getSize() >= MAX_BATCH_BYTES && channel != null) {
+      flushMessages();
+    } else if (!flushScheduled) {
       flushScheduled = true;
       network.scheduler.executeTask(this::flushMessages);
     }
@@ -138,7 +154,7 @@ final class Connection extends ByteToMessageDecoder {
         incomingChunk = new ChunkFrame(input);
         continue;
       }
-      if (length < 0 || length > (peer == null ? MAX_IDENTITY_BYTES : MAX_MESSAGE_BYTES)) {
+      if (length < 0 || length > (peer == null ? MAX_IDENTITY_BYTES : MAX_RECEIVED_BYTES)) {
         input.skipBytes(input.readableBytes());
         throw new CorruptedFrameException("a message claims a length of " + length + " bytes");
       }
@@ -237,11 +253,16 @@ final class Connection extends ByteToMessageDecoder {
     }
     try {
       MessageTypes.CODEC.writeValue(writer, message);
+      if (writer.getSize() - start > MAX_MESSAGE_BYTES) {
+        throw WulanException.createIllegalArgument(
+            "a message between nodes can have at most %d bytes, but had %d"
+                .formatted(MAX_MESSAGE_BYTES, writer.getSize() - start));
+      }
     } catch (RuntimeException exception) {
       writer.truncateBuffer(start);
       throw exception;
     }
-    writer.asByteBuffer().putInt(start, writer.getSize() - start - Integer.BYTES);
+    writer.setFixedInt(start, writer.getSize() - start - Integer.BYTES);
   }
 
   private long getQueuedBytes() {

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
 import wulan.runtime.Lane;
+import wulan.runtime.Limit;
 import wulan.runtime.Message;
 import wulan.runtime.Network;
 import wulan.runtime.NodeAddress;
@@ -112,6 +113,11 @@ public final class LaneNetwork implements Network {
       receiveBuffer = new byte[length];
     }
     return receiveBuffer;
+  }
+
+  /** Returns the queued bytes that the senders of this lane bound themselves, beyond the usual. */
+  long getBudgetedBytes() {
+    return lane == Lane.Kind.SEARCH ? Limit.RESPONSE_MEMORY.getValue() : 0;
   }
 
   void countSentBytes(int byteCount) {

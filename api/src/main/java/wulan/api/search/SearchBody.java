@@ -83,10 +83,12 @@ public record SearchBody(
     return Hits.mergeHits(parts, hits.sort(), hits.getLimit(), collapse != null);
   }
 
-  /** Returns the same search for the best {@code limit} hits. */
-  public SearchBody withHitLimit(int limit) {
+  /** Returns the same search for at most the best {@code limit} hits, with another count limit. */
+  public SearchBody withLimits(int limit, int newTotalHitsLimit) {
     HitsRequest limitedHits =
-        new HitsRequest(0, limit, hits.sort(), hits.trackScores(), hits.fetch());
+        limit >= hits.getLimit()
+            ? hits
+            : new HitsRequest(0, limit, hits.sort(), hits.trackScores(), hits.fetch());
     return new SearchBody(
         query,
         postFilter,
@@ -94,7 +96,7 @@ public record SearchBody(
         limitedHits,
         searchAfter,
         collapse,
-        totalHitsLimit,
+        newTotalHitsLimit,
         terminateAfter,
         aggregations,
         rescore);

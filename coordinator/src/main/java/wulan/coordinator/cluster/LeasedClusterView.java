@@ -97,8 +97,8 @@ final class LeasedClusterView implements ClusterView {
     }
   }
 
-  /** Callable from any thread. */
-  boolean hasLease() {
+  @Override
+  public boolean hasLease() {
     return online && !surrendered && scheduler.getNanos() < leaseExpiryNanos;
   }
 
@@ -119,11 +119,14 @@ final class LeasedClusterView implements ClusterView {
     }
     long startNanos = scheduler.getNanos();
     state = newState;
-    online = localNode != null && localNode.online();
-    activateGrants();
+    boolean nowOnline = localNode != null && localNode.online();
+    online = online && nowOnline;
     for (Listener listener : listeners) {
       listener.onStateApplied(previous, newState, previous.version() == 0 ? null : changes);
     }
+    // Other threads read the lease, and rely on what the listeners have done.
+    online = nowOnline;
+    activateGrants();
     listenerNanos.addAndGet(scheduler.getNanos() - startNanos);
     completeWaiters(stateWaiters);
     completeWaiters(leaseWaiters);

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
+import wulan.runtime.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.IndexState;
@@ -17,7 +20,7 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 
 /**
- * The active copies of each shard, cached until the routing or the nodes change. Data loop only.
+ * The active copies of each shard, cached until the routing or the nodes change. Search loop only.
  */
 final class CopyDirectory {
   /** An active copy. */
@@ -30,9 +33,15 @@ final class CopyDirectory {
   private final Map<NodeId, SearchPeer> peers = new HashMap<>();
   private final Map<String, HostDelay> delaysByHost = new HashMap<>();
   private final Map<IndexUuid, Layout> layouts = new HashMap<>();
+
+  /** The processes that have joined since the first search, and have had no active copy yet. */
+  private final Set<NodeId> coldNodeIds = new HashSet<>();
+
+  private final Scheduler scheduler;
   private ClusterState state = ClusterState.EMPTY;
 
-  CopyDirectory(NodeId localNodeId, ClusterView clusterView) {
+  CopyDirectory(NodeId localNodeId, ClusterView clusterView, Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.localNodeId = localNodeId;
     this.clusterView = clusterView;
   }
@@ -63,9 +72,7 @@ final class CopyDirectory {
   private void dropOutdatedEntries() {
     ClusterState latest = clusterView.getState();
     if (latest.nodes() != state.nodes()) {
-      peers
-          .values()
-          .removeIf(peer -> !peer.getNode().equals(latest.getNode(peer.getNode().getId())));
+      updatePeers(latest);
       delaysByHost
           .values()
           .retainAll(
@@ -77,12 +84,36 @@ final class CopyDirectory {
     state = latest;
   }
 
+  private void updatePeers(ClusterState latest) {
+    for (NodeInfo node : latest.nodes().values()) {
+      if (!state.nodes().isEmpty() && state.findProcess(node.identity()) == null) {
+        coldNodeIds.add(node.getId());
+      }
+    }
+    coldNodeIds.retainAll(latest.nodes().keySet());
+    peers
+        .values()
+        .removeIf(
+            peer -> {
+              NodeInfo node = latest.findProcess(peer.getNode().identity());
+              if (node != null) {
+                peer.updateNode(node);
+              }
+              return node == null || !node.online();
+            });
+  }
+
   private SearchPeer createPeer(NodeId id) {
     NodeInfo node = requireNonNull(state.getNode(id));
-    return new SearchPeer(
-        node,
-        id.equals(localNodeId),
-        delaysByHost.computeIfAbsent(node.getAddress().host(), _ -> new HostDelay()));
+    SearchPeer peer =
+        new SearchPeer(
+            node,
+            id.equals(localNodeId),
+            delaysByHost.computeIfAbsent(node.getAddress().host(), _ -> new HostDelay()));
+    if (coldNodeIds.remove(id)) {
+      peer.beginSlowStart(scheduler.getNanos());
+    }
+    return peer;
   }
 
   private List<Copy> listActiveCopies(ShardRouting routing) {

@@ -4,16 +4,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import wulan.runtime.Nanos;
 import wulan.state.ShardCover;
 
 /** Chooses the nodes of a search by their shards, their load and their locality. */
 final class CopySelector {
-  /** A node with this many competing searches counts half of its shards. */
-  private static final double HALVING_LOAD = 8;
-
-  /** So does a node on a host with this delay. */
-  private static final double HALVING_DELAY_NANOS = Nanos.ofMillis(50);
 
   /** Weights vary at random by this much, so that traffic shifts gradually, and not all at once. */
   private static final double MAX_JITTER = 0.5;
@@ -21,7 +15,6 @@ final class CopySelector {
   /** The local node needs no network messages, so its shards count more. */
   private static final double LOCAL_WEIGHT = 3;
 
-  /** Half of the halving load or of the halving delay. */
   private static final double MAX_STICKY_CONGESTION = 0.5;
 
   private CopySelector() {}
@@ -36,9 +29,11 @@ final class CopySelector {
    */
   static Map<SearchPeer, BitSet> selectCover(
       List<List<SearchPeer>> candidates, long seed, boolean sticky, long nowNanos) {
-    int randomIndex = Math.floorMod(seed, candidates.size());
-    int firstIndex = sticky ? randomIndex : selectFirstShard(candidates, randomIndex, nowNanos);
-
+    int firstIndex = findShardWithoutChoice(candidates);
+    if (firstIndex < 0) {
+      int randomIndex = Math.floorMod(seed, candidates.size());
+      firstIndex = sticky ? randomIndex : selectFirstShard(candidates, randomIndex, nowNanos);
+    }
     return ShardCover.selectNodes(
         candidates,
         firstIndex,
@@ -49,12 +44,22 @@ final class CopySelector {
   static boolean isCongested(List<List<SearchPeer>> candidates, long nowNanos) {
     for (List<SearchPeer> peers : candidates) {
       for (SearchPeer peer : peers) {
-        if (computeCongestion(peer, nowNanos) >= MAX_STICKY_CONGESTION) {
+        if (peer.getCongestion(nowNanos) >= MAX_STICKY_CONGESTION) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** Such a shard decides the copy set, since a cover from the other set would only add nodes. */
+  private static int findShardWithoutChoice(List<List<SearchPeer>> candidates) {
+    for (int i = 0; i < candidates.size(); i++) {
+      if (candidates.get(i).size() == 1) {
+        return i;
+      }
+    }
+    return -1;
   }
 
   /**
@@ -70,8 +75,8 @@ final class CopySelector {
         if (peer.isLocal()) {
           return i;
         }
-        double congestion = computeCongestion(peer, nowNanos);
-        if (congestion > maxCongestion && candidates.get(i).size() > 1) {
+        double congestion = peer.getCongestion(nowNanos);
+        if (congestion > maxCongestion) {
           maxCongestion = congestion;
           firstIndex = i;
         }
@@ -80,13 +85,8 @@ final class CopySelector {
     return firstIndex;
   }
 
-  private static double computeCongestion(SearchPeer peer, long nowNanos) {
-    return peer.getLoad(nowNanos) / HALVING_LOAD
-        + peer.getHostDelay().getNanos(nowNanos) / HALVING_DELAY_NANOS;
-  }
-
   private static double computeWeight(SearchPeer peer, long nowNanos) {
-    return (peer.isLocal() ? LOCAL_WEIGHT : 1) / (1 + computeCongestion(peer, nowNanos));
+    return (peer.isLocal() ? LOCAL_WEIGHT : 1) / (1 + peer.getCongestion(nowNanos));
   }
 
   /** Returns a pseudo-random number that depends on both arguments. */

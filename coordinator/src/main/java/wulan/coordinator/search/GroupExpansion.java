@@ -17,7 +17,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
 
-/** Searches the inner hits of each collapsed hit, a few at a time. Data loop only. */
+/** Searches the inner hits of each collapsed hit, a few at a time. Search loop only. */
 final class GroupExpansion {
   private static final int MAX_CONCURRENT_SEARCHES = 16;
 

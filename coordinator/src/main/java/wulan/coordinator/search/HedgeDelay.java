@@ -5,7 +5,7 @@ import wulan.runtime.Nanos;
 /**
  * How long a node may stay silent before its shards are also sent to their other copies. It follows
  * the mean latency of all nodes, so that expensive searches and overload do not double the work.
- * Data loop only.
+ * Search loop only.
  */
 final class HedgeDelay {
   static final long MIN_NANOS = Nanos.ofMillis(50);

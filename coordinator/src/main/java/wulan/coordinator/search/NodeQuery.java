@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import wulan.api.search.Hit;
+import wulan.api.search.SearchBody;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.coordinator.search.SearchMessages.RunQuery;
 import wulan.runtime.Callback;
+import wulan.runtime.codec.EncodedMessage;
 
 /** Searches a node's shards for one request and fetches the hits of its quota. */
 final class NodeQuery {
@@ -19,7 +22,8 @@ final class NodeQuery {
    */
   record Outcome(
       SearchJob job,
-      PartialResult result,
+      EncodedMessage result,
+      long resultBytes,
       List<Hit> rankedHits,
       boolean fullyFetched,
       boolean truncated) {}
@@ -28,8 +32,15 @@ final class NodeQuery {
   private final RunQuery query;
   private final List<Shard> shards;
   private final ShardsWork work;
+  private final Function<PartialResult, EncodedMessage> encoder;
 
-  NodeQuery(NodeSearcher searcher, RunQuery query, List<Shard> shards, ShardsWork work) {
+  NodeQuery(
+      NodeSearcher searcher,
+      RunQuery query,
+      List<Shard> shards,
+      ShardsWork work,
+      Function<PartialResult, EncodedMessage> encoder) {
+    this.encoder = encoder;
     this.searcher = searcher;
     this.query = query;
     this.shards = shards;
@@ -39,9 +50,9 @@ final class NodeQuery {
   /**
    * Splits the shards among {@code taskCount} pool tasks. Calls back when no task is left running.
    */
-  void runQuery(SearchQueue queue, int taskCount, Callback<Outcome> callback) {
+  void runQuery(int taskCount, Callback<Outcome> callback) {
     if (taskCount == 1) {
-      queue.submitTask(
+      work.submitTask(
           () -> {
             SearchJob job = query.job().toJob();
             return fetchQuota(job, searchShards(job, shards));
@@ -59,7 +70,7 @@ final class NodeQuery {
           results -> {
             resultsByTask.put(taskIndex, results);
             if (resultsByTask.size() == taskCount) {
-              queue.submitTask(
+              work.submitTask(
                   () ->
                       fetchQuota(
                           query.job().toJob(),
@@ -67,7 +78,7 @@ final class NodeQuery {
                   callback);
             }
           };
-      queue.submitTask(
+      work.submitTask(
           () -> searchShards(query.job().toJob(), subset),
           Callback.createCallback(
               addResults,
@@ -80,8 +91,11 @@ final class NodeQuery {
   }
 
   private SearchJob applyQuota(SearchJob job) {
-    return query.quota().limit() < job.body().hits().getLimit()
-        ? job.withBody(job.body().withHitLimit(query.quota().limit()))
+    SearchBody body = job.body();
+    HitQuota quota = query.quota();
+    return quota.limit() < body.hits().getLimit() || quota.countLimit() < body.totalHitsLimit()
+        ? job.withBody(
+            body.withLimits(quota.limit(), Math.min(quota.countLimit(), body.totalHitsLimit())))
         : job;
   }
 
@@ -100,17 +114,20 @@ final class NodeQuery {
     List<Hit> fetchedHits =
         quota.fetchStart() >= fetchEnd
             ? List.of()
-            : searcher.fetchHits(job, shards, hits.subList(quota.fetchStart(), fetchEnd));
+            : searcher.fetchHits(
+                job, shards, hits.subList(quota.fetchStart(), fetchEnd), work::checkDeadline);
     for (int i = 0; i < fetchedHits.size(); i++) {
       hits.set(quota.fetchStart() + i, fetchedHits.get(i));
     }
     PartialResult fetchedResult = result.withHits(hits);
-    work.getBudget().reserveBytes(fetchedResult.estimateBytes());
+    long resultBytes = fetchedResult.estimateBytes();
+    work.getBudget().reserveBytes(resultBytes);
     return new Outcome(
         job,
-        fetchedResult,
+        encoder.apply(fetchedResult),
+        resultBytes,
         result.hits().hits(),
         fetchedHits.size() == hits.size(),
-        job != fullJob && hits.size() == quota.limit());
+        quota.limit() < fullJob.body().hits().getLimit() && hits.size() == quota.limit());
   }
 }

@@ -58,9 +58,15 @@ public interface NodeSearcher {
 
   /**
    * Returns {@code hits}, which {@link #searchShards} found in {@code shards}, with their content.
+   * Calls {@code checkDeadline} for each hit.
    */
-  List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException;
+  List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
+      throws IOException;
 
-  /** Returns the statistics of the fields and terms that the job's query scores with. */
-  ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) throws IOException;
+  /**
+   * Returns the statistics of the fields and terms that the job's query scores with. Calls {@code
+   * checkDeadline} as {@link #searchShards} does.
+   */
+  ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+      throws IOException;
 }

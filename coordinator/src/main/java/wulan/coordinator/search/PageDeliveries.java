@@ -13,8 +13,8 @@ import wulan.runtime.NodeAddress;
 
 /**
  * Records which scroll pages this node has passed to its clients. The scroll's node cannot know
- * whether its response arrived, so it moves past a page only once this node has said so. Data loop
- * only.
+ * whether its response arrived, so it moves past a page only once this node has said so. Search
+ * loop only.
  */
 final class PageDeliveries {
   private static final int MAX_RECORD_COUNT = 16_384;

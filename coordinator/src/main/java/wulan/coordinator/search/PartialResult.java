@@ -5,12 +5,29 @@ import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ResultSizes;
 import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
+import wulan.runtime.Message;
+import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.TypeId;
 
 /** The reduced result of one or more shards. */
+@TypeId(763)
 public record PartialResult(
-    Hits hits, List<AggregationResult> aggregations, boolean terminatedEarly) {
+    Hits hits, List<AggregationResult> aggregations, boolean terminatedEarly) implements Message {
+  private static final int ENCODED_BYTES_PER_HIT = 64;
+  private static final int ENCODED_BYTES_PER_AGGREGATION = 256;
+
+  static {
+    MessageTypes.registerTypes(PartialResult.class);
+  }
+
+  static PartialResult decodeResult(EncodedMessage encoded) {
+    return encoded.decodeMessage(PartialResult.class);
+  }
+
   /** Merges the results of disjoint sets of shards; no results give no aggregations. */
   public static PartialResult mergeResults(SearchBody body, List<PartialResult> parts) {
     if (parts.size() == 1) {
@@ -37,6 +54,19 @@ public record PartialResult(
 
   PartialResult withHits(List<Hit> newHits) {
     return new PartialResult(hits.withHits(newHits), aggregations, terminatedEarly);
+  }
+
+  /** Returns a buffer size that holds the encoded form of a typical result. */
+  int estimateEncodedBytes() {
+    long byteCount =
+        ENCODED_BYTES_PER_HIT + (long) ENCODED_BYTES_PER_AGGREGATION * aggregations.size();
+    for (Hit hit : hits.hits()) {
+      HitContent content = hit.content();
+      byteCount +=
+          ENCODED_BYTES_PER_HIT
+              + (content == null || content.source() == null ? 0 : content.source().length);
+    }
+    return (int) Math.min(byteCount, 1 << 30);
   }
 
   long estimateBytes() {

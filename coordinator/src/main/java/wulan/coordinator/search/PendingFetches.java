@@ -11,7 +11,7 @@ import wulan.runtime.Scheduler;
 /**
  * The readers of recent searches whose hits the coordinator may still fetch. Nobody releases an
  * entry explicitly: a fetch that comes too late fails, and its coordinator searches the shards
- * again. Data loop only.
+ * again. Search loop only.
  */
 final class PendingFetches {
   /** Short, because retained entries survive young collections and keep old snapshots alive. */

@@ -1,15 +1,16 @@
 package wulan.coordinator.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.FormatVersions;
-import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.TypeId;
 import wulan.state.NodeInfo;
 
@@ -88,20 +89,33 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
    * Returns the preference for a search of {@code body}. Copies drop deleted documents at different
    * times, so their scores differ slightly. The pages of one query therefore go to the same copies,
    * through any coordinating node, unless the client has chosen otherwise.
+   *
+   * @param source as {@link SearchRequest#source}
    */
-  Preference adaptToSearch(SearchBody body) {
+  Preference adaptToSearch(SearchBody body, @Nullable JsonNode source) {
     List<SortKey> sort = body.hits().sort();
     if (rule != Rule.NONE
+        || source == null
         || body.hits().size() == 0
         || body.query() instanceof Query.MatchAll
         || !(sort.isEmpty() || sort.stream().anyMatch(SortKey.Score.class::isInstance))) {
       return this;
     }
-    // The hash code of a record with an enum differs between processes, but its bytes do not.
-    byte[] query =
-        RecordCodec.getCodec(Query.class).encodeValue(body.query(), FormatVersions.getLatest());
-    return new Preference(
-        shardNumbers, Rule.BY_QUERY, List.of(Integer.toString(Arrays.hashCode(query))));
+    // Unlike that of a record with an enum, the hash code of JSON is the same in every process.
+    int hash = 31 * source.path("query").hashCode() + source.path("q").hashCode();
+    return new Preference(shardNumbers, Rule.BY_QUERY, List.of(Integer.toString(hash)));
+  }
+
+  /**
+   * Returns a number from 0 to 1 that is the same for each page of a query. A client's own sticky
+   * choice gets 0, so that it does not depend on what a coordinator has observed.
+   */
+  double drawTrafficFraction(RandomGenerator random) {
+    return switch (rule) {
+      case STICKY -> 0;
+      case BY_QUERY -> new SplittableRandom(arguments.hashCode()).nextDouble();
+      default -> random.nextDouble();
+    };
   }
 
   /** Returns whether copies that {@link #matchesNode} refuses are excluded, not only tried last. */

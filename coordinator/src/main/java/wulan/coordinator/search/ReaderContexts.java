@@ -12,7 +12,7 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 
-/** The readers that this node keeps for scrolls and points in time. Data loop only. */
+/** The readers that this node keeps for scrolls and points in time. Search loop only. */
 final class ReaderContexts {
 
   private static final class Context {
@@ -35,6 +35,7 @@ final class ReaderContexts {
             + Limit.CONTEXT_COUNT.getCount());
   }
 
+  /** Callable from any thread, which can see an earlier count. */
   int getCount() {
     return contexts.size();
   }

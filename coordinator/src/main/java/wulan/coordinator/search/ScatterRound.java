@@ -26,7 +26,7 @@ import wulan.runtime.WulanException;
 /**
  * Runs one operation on one copy of each of a list of shards, with one request a node. A shard that
  * fails moves to its next copy, and the shards of a silent node are also sent to their other
- * copies. Every shard ends in exactly one {@link Part} or in one failure (P5). Data loop only.
+ * copies. Every shard ends in exactly one {@link Part} or in one failure (P5). Search loop only.
  */
 final class ScatterRound {
   /** The wait for a copy to become readable, in the first pass over a shard's copies. */
@@ -52,9 +52,13 @@ final class ScatterRound {
   private static final long MAX_RETRY_INTERVAL_NANOS = Nanos.ofSeconds(2);
 
   /** One node's reduced result for {@code shards}. */
-  record Part(SearchPeer peer, List<SearchTargets.Shard> shards, ShardsResult result) {
+  record Part(
+      SearchPeer peer,
+      List<SearchTargets.Shard> shards,
+      ShardsOperation operation,
+      ShardsResult result) {
     long estimateBytes() {
-      return result instanceof QueryResult query ? query.result().estimateBytes() : 0;
+      return result instanceof QueryResult query ? query.resultBytes() : 0;
     }
   }
 
@@ -92,6 +96,7 @@ final class ScatterRound {
 
   private final Lane lane;
   private final SearchServices services;
+  private final SearchTask task;
   private final SearchTargets targets;
   private final long startNanos;
   private final long deadlineNanos;
@@ -104,24 +109,33 @@ final class ScatterRound {
   /** Holds the size of each part in the outcome. */
   private final ResponseBudget budget;
 
+  /** From 0 to 1. Nodes whose traffic share is not above it are used only if they must be. */
+  private final double trafficFraction;
+
   private @Nullable SearchPeer avoidedPeer;
   private Cancellable hedgeTimer = () -> {};
   private long maxDelayNanos;
   private long nextRetryNanos;
   private int unfinishedCount;
+
+  /** Whether a shard has failed because its copies are overloaded. */
+  private boolean rejected;
+
   private boolean completed;
 
   /** A request in flight. */
   private static final class Attempt {
     final SearchPeer peer;
     final List<ShardState> states;
+    final ShardsOperation operation;
 
     /** When the request counts as stalled although its node answers others. */
     final long stallNanos;
 
     boolean stalled;
 
-    Attempt(SearchPeer peer, List<ShardState> states, long stallNanos) {
+    Attempt(SearchPeer peer, List<ShardState> states, ShardsOperation operation, long stallNanos) {
+      this.operation = operation;
       this.peer = peer;
       this.states = states;
       this.stallNanos = stallNanos;
@@ -130,6 +144,7 @@ final class ScatterRound {
 
   ScatterRound(
       SearchServices services,
+      SearchTask task,
       SearchTargets targets,
       ResponseBudget budget,
       long deadlineNanos,
@@ -137,6 +152,7 @@ final class ScatterRound {
       Consumer<Outcome> listener) {
     this.lane = services.lane();
     this.services = services;
+    this.task = task;
     this.targets = targets;
     this.budget = budget;
     this.deadlineNanos = deadlineNanos;
@@ -146,6 +162,7 @@ final class ScatterRound {
         startNanos + Math.min(MAX_UNREADABLE_RETRY_NANOS, (deadlineNanos - startNanos) / 4 * 3);
     this.operationFactory = operationFactory;
     this.listener = listener;
+    this.trafficFraction = targets.preference().drawTrafficFraction(lane.scheduler().getRandom());
   }
 
   /** Starts the round, which can complete inline. {@code lastResortPeer} is tried last. */
@@ -158,6 +175,10 @@ final class ScatterRound {
 
   /** Sends each shard to an untried copy. One without a copy or a request in flight is failed. */
   private void dispatchShards(List<ShardState> states) {
+    if (task.isEnded()) {
+      completed = true;
+      return;
+    }
     long nowNanos = lane.scheduler().getNanos();
     List<ShardState> sendableStates = new ArrayList<>(states.size());
     List<List<SearchPeer>> candidates = new ArrayList<>(states.size());
@@ -202,12 +223,14 @@ final class ScatterRound {
     if (unfinishedCount == 0 && !completed) {
       completed = true;
       hedgeTimer.cancelTask();
-      services.admission().recordRound(outcome.parts().size(), maxDelayNanos);
+      services
+          .admission()
+          .recordRound(targets, outcome.parts().size(), rejected ? Long.MAX_VALUE : maxDelayNanos);
       listener.accept(outcome);
     }
   }
 
-  /** Returns the untried copies of the best class: responsive first, then preferred. */
+  /** Returns the untried copies of the best class: responsive, then preferred, then warm. */
   private List<SearchPeer> listCandidates(
       ShardState state, List<List<CopyDirectory.Copy>> copiesByShard, long nowNanos) {
     if (targets.contextId() != 0) {
@@ -227,10 +250,11 @@ final class ScatterRound {
         continue;
       }
       int penalty =
-          (peer == avoidedPeer || peer.isAvoided(nowNanos, services.hedgeDelay().getNanos())
-                  ? 2
+          (peer == avoidedPeer || peer.checkAvoided(nowNanos, services.hedgeDelay().getNanos())
+                  ? 4
                   : 0)
-              + (preferred ? 0 : 1);
+              + (preferred ? 0 : 2)
+              + (peer.getTrafficShare(nowNanos) <= trafficFraction ? 1 : 0);
       if (penalty < bestPenalty) {
         bestPenalty = penalty;
         peers.clear();
@@ -278,6 +302,7 @@ final class ScatterRound {
   private void failShard(ShardState state, ShardFailure failure) {
     state.finished = true;
     unfinishedCount--;
+    rejected |= failure.reason().status() == 429;
     outcome.failures().add(failure);
   }
 
@@ -292,7 +317,11 @@ final class ScatterRound {
     long readWaitNanos =
         Math.min(timeoutNanos / 4, secondPass ? LONG_READ_WAIT_NANOS : SHORT_READ_WAIT_NANOS);
     Attempt attempt =
-        new Attempt(peer, states, nowNanos + Math.min(timeoutNanos / 2, MAX_HEDGE_DELAY_NANOS));
+        new Attempt(
+            peer,
+            states,
+            operationFactory.createOperation(states.size()),
+            nowNanos + Math.min(timeoutNanos / 2, MAX_HEDGE_DELAY_NANOS));
     attempts.add(attempt);
     ShardsRequest request =
         new ShardsRequest(
@@ -300,21 +329,21 @@ final class ScatterRound {
             targets.contextId(),
             readWaitNanos,
             timeoutNanos,
-            operationFactory.createOperation(states.size()));
+            attempt.operation);
     peer.callPeer(
         lane,
+        task,
         request,
         timeoutNanos,
         Callback.createCallback(
             response -> {
-              peer.recordQueueLength(response.queueLength());
-              if (!completed) {
-                services.hedgeDelay().recordLatency(lane.scheduler().getNanos() - nowNanos);
-              }
-              services.latencyListener().accept(lane.scheduler().getNanos() - nowNanos);
               long arrivalNanos = lane.scheduler().getNanos();
               long delayNanos = arrivalNanos - nowNanos - response.serviceNanos();
-              peer.getHostDelay().recordDelay(delayNanos, arrivalNanos);
+              peer.recordResponse(response, delayNanos, arrivalNanos);
+              if (!completed) {
+                services.hedgeDelay().recordLatency(arrivalNanos - nowNanos);
+              }
+              services.latencyListener().accept(arrivalNanos - nowNanos);
               maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
               markUnreadableCopies(states, response.failures());
               completeAttempt(attempt, response.result(), response.failures());
@@ -387,6 +416,7 @@ final class ScatterRound {
           new Part(
               attempt.peer,
               answeredStates.stream().map(state -> state.shard).toList(),
+              attempt.operation,
               requireNonNull(result));
       try {
         budget.reserveBytes(part.estimateBytes());

@@ -13,7 +13,7 @@ import wulan.runtime.NodeAddress;
  * Which page of a scroll comes next. A request that repeats a failed one must get the same page
  * again, and any other must get the following page. A client that sends the latest scroll ID says
  * which it needs by the page number in that ID. For a client that keeps sending the first ID, the
- * node that forwarded the last request says whether the page was delivered. Data loop only.
+ * node that forwarded the last request says whether the page was delivered. Search loop only.
  */
 final class ScrollPosition {
   /** The request that the last page answered, and the node that received it from the client. */

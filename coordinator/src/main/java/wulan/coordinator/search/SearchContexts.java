@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
@@ -30,11 +32,10 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
-import wulan.state.ClusterView;
 
 /**
  * The scrolls and points in time that this node has opened. Each has one reader for every shard, or
- * it does not open. A scroll is a point in time with a position. Data loop only.
+ * it does not open. A scroll is a point in time with a position. Search loop only.
  */
 final class SearchContexts {
 
@@ -71,30 +72,35 @@ final class SearchContexts {
   private final Map<ContextId, Context> contexts = new LinkedHashMap<>();
   private int openingCount;
 
-  SearchContexts(NodeId localNodeId, SearchServices services, ClusterView clusterView) {
+  SearchContexts(NodeId localNodeId, SearchServices services, SearchLoopView clusterView) {
     this.localNodeId = localNodeId;
     this.lane = services.lane();
     this.services = services;
-    lane.rpc().registerHandler(ContinueScroll.class, this::continueScroll);
+    lane.rpc()
+        .registerAbortableHandler(
+            ContinueScroll.class,
+            (sender, request, isAborted, reply) ->
+                this.<SearchResponse>runTask(
+                    isAborted, reply, (task, done) -> continueScroll(task, sender, request, done)));
     lane.network().registerHandler(Delivery.class, (_, delivery) -> recordDelivery(delivery));
     lane.rpc()
-        .registerHandler(
-            SearchPointInTime.class, (_, request, reply) -> searchPointInTime(request, reply));
+        .registerAbortableHandler(
+            SearchPointInTime.class,
+            (_, request, isAborted, reply) ->
+                this.<SearchResponse>runTask(
+                    isAborted, reply, (task, done) -> searchPointInTime(task, request, done)));
     lane.rpc()
         .registerHandler(
             SelectContexts.class, (_, request, reply) -> reply.onSuccess(selectContexts(request)));
-    clusterView.addListener(
-        (previous, current, _) -> {
-          if (previous.indexNames() != current.indexNames()) {
+    clusterView.addIndexListener(
+        state ->
             contexts.values().stream()
                 .filter(
                     context ->
                         context.targets.indices().stream()
-                            .anyMatch(index -> current.getIndex(index.metadata().uuid()) == null))
+                            .anyMatch(index -> state.getIndex(index.metadata().uuid()) == null))
                 .toList()
-                .forEach(this::closeContext);
-          }
-        });
+                .forEach(this::closeContext));
   }
 
   static WulanException createMissingFailure(ContextId id) {
@@ -116,6 +122,7 @@ final class SearchContexts {
   }
 
   void openScroll(
+      SearchTask task,
       SearchRequest request,
       SearchTargets targets,
       long keepAliveNanos,
@@ -128,6 +135,7 @@ final class SearchContexts {
             context -> {
               context.position = new ScrollPosition(request);
               searchPage(
+                  task,
                   context,
                   false,
                   null,
@@ -156,6 +164,7 @@ final class SearchContexts {
     openingCount++;
     new ScatterRound(
             services,
+            new SearchTask(),
             targets,
             new ResponseBudget(),
             scheduler.getNanos() + READER_GRACE_NANOS,
@@ -189,13 +198,28 @@ final class SearchContexts {
         .startRound(targets.shards(), null);
   }
 
+  /** Serves a call as a task that is not listed, because the calling node lists the search. */
+  private <T> void runTask(
+      BooleanSupplier isAborted, Callback<T> reply, BiConsumer<SearchTask, Callback<T>> action) {
+    SearchTask task = new SearchTask();
+    Callback<T> done = services.tasks().trackTask(task, null, isAborted, reply);
+    try {
+      action.accept(task, done);
+    } catch (WulanException failure) {
+      done.onFailure(failure);
+    }
+  }
+
   private void continueScroll(
-      NodeIdentity sender, ContinueScroll request, Callback<SearchResponse> reply) {
+      SearchTask task,
+      NodeIdentity sender,
+      ContinueScroll request,
+      Callback<SearchResponse> reply) {
     Context context = getContext(request.id(), true);
     ScrollPosition position = requireNonNull(context.position);
     if (context.runningSearchCount > 0
         || position.getStatus(request.pageNumber()) != DeliveryStatus.PENDING) {
-      servePage(sender, request, reply);
+      servePage(task, sender, request, reply);
       return;
     }
     ScrollPosition.Recipient recipient = requireNonNull(position.getRecipient());
@@ -208,7 +232,7 @@ final class SearchContexts {
                 delivery -> {
                   recordDelivery(delivery);
                   try {
-                    servePage(sender, request, reply);
+                    servePage(task, sender, request, reply);
                   } catch (WulanException failure) {
                     reply.onFailure(failure);
                   }
@@ -223,7 +247,10 @@ final class SearchContexts {
   }
 
   private void servePage(
-      NodeIdentity sender, ContinueScroll request, Callback<SearchResponse> reply) {
+      SearchTask task,
+      NodeIdentity sender,
+      ContinueScroll request,
+      Callback<SearchResponse> reply) {
     Context context = getContext(request.id(), true);
     DeliveryStatus status = requireNonNull(context.position).getStatus(request.pageNumber());
     if (context.runningSearchCount > 0 || status == DeliveryStatus.PENDING) {
@@ -239,6 +266,7 @@ final class SearchContexts {
     boolean lastPage = request.keepAliveNanos() == ContextMessages.KEEP_ALIVE_UNCHANGED;
     renewContext(context, request.keepAliveNanos());
     searchPage(
+        task,
         context,
         status == DeliveryStatus.LOST,
         new ScrollPosition.Recipient(sender.address(), request.requestId()),
@@ -252,12 +280,14 @@ final class SearchContexts {
   }
 
   private void searchPage(
+      SearchTask task,
       Context context,
       boolean repeat,
       ScrollPosition.@Nullable Recipient recipient,
       Callback<SearchResponse> callback) {
     ScrollPosition position = requireNonNull(context.position);
     searchContext(
+        task,
         context,
         position.getRequest(repeat),
         context.creationMillis,
@@ -266,11 +296,13 @@ final class SearchContexts {
                 callback.onSuccess(position.recordPage(context.id, repeat, recipient, response))));
   }
 
-  private void searchPointInTime(SearchPointInTime request, Callback<SearchResponse> reply) {
+  private void searchPointInTime(
+      SearchTask task, SearchPointInTime request, Callback<SearchResponse> reply) {
     Context context = getContext(request.id(), false);
     context.targets.checkResultWindow(request.request().body().hits(), false);
     renewContext(context, request.keepAliveNanos());
     searchContext(
+        task,
         context,
         request.request(),
         lane.scheduler().getWallMillis(),
@@ -278,7 +310,11 @@ final class SearchContexts {
   }
 
   private void searchContext(
-      Context context, SearchRequest request, long nowMillis, Callback<SearchResponse> callback) {
+      SearchTask task,
+      Context context,
+      SearchRequest request,
+      long nowMillis,
+      Callback<SearchResponse> callback) {
     SearchRequest completeRequest =
         new SearchRequest(
             request.scope(),
@@ -294,18 +330,11 @@ final class SearchContexts {
         };
     new SearchExecution(
             services,
+            task,
             context.targets,
             completeRequest,
             nowMillis,
-            Callback.createCallback(
-                response -> {
-                  completeSearch.run();
-                  callback.onSuccess(response);
-                },
-                failure -> {
-                  completeSearch.run();
-                  callback.onFailure(failure);
-                }))
+            callback.runBefore(completeSearch))
         .startSearch();
   }
 

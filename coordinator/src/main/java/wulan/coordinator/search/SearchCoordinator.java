@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.ContextMessages.ContextInfo;
@@ -23,23 +25,35 @@ import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
+import wulan.runtime.Rpc;
+import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.NodeInfo;
 
 /**
- * Runs the searches that clients send to this node. Data loop only. Every outcome, a bad request
- * included, goes to the callback.
+ * Runs the searches that clients send to this node, on the search loop. Callable from any thread.
+ * Every outcome, a bad request included, goes to the callback. Callbacks run on the data loop,
+ * except those of {@link #bindToSearchLoop}.
  */
 public final class SearchCoordinator {
 
   private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
   private static final long SELECT_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
+  /** The part of a search that follows its admission. It does not throw. */
+  @FunctionalInterface
+  private interface SearchAction {
+    void runSearch(SearchTask task, SearchTargets targets, Callback<SearchResponse> callback);
+  }
+
   private final Lane lane;
-  private final ClusterView clusterView;
+  private final SearchLoopView clusterView;
+
+  /** Null if callbacks run on the search loop. */
+  private final @Nullable Scheduler callbackLoop;
+
   private final Function<JsonNode, Query> filterParser;
   private final SearchServices services;
   private final SearchContexts contexts;
@@ -56,49 +70,100 @@ public final class SearchCoordinator {
       BooleanSupplier masterKnown,
       Function<JsonNode, Query> filterParser,
       LongConsumer latencyListener) {
-    this.lane = runtime.getLane(Lane.Kind.DATA);
-    this.clusterView = clusterView;
+    this.lane = runtime.getLane(Lane.Kind.SEARCH);
+    this.callbackLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
+    this.clusterView = new SearchLoopView(clusterView, runtime);
     this.filterParser = filterParser;
     this.services =
         new SearchServices(
             lane,
-            new CopyDirectory(runtime.getIdentity().id(), clusterView),
+            new CopyDirectory(runtime.getIdentity().id(), clusterView, lane.scheduler()),
             new SearchAdmission(lane.scheduler()),
+            new SearchTasks(lane.scheduler(), runtime.getIdentity().bootId()),
+            runtime.getExecutor(NodeRuntime.Pool.REQUEST, lane.scheduler()),
             new HedgeDelay(),
             latencyListener,
             masterKnown);
-    this.contexts = new SearchContexts(runtime.getIdentity().id(), services, clusterView);
+    this.contexts = new SearchContexts(runtime.getIdentity().id(), services, this.clusterView);
     this.deliveries = new PageDeliveries(lane);
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());
+    this.clusterView.addIndexListener(services.admission()::removeDeletedIndices);
+  }
+
+  private SearchCoordinator(SearchCoordinator original) {
+    lane = original.lane;
+    callbackLoop = null;
+    clusterView = original.clusterView;
+    filterParser = original.filterParser;
+    services = original.services;
+    contexts = original.contexts;
+    deliveries = original.deliveries;
+    slowQueryLog = original.slowQueryLog;
+  }
+
+  /** Returns a view of this coordinator whose callbacks run on the search loop. */
+  public SearchCoordinator bindToSearchLoop() {
+    return new SearchCoordinator(this);
+  }
+
+  /** Returns the loop on which searches are coordinated. */
+  public Scheduler getSearchLoop() {
+    return lane.scheduler();
   }
 
   public void executeSearch(SearchRequest request, Callback<SearchResponse> callback) {
-    admitSearch(
-        request.timeoutNanos(),
+    executeSearch(request, () -> false, callback);
+  }
+
+  /** Cancels the search once {@code isAbandoned} holds, which must be thread-safe. */
+  public void executeSearch(
+      SearchRequest request, BooleanSupplier isAbandoned, Callback<SearchResponse> callback) {
+    startSearch(
+        request,
+        false,
+        isAbandoned,
         callback,
-        (state, done) -> {
-          SearchTargets targets = resolveTargets(state, request, false);
-          new SearchExecution(
-                  services,
-                  targets,
-                  request,
-                  lane.scheduler().getWallMillis(),
-                  slowQueryLog.timeSearch(targets, request, done))
-              .startSearch();
-        });
+        (task, targets, done) ->
+            new SearchExecution(
+                    services, task, targets, request, lane.scheduler().getWallMillis(), done)
+                .startSearch());
+  }
+
+  public void openScroll(
+      SearchRequest request, long keepAliveNanos, Callback<SearchResponse> callback) {
+    openScroll(request, keepAliveNanos, () -> false, callback);
   }
 
   /** Returns the first page of a scroll, whose ID is the response's {@code contextId}. */
   public void openScroll(
-      SearchRequest request, long keepAliveNanos, Callback<SearchResponse> callback) {
-    admitSearch(
-        request.timeoutNanos(),
+      SearchRequest request,
+      long keepAliveNanos,
+      BooleanSupplier isAbandoned,
+      Callback<SearchResponse> callback) {
+    startSearch(
+        request,
+        true,
+        isAbandoned,
         callback,
-        (state, done) -> {
-          SearchTargets targets = resolveTargets(state, request, true);
-          contexts.openScroll(
-              request, targets, keepAliveNanos, slowQueryLog.timeSearch(targets, request, done));
+        (task, targets, done) -> {
+          try {
+            contexts.openScroll(task, request, targets, keepAliveNanos, done);
+          } catch (WulanException failure) {
+            done.onFailure(failure);
+          }
         });
+  }
+
+  /** Returns the searches that this node coordinates. */
+  public void listSearches(Callback<List<RunningSearch>> callback) {
+    lane.scheduler()
+        .executeTask(() -> bindCallback(callback).onSuccess(services.tasks().listSearches()));
+  }
+
+  /** Cancels this node's search {@code id} and returns it, or returns an empty list. */
+  public void cancelSearch(long id, Callback<List<RunningSearch>> callback) {
+    lane.scheduler()
+        .executeTask(() -> bindCallback(callback).onSuccess(services.tasks().cancelSearch(id)));
   }
 
   /** Returns the shards that a search of {@code scope} would use now. */
@@ -131,15 +196,22 @@ public final class SearchCoordinator {
       long keepAliveNanos,
       BooleanSupplier isCancelled,
       Callback<SearchResponse> callback) {
-    ContinueScroll request =
-        new ContinueScroll(
-            id, pageNumber, Ids.generateId(lane.scheduler().getRandom()), keepAliveNanos);
     callHomeNode(
         id,
-        request,
+        isCancelled,
         SearchRequest.DEFAULT_TIMEOUT_NANOS,
-        (node, done) -> deliveries.trackRequest(node, request, isCancelled, done),
-        callback);
+        callback,
+        (node, done) -> {
+          ContinueScroll request =
+              new ContinueScroll(
+                  id, pageNumber, Ids.generateId(lane.scheduler().getRandom()), keepAliveNanos);
+          return lane.rpc()
+              .callNode(
+                  node,
+                  request,
+                  SearchRequest.DEFAULT_TIMEOUT_NANOS + SELECT_TIMEOUT_NANOS,
+                  deliveries.trackRequest(node, request, isCancelled, done));
+        });
   }
 
   public void openPointInTime(
@@ -157,13 +229,23 @@ public final class SearchCoordinator {
 
   /** Searches the shards of the point in time; the request's scope is not used. */
   public void searchPointInTime(
-      ContextId id, long keepAliveNanos, SearchRequest request, Callback<SearchResponse> callback) {
+      ContextId id,
+      long keepAliveNanos,
+      SearchRequest request,
+      BooleanSupplier isAbandoned,
+      Callback<SearchResponse> callback) {
     callHomeNode(
         id,
-        new SearchPointInTime(id, keepAliveNanos, request),
+        isAbandoned,
         request.timeoutNanos(),
-        (_, done) -> done,
-        callback);
+        callback,
+        (node, done) ->
+            lane.rpc()
+                .callNode(
+                    node,
+                    new SearchPointInTime(id, keepAliveNanos, request),
+                    request.timeoutNanos() + SELECT_TIMEOUT_NANOS,
+                    done));
   }
 
   /** Returns the selected contexts of all reachable nodes. The others' contexts expire. */
@@ -207,18 +289,42 @@ public final class SearchCoordinator {
         });
   }
 
-  private SearchTargets resolveTargets(ClusterState state, SearchRequest request, boolean scroll) {
-    SearchTargets targets = SearchTargets.resolveTargets(state, request.scope(), filterParser);
-    targets.checkResultWindow(request.body().hits(), scroll);
-    return targets.withPreference(targets.preference().adaptToSearch(request.body()));
+  private void startSearch(
+      SearchRequest request,
+      boolean scroll,
+      BooleanSupplier isAbandoned,
+      Callback<SearchResponse> callback,
+      SearchAction action) {
+    admitSearch(
+        request.timeoutNanos(),
+        callback,
+        (state, done) -> {
+          SearchTargets targets =
+              SearchTargets.resolveTargets(state, request.scope(), filterParser);
+          targets.checkResultWindow(request.body().hits(), scroll);
+          Callback<SearchResponse> admitted = services.admission().admitToIndex(targets, done);
+          SearchTask task = new SearchTask();
+          action.runSearch(
+              task,
+              targets.withPreference(
+                  targets.preference().adaptToSearch(request.body(), request.source())),
+              services
+                  .tasks()
+                  .trackTask(
+                      task,
+                      request.scope()::toIndexExpression,
+                      isAbandoned,
+                      slowQueryLog.timeSearch(targets, request, admitted)));
+        });
   }
 
+  /** {@code caller} sends the call. A cancellation aborts it, and the home node then fails it. */
   private void callHomeNode(
       ContextId id,
-      Request<SearchResponse> request,
+      BooleanSupplier isAbandoned,
       long timeoutNanos,
-      BiFunction<NodeAddress, Callback<SearchResponse>, Callback<SearchResponse>> wrapCallback,
-      Callback<SearchResponse> callback) {
+      Callback<SearchResponse> callback,
+      BiFunction<NodeAddress, Callback<SearchResponse>, Rpc.CallHandle> caller) {
     admitSearch(
         timeoutNanos,
         callback,
@@ -227,41 +333,50 @@ public final class SearchCoordinator {
           if (node == null || !node.online()) {
             throw SearchContexts.createMissingFailure(id);
           }
-          lane.rpc()
-              .callNode(
+          SearchTask task = new SearchTask();
+          Callback<SearchResponse> tracked =
+              services.tasks().trackTask(task, id::indexExpression, isAbandoned, done);
+          task.addCall(
+              caller.apply(
                   node.getAddress(),
-                  request,
-                  timeoutNanos + SELECT_TIMEOUT_NANOS,
-                  wrapCallback.apply(node.getAddress(), done));
+                  Callback.createCallback(
+                      tracked::onSuccess,
+                      failure ->
+                          tracked.onFailure(
+                              Objects.requireNonNullElse(task.findCancellation(), failure)))));
         });
   }
 
-  /** Runs {@code action} under the state lease. It throws only before it uses its callback. */
+  private <T> Callback<T> bindCallback(Callback<T> callback) {
+    return callbackLoop == null ? callback : callback.dispatchOn(callbackLoop);
+  }
+
+  /**
+   * Runs {@code action} on the search loop, under the state lease. It throws only before it uses
+   * its callback.
+   */
   private <T> void admitSearch(
       long timeoutNanos, Callback<T> callback, BiConsumer<ClusterState, Callback<T>> action) {
-    WulanException rejection = services.admission().tryAdmit();
-    if (rejection != null) {
+    lane.scheduler().executeTask(() -> runAdmitted(timeoutNanos, bindCallback(callback), action));
+  }
+
+  private <T> void runAdmitted(
+      long timeoutNanos, Callback<T> callback, BiConsumer<ClusterState, Callback<T>> action) {
+    Callback<T> done;
+    try {
+      done = services.admission().admitToNode(callback);
+    } catch (WulanException rejection) {
       callback.onFailure(rejection);
       return;
     }
-    Callback<T> done =
-        Callback.createCallback(
-            result -> {
-              services.admission().releasePermit();
-              callback.onSuccess(result);
-            },
-            failure -> {
-              services.admission().releasePermit();
-              callback.onFailure(failure);
-            });
     clusterView.awaitLease(
         Math.min(timeoutNanos, LEASE_TIMEOUT_NANOS),
         done.onResult(
             state -> {
               try {
                 action.accept(state, done);
-              } catch (WulanException failure) {
-                done.onFailure(failure);
+              } catch (RuntimeException | StackOverflowError exception) {
+                done.onFailure(WulanException.convertException(exception));
               }
             }));
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.AggregationType;
 import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
 import wulan.api.search.Hits;
@@ -35,28 +36,52 @@ import wulan.runtime.WulanException;
 
 /**
  * One search from scatter to response: statistics if requested, the query, what its {@link
- * HitQuota} left out, the rounds that make terms aggregations exact, and inner hits. Data loop
- * only.
+ * HitQuota} left out, the rounds that make terms aggregations exact, and inner hits. Search loop
+ * only, except that large results are decoded and reduced in a pool.
  */
 final class SearchExecution {
   /** A fetch that takes longer is replaced by a new search of its shards. */
   private static final long FETCH_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
+  /** Results of this size are reduced in about a millisecond, and larger ones off the loop. */
+  private static final long MAX_INLINE_REDUCTION_BYTES = 256 << 10;
+
+  private static final long BYTES_PER_RANKED_HIT = 100;
+
   /** One node's result, whose hits gain their content as they are fetched. */
   private static final class NodeResult {
     final ScatterRound.Part part;
     final QueryResult answer;
-    PartialResult result;
+    long reservedBytes;
+    private @Nullable PartialResult result;
 
     NodeResult(ScatterRound.Part part) {
       this.part = part;
       this.answer = (QueryResult) part.result();
-      this.result = answer.result();
+      this.reservedBytes = answer.resultBytes();
+    }
+
+    PartialResult getResult() {
+      if (result == null) {
+        result = PartialResult.decodeResult(answer.result());
+      }
+      return result;
+    }
+
+    Hits getHits() {
+      return getResult().hits();
     }
   }
 
+  /** Merged aggregations: either {@code finished}, or to be {@code refined} in a further round. */
+  private record Reduction(
+      PartialResult result,
+      @Nullable List<Aggregation> refined,
+      List<AggregationResult> finished) {}
+
   private final Lane lane;
   private final SearchServices services;
+  private final SearchTask task;
   private final SearchTargets targets;
   private final SearchRequest request;
   private final Callback<SearchResponse> callback;
@@ -73,12 +98,14 @@ final class SearchExecution {
 
   SearchExecution(
       SearchServices services,
+      SearchTask task,
       SearchTargets targets,
       SearchRequest request,
       long nowMillis,
       Callback<SearchResponse> callback) {
     this.lane = services.lane();
     this.services = services;
+    this.task = task;
     this.targets = targets;
     this.request = request;
     this.callback = budget.closeBefore(callback);
@@ -87,6 +114,11 @@ final class SearchExecution {
   }
 
   void startSearch() {
+    task.addCancelListener(this::failSearch);
+    runStep(this::runFirstRound);
+  }
+
+  private void runFirstRound() {
     if (!request.useGlobalStatistics() || targets.shards().size() < 2) {
       runQuery(targets.shards());
       return;
@@ -116,7 +148,10 @@ final class SearchExecution {
         shardCount ->
             new RunQuery(
                 sharedJob,
-                HitQuota.estimateQuota(job.body().hits(), (double) shardCount / shards.size())),
+                HitQuota.estimateQuota(
+                    job.body(),
+                    (double) shardCount / shards.size(),
+                    targets.indices().size() == 1)),
         this::addParts);
   }
 
@@ -134,47 +169,91 @@ final class SearchExecution {
     if (--pendingRequestCount > 0) {
       return;
     }
-    SearchBody body = job.body();
-    List<Hits> nodeHits = new ArrayList<>(nodeResults.size());
-    for (NodeResult nodeResult : nodeResults) {
-      nodeHits.add(nodeResult.result.hits());
+    reduceResults(
+        areLarge(nodeResults),
+        () -> {
+          List<Hits> nodeHits = new ArrayList<>(nodeResults.size());
+          for (NodeResult nodeResult : nodeResults) {
+            nodeHits.add(nodeResult.getHits());
+          }
+          return job.body().mergeHits(nodeHits);
+        },
+        this::completePage);
+  }
+
+  /** Runs {@code reduction}, off the loop if it is {@code large}, and then {@code nextStep}. */
+  private <T> void reduceResults(boolean large, Supplier<T> reduction, Consumer<T> nextStep) {
+    if (!large) {
+      nextStep.accept(reduction.get());
+    } else {
+      services
+          .reductionExecutor()
+          .submitTask(
+              reduction::get,
+              Callback.createCallback(
+                  result -> runStep(() -> nextStep.accept(result)), this::failSearch));
     }
-    Hits merged = body.mergeHits(nodeHits);
+  }
+
+  private boolean areLarge(List<NodeResult> results) {
+    long byteCount = 0;
+    for (NodeResult result : results) {
+      byteCount += result.reservedBytes + BYTES_PER_RANKED_HIT * job.body().hits().getLimit();
+    }
+    return byteCount > MAX_INLINE_REDUCTION_BYTES;
+  }
+
+  /** A histogram adds empty buckets, whose children can be far larger than the nodes' results. */
+  private static boolean fillsEmptyChildren(List<Aggregation> aggregations) {
+    for (Aggregation aggregation : aggregations) {
+      if (!aggregation.children().isEmpty()
+          && (aggregation.type() instanceof AggregationType.Histogram
+              || fillsEmptyChildren(aggregation.children()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void completePage(Hits merged) {
+    SearchBody body = job.body();
     List<Runnable> requests = new ArrayList<>();
-    addRepeatedSearches(merged.hits(), requests);
+    addRepeatedSearches(merged, requests);
     Hits page = merged.sliceHits(body.hits().from(), body.hits().size());
     if (requests.isEmpty()) {
       addFetches(page.hits(), requests);
     }
     pendingRequestCount = requests.size();
     if (requests.isEmpty()) {
-      List<PartialResult> results = new ArrayList<>(nodeResults.size());
-      nodeResults.forEach(nodeResult -> results.add(nodeResult.result));
-      refineAggregations(
-          PartialResult.combineResults(body, page, results),
-          body.aggregations(),
-          this::listAnsweredShards);
+      reduceAggregations(body, page, nodeResults);
     }
     requests.forEach(Runnable::run);
   }
 
   /**
-   * Searches again, without a quota, the nodes whose omitted hits could be among {@code
-   * mergedHits}.
+   * Searches again, without a quota, the nodes whose omitted hits could be among the merged ones,
+   * or whose count is a lower bound although the total must be exact.
    */
-  private void addRepeatedSearches(List<Hit> mergedHits, List<Runnable> requests) {
+  private void addRepeatedSearches(Hits merged, List<Runnable> requests) {
+    List<Hit> mergedHits = merged.hits();
+    boolean needsExactCount = merged.totalCount() <= job.body().totalHitsLimit();
     HitsRequest hits = job.body().hits();
     int limit = hits.getLimit();
     HitComparator order = new HitComparator(hits.sort());
     for (NodeResult nodeResult : nodeResults) {
-      if (nodeResult.answer.truncated()
-          && (mergedHits.size() < limit
-              || order.compare(nodeResult.result.hits().hits().getLast(), mergedHits.getLast())
-                  < 0)) {
+      if ((needsExactCount
+              && nodeResult.getHits().totalCount()
+                  > ((RunQuery) nodeResult.part.operation()).quota().countLimit())
+          || (nodeResult.answer.truncated()
+              && (mergedHits.size() < limit
+                  || order.compare(nodeResult.getHits().hits().getLast(), mergedHits.getLast())
+                      < 0))) {
         requests.add(
             () ->
                 searchAgain(
-                    nodeResult, null, new HitQuota(limit, 0, hits.from() == 0 ? limit : 0)));
+                    nodeResult,
+                    null,
+                    HitQuota.createFullQuota(hits, hits.from() == 0 ? limit : 0)));
       }
     }
   }
@@ -188,7 +267,7 @@ final class SearchExecution {
     }
     for (int i = 0; i < nodeResults.size() && !unfetchedHits.isEmpty(); i++) {
       NodeResult nodeResult = nodeResults.get(i);
-      List<Hit> hits = nodeResult.result.hits().hits();
+      List<Hit> hits = nodeResult.getHits().hits();
       int[] ranks = new int[hits.size()];
       int rankCount = 0;
       for (int rank = 0; rank < ranks.length; rank++) {
@@ -208,7 +287,7 @@ final class SearchExecution {
   private void searchAgain(
       NodeResult nodeResult, @Nullable SearchPeer lastResortPeer, HitQuota quota) {
     nodeResults.remove(nodeResult);
-    budget.releaseBytes(nodeResult.result.estimateBytes());
+    budget.releaseBytes(nodeResult.reservedBytes);
     RunQuery query = new RunQuery(SharedJob.wrapJob(job), quota);
     scatterQuery(nodeResult.part.shards(), lastResortPeer, _ -> query, this::addParts);
   }
@@ -228,26 +307,30 @@ final class SearchExecution {
     }
 
     void sendFetch() {
+      long timeoutNanos = Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos());
       watchSilence();
       nodeResult
           .part
           .peer()
           .callPeer(
               lane,
-              new FetchRequest(nodeResult.answer.fetchId(), ranks),
-              Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos()),
+              task,
+              new FetchRequest(nodeResult.answer.fetchId(), ranks, timeoutNanos),
+              timeoutNanos,
               Callback.createCallback(
                   response -> completeFetch(() -> addContents(response.hits())),
                   _ -> completeFetch(this::searchOtherCopies)));
     }
 
     private void addContents(List<Hit> fetchedHits) {
-      List<Hit> hits = new ArrayList<>(nodeResult.result.hits().hits());
+      List<Hit> hits = new ArrayList<>(nodeResult.getHits().hits());
       for (int i = 0; i < ranks.length; i++) {
-        budget.reserveBytes(fetchedHits.get(i).estimateContentBytes());
+        long byteCount = fetchedHits.get(i).estimateContentBytes();
+        budget.reserveBytes(byteCount);
+        nodeResult.reservedBytes += byteCount;
         hits.set(ranks[i], fetchedHits.get(i));
       }
-      nodeResult.result = nodeResult.result.withHits(hits);
+      nodeResult.result = nodeResult.getResult().withHits(hits);
       completeRequest();
     }
 
@@ -278,55 +361,69 @@ final class SearchExecution {
 
     /** Fetches every hit at once, so that no shard is searched again and again. */
     private void searchOtherCopies() {
-      int limit = job.body().hits().getLimit();
-      searchAgain(nodeResult, nodeResult.part.peer(), new HitQuota(limit, 0, limit));
+      HitsRequest hits = job.body().hits();
+      searchAgain(
+          nodeResult, nodeResult.part.peer(), HitQuota.createFullQuota(hits, hits.getLimit()));
     }
   }
 
+  /** Merges the aggregations of {@code body} in {@code results}, and completes or refines them. */
+  private void reduceAggregations(SearchBody body, Hits page, List<NodeResult> results) {
+    reduceResults(
+        !body.aggregations().isEmpty()
+            && (areLarge(results) || fillsEmptyChildren(body.aggregations())),
+        () -> {
+          List<PartialResult> parts = new ArrayList<>(results.size());
+          results.forEach(result -> parts.add(result.getResult()));
+          PartialResult merged = PartialResult.combineResults(body, page, parts);
+          if (merged.aggregations().isEmpty()) {
+            return new Reduction(merged, null, List.of());
+          }
+          List<Aggregation> refined =
+              AggregationReducer.planRefinement(body.aggregations(), merged.aggregations());
+          return new Reduction(
+              merged,
+              refined,
+              refined != null
+                  ? List.of()
+                  : AggregationReducer.finishResults(body.aggregations(), merged.aggregations()));
+        },
+        reduction -> {
+          if (reduction.refined() != null) {
+            refineAggregations(page, reduction.refined(), listShardsOfResults(results));
+          } else {
+            GroupExpansion.expandHits(
+                job.body(),
+                page.hits(),
+                this::searchGroup,
+                Callback.createCallback(
+                    innerHits -> sendResponse(reduction.result(), innerHits, reduction.finished()),
+                    this::failSearch));
+          }
+        });
+  }
+
   private void refineAggregations(
-      PartialResult result,
-      List<Aggregation> aggregations,
-      Supplier<List<SearchTargets.Shard>> shards) {
-    List<Aggregation> refined =
-        result.aggregations().isEmpty()
-            ? null
-            : AggregationReducer.planRefinement(aggregations, result.aggregations());
-    if (refined == null) {
-      List<AggregationResult> finished =
-          result.aggregations().isEmpty()
-              ? List.of()
-              : AggregationReducer.finishResults(aggregations, result.aggregations());
-      GroupExpansion.expandHits(
-          job.body(),
-          result.hits().hits(),
-          this::searchGroup,
-          Callback.createCallback(
-              innerHits -> sendResponse(result, innerHits, finished), this::failSearch));
-      return;
-    }
+      Hits page, List<Aggregation> refined, List<SearchTargets.Shard> shards) {
     SearchBody body = job.body().toAggregationsOnly(refined);
-    RunQuery query = new RunQuery(SharedJob.wrapJob(job.withBody(body)), new HitQuota(0, 0, 0));
+    RunQuery query =
+        new RunQuery(
+            SharedJob.wrapJob(job.withBody(body)), HitQuota.createFullQuota(body.hits(), 0));
     int failureCount = failures.size();
     scatterQuery(
-        shards.get(),
+        shards,
         null,
         _ -> query,
         parts -> {
           if (failures.size() > failureCount) {
             // The hits include the shards that have just failed, and cannot be split (P5).
             parts.forEach(part -> budget.releaseBytes(part.estimateBytes()));
-            nodeResults.forEach(
-                nodeResult -> budget.releaseBytes(nodeResult.result.estimateBytes()));
+            nodeResults.forEach(nodeResult -> budget.releaseBytes(nodeResult.reservedBytes));
             nodeResults.clear();
             runQuery(listShards(parts));
-            return;
+          } else {
+            reduceAggregations(body, page, parts.stream().map(NodeResult::new).toList());
           }
-          PartialResult merged =
-              PartialResult.combineResults(
-                  body,
-                  result.hits(),
-                  parts.stream().map(part -> ((QueryResult) part.result()).result()).toList());
-          refineAggregations(merged, refined, () -> listShards(parts));
         });
   }
 
@@ -342,7 +439,8 @@ final class SearchExecution {
     SearchExecution execution =
         new SearchExecution(
             services,
-            targets.withShards(listAnsweredShards()),
+            task,
+            targets.withShards(listShardsOfResults(nodeResults)),
             groupRequest,
             job.nowMillis(),
             groupCallback);
@@ -354,6 +452,9 @@ final class SearchExecution {
       PartialResult result,
       List<Map<String, Hits>> innerHits,
       List<AggregationResult> aggregations) {
+    if (completed) {
+      return;
+    }
     boolean timedOut = false;
     if (!failures.isEmpty()) {
       failures.sort(
@@ -385,6 +486,7 @@ final class SearchExecution {
       Consumer<List<ScatterRound.Part>> nextStep) {
     new ScatterRound(
             services,
+            task,
             targets,
             budget,
             computeDeadlineNanos(),
@@ -422,8 +524,8 @@ final class SearchExecution {
         lane.scheduler().getNanos() + Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos()));
   }
 
-  private List<SearchTargets.Shard> listAnsweredShards() {
-    return listShards(nodeResults.stream().map(nodeResult -> nodeResult.part).toList());
+  private static List<SearchTargets.Shard> listShardsOfResults(List<NodeResult> results) {
+    return listShards(results.stream().map(nodeResult -> nodeResult.part).toList());
   }
 
   private static List<SearchTargets.Shard> listShards(List<ScatterRound.Part> parts) {

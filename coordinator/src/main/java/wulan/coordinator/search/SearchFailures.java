@@ -22,6 +22,16 @@ final class SearchFailures {
     return failure.status() == 504 || failure.type().equals(Rpc.TIMEOUT);
   }
 
+  static WulanException createCancellation(int status, String reason) {
+    return new WulanException(
+        status, "task_cancelled_exception", "the search was cancelled " + reason);
+  }
+
+  /** Returns the failure of a search that nobody waits for. Only the metrics show its status. */
+  static WulanException createAbandonment() {
+    return createCancellation(499, "because its caller no longer waits for it");
+  }
+
   static Failure createNoCopy(String reason) {
     return new Failure(503, NO_COPY, reason);
   }

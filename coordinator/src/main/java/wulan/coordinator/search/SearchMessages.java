@@ -9,6 +9,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
+import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.TypeId;
 
 /** The messages between a coordinating node and the nodes that hold shards. */
@@ -54,13 +55,15 @@ public final class SearchMessages {
    * @param queueLength the searches that are queued or running on the node
    * @param serviceNanos the time spent waiting for readable copies and searching, but not in the
    *     queue
+   * @param copiesFiles whether the node is the source or the target of a recovery
    */
   @TypeId(712)
   public record ShardsResponse(
       @Nullable ShardsResult result,
       Map<Integer, Failure> failures,
       int queueLength,
-      long serviceNanos)
+      long serviceNanos,
+      boolean copiesFiles)
       implements Message {}
 
   public sealed interface ShardsResult {}
@@ -68,11 +71,15 @@ public final class SearchMessages {
   /**
    * A node's hits and aggregations.
    *
+   * @param result a {@link PartialResult}, which the coordinator decodes off its loop if it is
+   *     large
+   * @param resultBytes the heap that its content and aggregations take when decoded
    * @param fetchId names the retained readers, or is 0 if no hit is left to fetch
    * @param truncated whether the quota may have cut off hits that the page could need
    */
   @TypeId(1)
-  public record QueryResult(PartialResult result, long fetchId, boolean truncated)
+  public record QueryResult(
+      EncodedMessage result, long resultBytes, long fetchId, boolean truncated)
       implements ShardsResult {}
 
   @TypeId(2)
@@ -83,7 +90,8 @@ public final class SearchMessages {
 
   /** Fetches the hits at {@code ranks} of the {@link QueryResult} with {@code fetchId}. */
   @TypeId(708)
-  public record FetchRequest(long fetchId, int[] ranks) implements Request<FetchResponse> {}
+  public record FetchRequest(long fetchId, int[] ranks, long timeoutNanos)
+      implements Request<FetchResponse> {}
 
   /** The hits with their content, parallel to the request's ranks. */
   @TypeId(709)

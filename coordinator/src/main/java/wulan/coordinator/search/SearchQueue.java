@@ -1,24 +1,41 @@
 package wulan.coordinator.search;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
+import wulan.runtime.PriorityExecutor;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
 
-/** Bounds the work that waits for the search pool. Data loop only. */
+/**
+ * Orders and bounds the work that waits for the search pool. An index's tasks are ranked behind the
+ * work that it has already queued, so a backlog delays and refuses only that index. Thread-safe.
+ */
 final class SearchQueue {
-  /** The most queued and running tasks; a further search is rejected. */
+  /** The most queued and running tasks of all indices; a further search is rejected. */
   static final int CAPACITY = 2_000;
 
-  /** Up to this many tasks are accepted however slow they are. */
-  private static final int GUARANTEED_CAPACITY = 64;
+  /** Up to this many tasks of an index are accepted however slow they are. */
+  private static final int GUARANTEED_CAPACITY = 40;
 
-  /**
-   * Beyond {@link #GUARANTEED_CAPACITY}, searches are rejected while a task has waited this long.
-   */
-  private static final long MAX_WAIT_NANOS = Nanos.ofMillis(500);
+  /** Beyond {@link #GUARANTEED_CAPACITY}, the wait that a burst or a pause may cause. */
+  private static final long MAX_BURST_WAIT_NANOS = Nanos.ofMillis(500);
+
+  /** The wait that is accepted once it has been exceeded for longer than a burst. */
+  private static final long MAX_LASTING_WAIT_NANOS = Nanos.ofMillis(100);
+
+  /** A long task leaves the pool's fixed threads, so it counts as no more than this. */
+  private static final long MAX_COUNTED_RUN_NANOS = Nanos.ofMillis(20);
+
+  /** While an index's tasks take longer than this, one that finds the pool idle is split. */
+  private static final long MIN_SPLIT_NANOS = Nanos.ofMillis(3);
+
+  private static final int MAX_SPLIT_COUNT = 8;
 
   private static final class Entry {
     final long enqueueNanos;
@@ -29,63 +46,118 @@ final class SearchQueue {
     }
   }
 
+  private static final class IndexQueue {
+    final ArrayDeque<Entry> waitingEntries = new ArrayDeque<>();
+    long meanRunNanos;
+    long lastRank;
+
+    /** When the wait was last seen below half of {@link #MAX_LASTING_WAIT_NANOS}. */
+    long shortWaitSeenNanos;
+
+    void dropStartedEntries() {
+      while (!waitingEntries.isEmpty() && waitingEntries.peek().started) {
+        waitingEntries.remove();
+      }
+    }
+  }
+
   private final Scheduler scheduler;
-  private final BlockingExecutor executor;
-  private final ArrayDeque<Entry> waitingEntries = new ArrayDeque<>();
+  private final PriorityExecutor executor;
+  private final Map<IndexUuid, IndexQueue> queuesByIndex = new HashMap<>();
   private int length;
 
-  SearchQueue(Scheduler scheduler, BlockingExecutor executor) {
+  SearchQueue(Scheduler scheduler, PriorityExecutor executor) {
     this.scheduler = scheduler;
     this.executor = executor;
   }
 
-  int getLength() {
+  /** Returns the number of queued and running tasks. */
+  synchronized int getLength() {
     return length;
   }
 
-  /** Throws a 429 if no further search should be queued. */
-  void checkCapacity() {
-    dropStartedEntries();
-    Entry oldest = waitingEntries.peek();
-    long waitNanos = oldest == null ? 0 : scheduler.getNanos() - oldest.enqueueNanos;
-    if (length >= CAPACITY || (length >= GUARANTEED_CAPACITY && waitNanos > MAX_WAIT_NANOS)) {
+  /** Throws a 429 if no further search of {@code index} should be queued. */
+  synchronized void checkCapacity(IndexUuid index) {
+    IndexQueue queue = getQueue(index);
+    queue.dropStartedEntries();
+    long nowNanos = scheduler.getNanos();
+    Entry oldest = queue.waitingEntries.peek();
+    long waitNanos = oldest == null ? 0 : nowNanos - oldest.enqueueNanos;
+    if (waitNanos <= MAX_LASTING_WAIT_NANOS / 2) {
+      queue.shortWaitSeenNanos = nowNanos;
+    }
+    long maxWaitNanos =
+        nowNanos - queue.shortWaitSeenNanos > MAX_BURST_WAIT_NANOS
+            ? MAX_LASTING_WAIT_NANOS
+            : MAX_BURST_WAIT_NANOS;
+    int waitingCount = queue.waitingEntries.size();
+    if (length >= CAPACITY
+        || waitingCount >= CAPACITY / 2
+        || (waitingCount >= GUARANTEED_CAPACITY && waitNanos > maxWaitNanos)) {
       throw WulanException.createRejection(
           "the search queue is full: it holds "
               + length
-              + " searches, and the oldest has waited "
+              + " searches, of which "
+              + waitingCount
+              + " wait for this index, the oldest for "
               + Nanos.toMillis(waitNanos)
               + " ms");
     }
   }
 
-  <T> void submitTask(BlockingExecutor.Task<T> task, Callback<T> callback) {
+  /** Returns the number of tasks among which a search of {@code shardCount} shards is split. */
+  synchronized int chooseTaskCount(IndexUuid index, int shardCount) {
+    return length == 0 && getQueue(index).meanRunNanos > MIN_SPLIT_NANOS
+        ? Math.min(shardCount, Math.min(MAX_SPLIT_COUNT, executor.getThreadCount()))
+        : 1;
+  }
+
+  /** Records the time that a search of {@code index} has run, summed over its tasks. */
+  synchronized void recordRunTime(IndexUuid index, long runNanos) {
+    IndexQueue queue = getQueue(index);
+    queue.meanRunNanos += (Math.min(runNanos, MAX_COUNTED_RUN_NANOS) - queue.meanRunNanos) / 8;
+  }
+
+  synchronized void removeDeletedIndices(ClusterState state) {
+    queuesByIndex.keySet().removeIf(index -> state.getIndex(index) == null);
+  }
+
+  /** As {@link PriorityExecutor#yieldThread}. */
+  long yieldThread() {
+    return executor.yieldThread();
+  }
+
+  /** Runs {@code task} in the pool, and then {@code callback} on the search loop. */
+  <T> void submitTask(IndexUuid index, BlockingExecutor.Task<T> task, Callback<T> callback) {
     Entry entry = new Entry(scheduler.getNanos());
-    waitingEntries.add(entry);
-    length++;
     executor.submitTask(
+        addEntry(index, entry),
         () -> {
           entry.started = true;
           return task.runTask();
         },
-        Callback.createCallback(
-            result -> {
-              completeTask();
-              callback.onSuccess(result);
-            },
-            failure -> {
-              completeTask();
-              callback.onFailure(failure);
-            }));
+        callback.runBefore(this::completeTask));
   }
 
-  private void completeTask() {
+  /** Returns the rank: the time by which one thread would have run the index's waiting tasks. */
+  private synchronized long addEntry(IndexUuid index, Entry entry) {
+    IndexQueue queue = getQueue(index);
+    queue.dropStartedEntries();
+    long backlogNanos = queue.waitingEntries.size() * queue.meanRunNanos;
+    queue.lastRank =
+        queue.waitingEntries.isEmpty()
+            ? entry.enqueueNanos
+            : Math.max(queue.lastRank + 1, entry.enqueueNanos + backlogNanos);
+    queue.waitingEntries.add(entry);
+    length++;
+    return queue.lastRank;
+  }
+
+  private synchronized void completeTask() {
     length--;
-    dropStartedEntries();
   }
 
-  private void dropStartedEntries() {
-    while (!waitingEntries.isEmpty() && waitingEntries.peek().started) {
-      waitingEntries.remove();
-    }
+  private IndexQueue getQueue(IndexUuid index) {
+    return queuesByIndex.computeIfAbsent(index, _ -> new IndexQueue());
   }
 }

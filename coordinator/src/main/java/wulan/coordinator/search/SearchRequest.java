@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchBody;
+import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
+import wulan.runtime.Units;
 
 /**
  * A search as a client sends it.
@@ -13,7 +15,8 @@ import wulan.runtime.Nanos;
  * @param allowPartialResults whether a failed shard is reported in the response instead of failing
  *     the search
  * @param useGlobalStatistics whether scores use the term statistics of all searched shards
- * @param source the client's JSON, for the slow-query log; null for a search that a node derives
+ * @param source the client's JSON, for the slow-query log and the choice of copies; null for a
+ *     search that a node derives
  */
 public record SearchRequest(
     SearchScope scope,
@@ -31,6 +34,12 @@ public record SearchRequest(
       boolean allowPartialResults,
       boolean useGlobalStatistics) {
     this(scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null);
+  }
+
+  /** Returns the timeout of a client's search that names none. */
+  public static long getClientTimeoutNanos() {
+    long nanos = Limit.SEARCH_TIMEOUT.getValue();
+    return nanos > 0 ? nanos : Units.MAX_NANOS;
   }
 
   /** Returns a search that fails unless every shard of {@code indices} answers. */

@@ -2,13 +2,16 @@ package wulan.coordinator.search;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Lane;
 
-/** What the searches of one coordinator share. Data loop only. */
+/** What the searches of one coordinator share. Search loop only. */
 record SearchServices(
     Lane lane,
     CopyDirectory directory,
     SearchAdmission admission,
+    SearchTasks tasks,
+    BlockingExecutor reductionExecutor,
     HedgeDelay hedgeDelay,
     LongConsumer latencyListener,
     BooleanSupplier masterKnown) {}

@@ -6,7 +6,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.coordinator.search.NodeSearcher.Shard;
@@ -29,90 +32,87 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
-import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.EncodedMessage;
 import wulan.state.ClusterView;
-import wulan.state.IndexState;
 import wulan.state.ShardSearchCounter;
 import wulan.state.admin.SearchLoadReport;
 
 /**
  * Serves the searches of one data node: one request for all of its shards, which are searched once
- * they are {@linkplain ReadableCopies readable}, and reduced to one result. Data loop only.
+ * they are {@linkplain ReadableCopies readable}, and reduced to one result. Search loop only.
  */
 public final class ShardSearchService {
-  /**
-   * While searches take longer than this, one that finds the pool idle is split among its threads.
-   */
-  private static final long MIN_SPLIT_NANOS = Nanos.ofMillis(3);
-
-  private static final int MAX_TASK_COUNT = 8;
-
-  /**
-   * The most searches that wait for the state lease or a readable copy; a further one is rejected.
-   */
-  static final int MAX_WAIT_COUNT = 10_000;
-
-  private static final Failure WAIT_REJECTION =
-      WulanException.createRejection(
-              MAX_WAIT_COUNT + " shard searches already wait for a copy on this node")
-          .getFailure();
+  /** Longer than the interval at which the count of copied bytes is updated. */
+  private static final long COPY_ACTIVITY_NANOS = Nanos.ofSeconds(2);
 
   private final Lane lane;
   private final Scheduler scheduler;
-  private final ClusterView clusterView;
-  private final ReadableCopies copies;
+  private final NodeFormat format;
+  private final NodeIdentity identity;
+  private final ShardAcquisition.Services acquisitionServices;
   private final NodeSearcher searcher;
   private final ShardSearchCounter counter;
   private final LongConsumer latencyListener;
   private final SearchQueue queue;
   private final ReaderContexts contexts;
   private final PendingFetches pendingFetches;
-  private long meanRunNanos;
-  private int waitCount;
+  private final LongSupplier copiedBytes;
+  private long lastCopiedBytes;
+  private long copyingUntilNanos;
 
-  /** {@code latencyListener} receives the nanoseconds from each search's arrival to its answer. */
+  /**
+   * {@code latencyListener} receives the nanoseconds from each search's arrival to its answer.
+   * {@code copiedBytes} returns the bytes that recoveries have sent and received so far.
+   */
   public ShardSearchService(
       NodeRuntime runtime,
       ClusterView clusterView,
       ReadableCopies copies,
       NodeSearcher searcher,
       ShardSearchCounter counter,
+      LongSupplier copiedBytes,
       LongConsumer latencyListener) {
-    this.lane = runtime.getLane(Lane.Kind.DATA);
+    this.lane = runtime.getLane(Lane.Kind.SEARCH);
     this.scheduler = lane.scheduler();
-    this.clusterView = clusterView;
-    this.copies = copies;
+    this.format = runtime.getFormat();
+    this.identity = runtime.getIdentity();
+    this.acquisitionServices =
+        new ShardAcquisition.Services(
+            runtime.getLane(Lane.Kind.DATA).scheduler(),
+            clusterView,
+            copies,
+            searcher,
+            new AtomicInteger());
     this.searcher = searcher;
     this.counter = counter;
+    this.copiedBytes = copiedBytes;
     this.latencyListener = latencyListener;
-    this.queue =
-        new SearchQueue(scheduler, runtime.getExecutor(NodeRuntime.Pool.SEARCH, scheduler));
+    this.queue = new SearchQueue(scheduler, runtime.getSearchExecutor());
     this.contexts = new ReaderContexts(scheduler);
     this.pendingFetches = new PendingFetches(scheduler, runtime.getIdentity().bootId());
     lane.rpc()
-        .registerHandler(
+        .registerAbortableHandler(
             ShardsRequest.class,
-            (sender, request, reply) -> {
-              queue.checkCapacity();
-              new Execution(sender, request, reply).startExecution();
-            });
-    lane.rpc().registerHandler(FetchRequest.class, this::fetchHits);
+            (sender, request, isAborted, reply) ->
+                new Execution(sender, request, isAborted, reply).startExecution());
+    lane.rpc().registerAbortableHandler(FetchRequest.class, this::fetchHits);
     lane.network()
         .registerHandler(
             RenewContext.class,
             (_, message) -> contexts.renewContext(message.contextId(), message.keepAliveNanos()));
-    clusterView.addListener(
-        (previous, current, _) -> {
-          if (previous.indexNames() != current.indexNames()) {
-            contexts.closeDeleted(current);
-          }
-        });
+    new SearchLoopView(clusterView, runtime)
+        .addIndexListener(
+            state -> {
+              contexts.closeDeleted(state);
+              queue.removeDeletedIndices(state);
+            });
   }
 
   /** Returns the number of queued and running searches. */
@@ -143,24 +143,39 @@ public final class ShardSearchService {
     }
   }
 
-  private int chooseTaskCount(int shardCount) {
-    return meanRunNanos > MIN_SPLIT_NANOS && queue.getLength() == 0
-        ? Math.min(shardCount, MAX_TASK_COUNT)
-        : 1;
+  private boolean isCopyingFiles() {
+    long byteCount = copiedBytes.getAsLong();
+    if (byteCount != lastCopiedBytes) {
+      lastCopiedBytes = byteCount;
+      copyingUntilNanos = scheduler.getNanos() + COPY_ACTIVITY_NANOS;
+    }
+    return scheduler.getNanos() < copyingUntilNanos;
   }
 
-  private void fetchHits(NodeIdentity sender, FetchRequest request, Callback<FetchResponse> reply) {
+  private void fetchHits(
+      NodeIdentity sender,
+      FetchRequest request,
+      BooleanSupplier isAborted,
+      Callback<FetchResponse> reply) {
     PendingFetches.Entry entry = pendingFetches.findFetch(request.fetchId());
     if (entry == null) {
       throw SearchFailures.createContextMissing(Long.toString(request.fetchId())).toException();
     }
     entry.shards().forEach(shard -> shard.reader().retainReference());
-    ResponseBudget budget = new ResponseBudget();
-    queue.submitTask(
+    ShardsWork work =
+        new ShardsWork(
+            scheduler,
+            queue,
+            entry.shards().getFirst().id().index(),
+            isAborted,
+            scheduler.getNanos() + request.timeoutNanos());
+    ResponseBudget budget = work.getBudget();
+    work.submitTask(
         () -> {
           try {
             List<Hit> hits = Arrays.stream(request.ranks()).mapToObj(entry.hits()::get).toList();
-            List<Hit> fetchedHits = searcher.fetchHits(entry.job(), entry.shards(), hits);
+            List<Hit> fetchedHits =
+                searcher.fetchHits(entry.job(), entry.shards(), hits, work::checkDeadline);
             budget.reserveBytes(fetchedHits.stream().mapToLong(Hit::estimateContentBytes).sum());
             return new FetchResponse(fetchedHits);
           } finally {
@@ -170,147 +185,89 @@ public final class ShardSearchService {
         budget.closeAfterReply(lane, sender.address(), reply));
   }
 
-  /** One request. Its fields pass from the data loop to one pool task and back. */
+  /**
+   * One request. Its fields pass from the search loop, through the data loop and the pool, back to
+   * the search loop.
+   */
   private final class Execution {
     private final ShardsRequest request;
+    private final IndexUuid firstIndex;
+    private final boolean local;
     private final Callback<ShardsResponse> reply;
     private final long startNanos = scheduler.getNanos();
-    private final List<Shard> shards = new ArrayList<>();
     private final ShardsWork work;
     private final Map<Integer, Failure> failures;
-    private int pendingAcquireCount = 1;
+    private List<Shard> shards = List.of();
     private long readWaitNanos;
 
-    Execution(NodeIdentity sender, ShardsRequest request, Callback<ShardsResponse> reply) {
+    Execution(
+        NodeIdentity sender,
+        ShardsRequest request,
+        BooleanSupplier isAborted,
+        Callback<ShardsResponse> reply) {
       this.request = request;
-
-      this.work = new ShardsWork(scheduler, startNanos + request.timeoutNanos());
+      this.firstIndex = request.indices().getFirst().index();
+      this.local = sender.bootId() == identity.bootId();
+      this.work =
+          new ShardsWork(
+              scheduler, queue, firstIndex, isAborted, startNanos + request.timeoutNanos());
       this.reply = work.getBudget().closeAfterReply(lane, sender.address(), reply);
       this.failures = work.getFailures();
     }
 
-    /**
-     * A node without the state lease may have missed the removal of its copies, so it does not
-     * search them. The readers of a scroll or a point in time do not depend on the state.
-     */
+    /** The readers of a scroll or a point in time do not depend on the state. */
     void startExecution() {
+      queue.checkCapacity(firstIndex);
       if (request.contextId() != 0) {
-        acquireShards();
-        return;
+        runOperation(acquireKeptShards());
+      } else {
+        new ShardAcquisition(acquisitionServices, request, failures, this::runOperation)
+            .acquireShards();
       }
-      if (waitCount >= MAX_WAIT_COUNT) {
-        throw WAIT_REJECTION.toException();
-      }
-      waitCount++;
-      clusterView.awaitLease(
-          request.readWaitNanos(),
-          Callback.createCallback(
-              _ -> {
-                waitCount--;
-                acquireShards();
-              },
-              _ -> {
-                waitCount--;
-                failAllShards(
-                    SearchFailures.createNoCopy(
-                        "neither a master nor most data nodes confirm that the copy is in sync"));
-              }));
     }
 
-    private void failAllShards(Failure failure) {
+    private List<Shard> acquireKeptShards() {
+      List<Shard> keptShards = new ArrayList<>();
       for (IndexShards index : request.indices()) {
         for (int number : index.shardNumbers()) {
-          failures.put(index.firstOrdinal() + number, failure);
-        }
-      }
-      completeAcquire();
-    }
-
-    private void acquireShards() {
-      for (IndexShards index : request.indices()) {
-        IndexState indexState = clusterView.getState().getIndex(index.index());
-        for (int number : index.shardNumbers()) {
-          ShardId shardId = new ShardId(index.index(), number);
-          if (request.contextId() != 0) {
-            acquireKeptShard(index.firstOrdinal() + number);
-          } else if (copies.isReadable(shardId)) {
-            acquireLatestShard(index, shardId, indexState);
+          int ordinal = index.firstOrdinal() + number;
+          Shard shard = contexts.acquireShard(request.contextId(), ordinal);
+          if (shard == null) {
+            failures.put(
+                ordinal, SearchFailures.createContextMissing(Long.toString(request.contextId())));
           } else {
-            awaitReadable(index, shardId);
+            keptShards.add(shard);
           }
         }
       }
-      completeAcquire();
+      keptShards.sort(Comparator.comparingInt(Shard::ordinal));
+      return keptShards;
     }
 
-    private void awaitReadable(IndexShards index, ShardId shardId) {
-      if (waitCount >= MAX_WAIT_COUNT) {
-        failures.put(index.firstOrdinal() + shardId.number(), WAIT_REJECTION);
-        return;
-      }
-      waitCount++;
-      pendingAcquireCount++;
-      copies.awaitReadable(
-          shardId,
-          request.readWaitNanos(),
-          Callback.createCallback(
-              _ -> {
-                waitCount--;
-                acquireLatestShard(index, shardId, clusterView.getState().getIndex(index.index()));
-                completeAcquire();
-              },
-              failure -> {
-                waitCount--;
-                failures.put(index.firstOrdinal() + shardId.number(), failure.getFailure());
-                completeAcquire();
-              }));
-    }
-
-    private void acquireKeptShard(int ordinal) {
-      Shard shard = contexts.acquireShard(request.contextId(), ordinal);
-      if (shard == null) {
-        failures.put(
-            ordinal, SearchFailures.createContextMissing(Long.toString(request.contextId())));
-      } else {
-        shards.add(shard);
-      }
-    }
-
-    private void acquireLatestShard(
-        IndexShards index, ShardId shardId, @Nullable IndexState indexState) {
-      int ordinal = index.firstOrdinal() + shardId.number();
-      NodeSearcher.ShardReader reader = indexState == null ? null : searcher.acquireReader(shardId);
-      if (indexState == null || reader == null) {
-        failures.put(ordinal, SearchFailures.createNoCopy("the copy is not open on this node"));
-      } else {
-        shards.add(new Shard(ordinal, shardId, indexState.metadata(), index.filter(), reader));
-      }
-    }
-
-    private void completeAcquire() {
-      if (--pendingAcquireCount > 0) {
-        return;
-      }
+    /** Runs on the search loop or on the data loop. */
+    private void runOperation(List<Shard> acquiredShards) {
+      shards = acquiredShards;
       readWaitNanos = scheduler.getNanos() - startNanos;
       if (shards.isEmpty()) {
-        sendResult(null);
+        scheduler.executeTask(() -> sendResult(null));
         return;
       }
-      shards.sort(Comparator.comparingInt(Shard::ordinal));
       countSearches(shards);
       switch (request.operation()) {
         case RunQuery query ->
-            new NodeQuery(searcher, query, shards, work)
+            new NodeQuery(searcher, query, shards, work, this::wrapResult)
                 .runQuery(
-                    queue,
-                    chooseTaskCount(shards.size()),
+                    queue.chooseTaskCount(firstIndex, shards.size()),
                     Callback.createCallback(this::completeQuery, this::failExecution));
         case CollectStatistics(SharedJob job) ->
-            queue.submitTask(
+            work.submitTask(
                 () ->
                     ScoreStatistics.sumStatistics(
                         work.runIsolatingFailures(
-                            shards, subset -> searcher.collectStatistics(job.toJob(), subset))),
+                            shards,
+                            subset ->
+                                searcher.collectStatistics(
+                                    job.toJob(), subset, work::checkDeadline))),
                 Callback.createCallback(
                     statistics -> {
                       releaseReaders(shards);
@@ -318,10 +275,18 @@ public final class ShardSearchService {
                     },
                     this::failExecution));
         case OpenContext open ->
-            queue.submitTask(
+            work.submitTask(
                 this::switchToLongLivedReaders,
                 Callback.createCallback(_ -> openContext(open), this::failExecution));
       }
+    }
+
+    /** Encodes a result for another node on the pool thread, whose caches still hold it. */
+    private EncodedMessage wrapResult(PartialResult result) {
+      return local
+          ? EncodedMessage.encodeMessage(result)
+          : EncodedMessage.encodeNow(
+              result, format.getBootRecord().formatVersion(), result.estimateEncodedBytes());
     }
 
     private Unit switchToLongLivedReaders() throws IOException {
@@ -347,7 +312,7 @@ public final class ShardSearchService {
     }
 
     private void completeQuery(NodeQuery.Outcome outcome) {
-      meanRunNanos += (work.getRunNanos() - meanRunNanos) / 4;
+      queue.recordRunTime(firstIndex, work.getRunNanos());
       long latencyNanos = scheduler.getNanos() - startNanos;
       long fetchId = 0;
       if (outcome.fullyFetched()) {
@@ -357,13 +322,18 @@ public final class ShardSearchService {
             pendingFetches.addFetch(outcome.job(), shards, outcome.rankedHits(), latencyNanos);
       }
       latencyListener.accept(latencyNanos);
-      sendResult(new QueryResult(outcome.result(), fetchId, outcome.truncated()));
+      sendResult(
+          new QueryResult(outcome.result(), outcome.resultBytes(), fetchId, outcome.truncated()));
     }
 
     private void sendResult(@Nullable ShardsResult result) {
       reply.onSuccess(
           new ShardsResponse(
-              result, failures, queue.getLength(), readWaitNanos + work.getRunNanos()));
+              result,
+              failures,
+              queue.getLength(),
+              readWaitNanos + work.getRunNanos(),
+              isCopyingFiles()));
     }
 
     private void failExecution(WulanException failure) {

@@ -6,16 +6,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
 /**
- * The pool tasks of one request to a data node: its deadline and its failed shards. Thread-safe.
+ * The pool tasks of one request to a data node: its deadline, its result size and its failed
+ * shards. Thread-safe.
  */
 final class ShardsWork {
   private static final Logger LOG = LoggerFactory.getLogger(ShardsWork.class);
@@ -27,12 +32,24 @@ final class ShardsWork {
   }
 
   private final Scheduler scheduler;
+  private final SearchQueue queue;
+  private final IndexUuid index;
+  private final BooleanSupplier isAborted;
   private final long deadlineNanos;
   private final Map<Integer, Failure> failures = Collections.synchronizedMap(new TreeMap<>());
   private final ResponseBudget budget = new ResponseBudget();
   private final AtomicLong runNanos = new AtomicLong();
 
-  ShardsWork(Scheduler scheduler, long deadlineNanos) {
+  /** The tasks count toward the queue of {@code index}. */
+  ShardsWork(
+      Scheduler scheduler,
+      SearchQueue queue,
+      IndexUuid index,
+      BooleanSupplier isAborted,
+      long deadlineNanos) {
+    this.queue = queue;
+    this.index = index;
+    this.isAborted = isAborted;
     this.scheduler = scheduler;
     this.deadlineNanos = deadlineNanos;
   }
@@ -47,25 +64,44 @@ final class ShardsWork {
     return failures;
   }
 
-  /** Returns the time spent in tasks, summed over threads. */
+  /** Returns the time for which tasks have run, summed over threads. */
   long getRunNanos() {
     return runNanos.get();
   }
 
+  /** Runs {@code task} in the pool, and then {@code callback} on the search loop. */
+  <T> void submitTask(BlockingExecutor.Task<T> task, Callback<T> callback) {
+    queue.submitTask(
+        index,
+        () -> {
+          long startNanos = scheduler.getNanos();
+          try {
+            return task.runTask();
+          } finally {
+            runNanos.addAndGet(scheduler.getNanos() - startNanos);
+          }
+        },
+        callback);
+  }
+
+  /** Lets other tasks run if this one is long, and throws if the result is no longer needed. */
   void checkDeadline() {
-    if (scheduler.getNanos() > deadlineNanos) {
+    if (isAborted.getAsBoolean()) {
+      throw SearchFailures.createAbandonment();
+    } else if (scheduler.getNanos() > deadlineNanos) {
       throw SearchFailures.createTimeout().toException();
+    }
+    long waitNanos = queue.yieldThread();
+    if (waitNanos > 0) {
+      runNanos.addAndGet(-waitNanos);
     }
   }
 
   /** Runs {@code task} on all shards at once, or after a failure on each one by itself. */
   <T> List<T> runIsolatingFailures(List<Shard> shards, Task<T> task) {
-    long startNanos = scheduler.getNanos();
     try {
       checkDeadline();
-      T result = task.runTask(shards);
-      runNanos.addAndGet(scheduler.getNanos() - startNanos);
-      return List.of(result);
+      return List.of(task.runTask(shards));
     } catch (IOException | RuntimeException exception) {
       if (shards.size() == 1) {
         if (!(exception instanceof WulanException)) {

@@ -21,7 +21,7 @@ import wulan.state.mapping.Mapping;
 
 /**
  * Logs each search that takes longer than a threshold of one of its indices, on the coordinating
- * node. Data loop only.
+ * node. Search loop only.
  */
 final class SlowQueryLog {
   private static final Logger LOG = LoggerFactory.getLogger(SlowQueryLog.class);

@@ -82,6 +82,11 @@ class DocumentCoordinatorTest {
     }
 
     @Override
+    public boolean hasLease() {
+      return true;
+    }
+
+    @Override
     public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
       callback.onSuccess(getState());
     }

@@ -7,15 +7,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wulan.api.query.Query;
 import wulan.api.search.FetchOptions;
+import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.EncodedMessage;
 import wulan.state.IndexMetadata;
 
 class NodeQueryTest {
@@ -24,9 +25,8 @@ class NodeQueryTest {
     SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);
     SimulatedSearchCluster.Node node = cluster.nodes.getFirst();
     node.failingShards.add(4);
-    Scheduler scheduler = node.runtime.getLane(Lane.Kind.DATA).scheduler();
-    SearchQueue queue =
-        new SearchQueue(scheduler, node.runtime.getExecutor(NodeRuntime.Pool.SEARCH, scheduler));
+    Scheduler scheduler = node.runtime.getLane(Lane.Kind.SEARCH).scheduler();
+    SearchQueue queue = new SearchQueue(scheduler, node.runtime.getSearchExecutor());
     IndexMetadata index = node.getState().getIndex("listings").metadata();
     List<Shard> shards =
         IntStream.range(0, SimulatedSearchCluster.SHARD_COUNT)
@@ -38,22 +38,22 @@ class NodeQueryTest {
             new Query.MatchAll(), new HitsRequest(0, 20, List.of(), false, FetchOptions.DEFAULT));
     SearchMessages.RunQuery query =
         new SearchMessages.RunQuery(
-            SharedJob.wrapJob(new SearchJob(body, 0, null)), new HitQuota(20, 0, 20));
+            SharedJob.wrapJob(new SearchJob(body, 0, null)),
+            HitQuota.createFullQuota(body.hits(), 20));
     List<String> expectedIds =
         cluster.listExpectedIds(
             List.of(new ShardFailure("listings", 4, null, SearchFailures.createTimeout())), 0, 20);
     for (int taskCount : List.of(1, 2, 5, 12)) {
-      ShardsWork work = new ShardsWork(scheduler, Long.MAX_VALUE);
+      ShardsWork work = new ShardsWork(scheduler, queue, index.uuid(), () -> false, Long.MAX_VALUE);
       NodeQuery.Outcome outcome =
           cluster.simulation.awaitResult(
               callback ->
-                  new NodeQuery(node, query, shards, work).runQuery(queue, taskCount, callback),
+                  new NodeQuery(node, query, shards, work, EncodedMessage::encodeMessage)
+                      .runQuery(taskCount, callback),
               Nanos.ofSeconds(1));
-      assertThat(outcome.result().hits().hits())
-          .extracting(hit -> hit.content().id())
-          .isEqualTo(expectedIds);
-      assertThat(outcome.result().hits().totalCount())
-          .isEqualTo(11 * SimulatedSearchCluster.DOCUMENTS_PER_SHARD);
+      Hits hits = PartialResult.decodeResult(outcome.result()).hits();
+      assertThat(hits.hits()).extracting(hit -> hit.content().id()).isEqualTo(expectedIds);
+      assertThat(hits.totalCount()).isEqualTo(11 * SimulatedSearchCluster.DOCUMENTS_PER_SHARD);
       assertThat(work.getFailures()).containsOnlyKeys(4);
     }
   }

@@ -31,6 +31,7 @@ import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Json;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
@@ -263,7 +264,7 @@ class SearchCoordinatorTest {
     for (Node node : cluster.nodes) {
       IntStream.range(0, SHARD_COUNT).forEach(node.unreadableShards::add);
       cluster.simulation.scheduleEvent(Nanos.ofSeconds(1), node.unreadableShards::clear);
-      for (int i = 0; i < SearchAdmission.MAX_LIMIT; i++) {
+      for (int i = 0; i < SearchAdmission.MAX_RUNNING_COUNT; i++) {
         node.runtime
             .getLane(Lane.Kind.DATA)
             .scheduler()
@@ -381,8 +382,14 @@ class SearchCoordinatorTest {
     for (Node node : cluster.nodes) {
       HitsRequest page = new HitsRequest(from++, 1, List.of(), false, FetchOptions.DEFAULT);
       node.searchShards(
-          SearchRequest.createRequest(
-              List.of(), SearchBody.createBody(new Query.Term("title", "sepeda", false), page)));
+          new SearchRequest(
+              SearchScope.createScope(List.of()),
+              SearchBody.createBody(new Query.Term("title", "sepeda", false), page),
+              Nanos.ofSeconds(10),
+              false,
+              false,
+              Json.parseJson(
+                  "{\"query\":{\"term\":{\"title\":\"sepeda\"}},\"from\":" + from + "}")));
     }
     assertThat(cluster.nodes)
         .allSatisfy(node -> assertThat(node.searchCount).isIn(0, cluster.nodes.size()));

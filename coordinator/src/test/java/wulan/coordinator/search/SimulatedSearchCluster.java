@@ -11,9 +11,11 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
@@ -73,6 +75,15 @@ final class SimulatedSearchCluster {
   /** The shards that fail on every copy in a round without hits. */
   final Set<Integer> shardsFailingInRefinement = new HashSet<>();
 
+  /** The count limit of each search of a node. */
+  final List<Integer> countLimits = new ArrayList<>();
+
+  /** The check that each search of a node was given. */
+  final List<Runnable> deadlineChecks = new ArrayList<>();
+
+  /** The number of matches that a shard reports. */
+  IntToLongFunction matchCounts = _ -> DOCUMENTS_PER_SHARD;
+
   private ClusterState state = ClusterState.EMPTY;
 
   /** A node whose searcher and copies are fakes. */
@@ -86,14 +97,19 @@ final class SimulatedSearchCluster {
     int searchCount;
     int fetchedCount;
     int readWaitCount;
+    long copiedBytes;
 
-    Node(String name) {
-      machine = simulation.addMachine(name);
+    /** How long a search takes. */
+    long searchNanos;
+
+    Node(SimulatedMachine machine) {
+      this.machine = machine;
       runtime = machine.startProcess();
       coordinator =
           new SearchCoordinator(
               runtime, this, () -> masterKnown, _ -> new Query.MatchAll(), _ -> {});
-      new ShardSearchService(runtime, this, this, this, new ShardSearchCounter(), _ -> {});
+      new ShardSearchService(
+          runtime, this, this, this, new ShardSearchCounter(), () -> copiedBytes, _ -> {});
     }
 
     @Override
@@ -121,6 +137,9 @@ final class SimulatedSearchCluster {
     public PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
         throws IOException {
       searchCount++;
+      deadlineChecks.add(checkDeadline);
+      machine.prolongCurrentTask(searchNanos);
+      countLimits.add(job.body().totalHitsLimit());
       List<Hits> parts = new ArrayList<>();
       for (Shard shard : shards) {
         if (failingShards.contains(shard.ordinal())
@@ -143,15 +162,18 @@ final class SimulatedSearchCluster {
         HitComparator order = new HitComparator(List.of());
         parts.add(
             new Hits(
-                DOCUMENTS_PER_SHARD,
+                matchCounts.applyAsLong(shard.ordinal()),
                 1,
                 listHits(shard.ordinal())
                     .filter(hit -> afterHit == null || order.compare(hit, afterHit) > 0)
                     .sorted(order)
                     .toList()));
       }
+      Hits hits = job.body().mergeHits(parts);
+      // The lowest count that the contract permits.
+      long count = Math.min(hits.totalCount(), job.body().totalHitsLimit() + 1L);
       return new PartialResult(
-          job.body().mergeHits(parts),
+          new Hits(count, hits.maxScore(), hits.hits()),
           job.body().aggregations().stream()
               .map(aggregation -> countTerms(aggregation, shards.size()))
               .toList(),
@@ -159,7 +181,8 @@ final class SimulatedSearchCluster {
     }
 
     @Override
-    public List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits) {
+    public List<Hit> fetchHits(
+        SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline) {
       fetchedCount += hits.size();
       return hits.stream()
           .map(
@@ -170,13 +193,20 @@ final class SimulatedSearchCluster {
     }
 
     @Override
-    public ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) {
+    public ScoreStatistics collectStatistics(
+        SearchJob job, List<Shard> shards, Runnable checkDeadline) {
       return new ScoreStatistics(Map.of(), Map.of());
     }
 
     @Override
     public boolean isReadable(ShardId shardId) {
       return !unreadableShards.contains(shardId.number());
+    }
+
+    /** Leaves the odd shards to the data loop. */
+    @Override
+    public @Nullable Object findReadableStore(ShardId shardId) {
+      return shardId.number() % 2 == 0 && isReadable(shardId) ? this : null;
     }
 
     @Override
@@ -213,6 +243,11 @@ final class SimulatedSearchCluster {
     }
 
     @Override
+    public boolean hasLease() {
+      return true;
+    }
+
+    @Override
     public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
       callback.onSuccess(state);
     }
@@ -236,19 +271,9 @@ final class SimulatedSearchCluster {
     simulation = new Simulation(seed);
     simulation.getNetwork().setEncodingMessages(true);
     for (int i = 0; i <= DATA_NODE_COUNT; i++) {
-      Node node = new Node("node-" + i);
+      Node node = new Node(simulation.addMachine("node-" + i));
       nodes.add(node);
-      applyChange(
-          new StateChange.PutNode(
-              new NodeInfo(
-                  node.runtime.getIdentity(),
-                  "node-" + i,
-                  node.machine.getAddress(),
-                  "",
-                  false,
-                  true,
-                  true,
-                  false)));
+      putNode(node, "node-" + i);
     }
     applyChange(
         new StateChange.PutIndex(
@@ -260,6 +285,24 @@ final class SimulatedSearchCluster {
                 Settings.EMPTY,
                 Mapping.EMPTY,
                 new TreeMap<>())));
+    putShards();
+  }
+
+  private void putNode(Node node, String name) {
+    applyChange(
+        new StateChange.PutNode(
+            new NodeInfo(
+                node.runtime.getIdentity(),
+                name,
+                node.machine.getAddress(),
+                "",
+                false,
+                true,
+                true,
+                false)));
+  }
+
+  private void putShards() {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       List<ShardCopy> copies = new ArrayList<>();
       for (Node node : listHolders(shard)) {
@@ -290,6 +333,16 @@ final class SimulatedSearchCluster {
             new ShardId(INDEX, shard),
             new ShardRouting(
                 2, 2, 3, List.of(new ShardCopy(3, identity.id(), identity.bootId(), 0)))));
+  }
+
+  /** Replaces the process of {@code node}, which keeps its copies. */
+  Node restartNode(Node node) {
+    node.machine.killProcess();
+    Node restarted = new Node(node.machine);
+    nodes.set(nodes.indexOf(node), restarted);
+    putNode(restarted, state.getNode(node.runtime.getIdentity().id()).name());
+    putShards();
+    return restarted;
   }
 
   void markOffline(Node node) {

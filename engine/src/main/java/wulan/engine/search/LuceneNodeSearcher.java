@@ -111,17 +111,16 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   @Override
   public PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
       throws IOException {
-    return convertFailures(
+    return runTask(
         shards,
+        checkDeadline,
         () -> {
           List<PartialResult> results = new ArrayList<>(1);
           for (List<Shard> indexShards : groupByIndex(shards)) {
             IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
             warmer.recordSearch(indexShards.getFirst().id().index(), job);
             recordFilters(search, indexShards);
-            results.add(
-                Cancellation.runCancellable(
-                    checkDeadline, () -> search.searchShards(indexShards, executorFactory)));
+            results.add(search.searchShards(indexShards, executorFactory));
           }
           return PartialResult.mergeResults(job.body(), results);
         });
@@ -142,14 +141,18 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   @Override
-  public List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
-    return convertFailures(
+  public List<Hit> fetchHits(
+      SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
+      throws IOException {
+    return runTask(
         shards,
+        checkDeadline,
         () -> {
           Map<IndexUuid, IndexFetch> fetches = new HashMap<>();
           List<Hit> fetchedHits = new ArrayList<>(hits.size());
           try (ResponseBudget budget = new ResponseBudget()) {
             for (Hit hit : hits) {
+              checkDeadline.run();
               Shard shard = findShard(shards, hit);
               fetchedHits.add(
                   fetches
@@ -163,14 +166,17 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   @Override
-  public ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) throws IOException {
-    return convertFailures(
+  public ScoreStatistics collectStatistics(
+      SearchJob job, List<Shard> shards, Runnable checkDeadline) throws IOException {
+    return runTask(
         shards,
+        checkDeadline,
         () -> {
           List<ScoreStatistics> statistics = new ArrayList<>();
           for (List<Shard> indexShards : groupByIndex(shards)) {
             IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
             for (Shard shard : indexShards) {
+              checkDeadline.run();
               statistics.add(
                   search.createSearcher(shard).collectStatistics(search.getScoringQuery()));
             }
@@ -193,13 +199,14 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   /**
-   * Turns the exceptions with which Lucene refuses a query into 400s. Lucene can throw any
-   * exception on corrupt files, so the checksums of {@code shards} are verified too.
+   * Runs {@code task} until {@code checkDeadline} throws. Turns the exceptions with which Lucene
+   * refuses a query into 400s. Lucene can throw any exception on corrupt files, so the checksums of
+   * {@code shards} are verified too.
    */
-  private <T> T convertFailures(List<Shard> shards, BlockingExecutor.Task<T> task)
+  private <T> T runTask(List<Shard> shards, Runnable checkDeadline, BlockingExecutor.Task<T> task)
       throws IOException {
     try {
-      return task.runTask();
+      return Cancellation.runCancellable(checkDeadline, task::runTask);
     } catch (WulanException | CorruptRecordException exception) {
       throw exception;
     } catch (IOException | RuntimeException exception) {

@@ -114,7 +114,7 @@ public final class LocalIndices implements AutoCloseable {
       SearchBody body = SearchBodyParser.parseBody(json, null, false).body();
       ScoreStatistics statistics =
           usesGlobalStatistics
-              ? searcher.collectStatistics(new SearchJob(body, 0, null), shards)
+              ? searcher.collectStatistics(new SearchJob(body, 0, null), shards, () -> {})
               : null;
       return createResponse(new SearchJob(body, 0, statistics), shards);
     } catch (WulanException exception) {
@@ -138,7 +138,7 @@ public final class LocalIndices implements AutoCloseable {
     SearchBody body = job.body();
     PartialResult result = searchEachShard(job, shards);
     Hits page = result.hits().sliceHits(body.hits().from(), body.hits().size());
-    Hits fetched = page.withHits(searcher.fetchHits(job, shards, page.hits()));
+    Hits fetched = page.withHits(searcher.fetchHits(job, shards, page.hits(), () -> {}));
     List<Aggregation> aggregations = body.aggregations();
     while (true) {
       List<Aggregation> refined =

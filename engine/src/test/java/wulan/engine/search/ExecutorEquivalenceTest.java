@@ -173,7 +173,7 @@ class ExecutorEquivalenceTest {
     try {
       ScoreStatistics statistics =
           random.nextInt(6) == 0
-              ? lucene.collectStatistics(new SearchJob(body, 0, null), shards)
+              ? lucene.collectStatistics(new SearchJob(body, 0, null), shards, () -> {})
               : null;
       List<Hit> hits =
           compareJob(executor, lucene, new SearchJob(body, 0, statistics), shards, json);

@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -50,7 +49,7 @@ final class HttpExchange {
   private final MemoryPool.Reservation responseMemory = MemoryPool.RESPONSES.createReservation();
   private final HttpRequest request;
   private final long startNanos;
-  private final Map<String, String> parameters = new HashMap<>();
+  private Map<String, String> parameters = Map.of();
   private String path = "";
   private RestRouter.@Nullable Route route;
   private Authorizer authorizer = Authorizer.UNRESTRICTED;
@@ -137,9 +136,13 @@ final class HttpExchange {
   private void startAction(int maxBodyLength, Callback<RestResponse> callback) {
     if (body.inflateUpTo(maxBodyLength)) {
       RestHandler.Action action = prepareAction();
-      server
-          .dataLoop()
-          .executeTask(() -> runGuarded(callback, () -> action.executeAction(callback)));
+      if (action instanceof RestHandler.ThreadSafeAction) {
+        action.executeAction(callback);
+      } else {
+        server
+            .dataLoop()
+            .executeTask(() -> runGuarded(callback, () -> action.executeAction(callback)));
+      }
     } else {
       server
           .parsingExecutor()
@@ -158,7 +161,7 @@ final class HttpExchange {
     authorizer = server.guard().admitRequest(request);
     RequestTarget target = RequestTarget.parseTarget(request.uri());
     path = target.rawPath();
-    parameters.putAll(target.parameters());
+    parameters = target.parameters();
     String queryIndex = parameters.remove("index");
     route = server.router().findRoute(request.method().name(), path, parameters);
     if (route.access() != null) {

@@ -19,6 +19,7 @@ import wulan.runtime.Scheduler;
  * @param dataLoop runs each request's action
  * @param parsingExecutor inflates and parses large bodies and renders large responses, off the
  *     event loops
+ * @param handshakeExecutor runs the cryptography of TLS handshakes
  * @param maxBodyBytes the limit of one request body, after decompression
  */
 public record HttpServer(
@@ -29,6 +30,7 @@ public record HttpServer(
     RequestObserver observer,
     ActiveRequests activeRequests,
     @Nullable SslContext sslContext,
+    Executor handshakeExecutor,
     long maxBodyBytes) {
 
   private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
@@ -57,7 +59,9 @@ public record HttpServer(
                   return;
                 }
                 if (sslContext != null) {
-                  channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+                  channel
+                      .pipeline()
+                      .addLast(sslContext.newHandler(channel.alloc(), handshakeExecutor));
                 }
                 channel
                     .pipeline()

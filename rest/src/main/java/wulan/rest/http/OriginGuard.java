@@ -2,6 +2,7 @@ package wulan.rest.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
 import java.util.regex.Pattern;
 import wulan.runtime.WulanException;
 
@@ -11,13 +12,27 @@ import wulan.runtime.WulanException;
  * DNS rebinding.
  */
 public record OriginGuard(boolean loopback, RequestGuard nextGuard) implements RequestGuard {
+  private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
+
+  /** Clients repeat one header, which is then matched once. A data race only repeats the match. */
+  private static String lastLoopbackHost = "localhost";
+
+  private static boolean isLoopbackHost(String host) {
+    if (!host.equals(lastLoopbackHost)) {
+      if (!LOOPBACK_HOST.matcher(host).matches()) {
+        return false;
+      }
+      lastLoopbackHost = host;
+    }
+    return true;
+  }
 
   @Override
   public Authorizer admitRequest(HttpRequest request) {
     String host = request.headers().get(HttpHeaderNames.HOST);
-    if (loopback && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
+    if (loopback && host != null && !isLoopbackHost(host)) {
       throw new WulanException(
           403, "security_exception", "Host header [" + host + "] is not a loopback address");
     }
@@ -32,7 +47,7 @@ public record OriginGuard(boolean loopback, RequestGuard nextGuard) implements R
     }
     // An image, a frame or a script sends a GET without Origin. A link that the user follows is
     // safe.
-    String site = request.headers().get("sec-fetch-site");
+    String site = request.headers().get(FETCH_SITE);
     if (site != null
         && !site.equals("same-origin")
         && !site.equals("none")

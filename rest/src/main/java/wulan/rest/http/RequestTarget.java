@@ -17,6 +17,9 @@ import wulan.runtime.WulanException;
 record RequestTarget(String rawPath, Map<String, String> parameters) {
   /** {@code uri} has one character for each byte of the request line. */
   static RequestTarget parseTarget(String uri) {
+    if (uri.indexOf('?') < 0 && uri.indexOf('#') < 0) {
+      return new RequestTarget(uri, new HashMap<>(4));
+    }
     // HTTP clients never send a fragment, so a '#' is part of a value that was not encoded.
     QueryStringDecoder decoder =
         QueryStringDecoder.builder()
@@ -32,7 +35,10 @@ record RequestTarget(String rawPath, Map<String, String> parameters) {
 
   /** Decodes one segment of a raw path, in which '+' is a literal and not an encoded space. */
   static String decodeSegment(String segment) {
-    return decodeUtf8(QueryStringDecoder.decodeComponent(segment.replace("+", "%2B"), ISO_8859_1));
+    return decodeUtf8(
+        segment.indexOf('%') < 0
+            ? segment
+            : QueryStringDecoder.decodeComponent(segment.replace("+", "%2B"), ISO_8859_1));
   }
 
   /** {@code bytes} has one character for each byte. */

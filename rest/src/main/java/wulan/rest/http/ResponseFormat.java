@@ -9,9 +9,10 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -30,6 +31,9 @@ import wulan.runtime.WulanException;
 /** Renders responses according to the parameters that every request accepts. */
 record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
   static final ResponseFormat DEFAULT = new ResponseFormat(false, null);
+
+  /** Holds the response to a write, or what surrounds the hits of a search. */
+  private static final int MIN_BUFFER_BYTES = 512;
 
   private static final AsciiString JSON_TYPE =
       AsciiString.cached("application/json; charset=UTF-8");
@@ -88,7 +92,7 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
   /** Returns {@code buffer} with the output of {@code writer}, or releases it and throws. */
   static ByteBuf fillBuffer(ByteBuf buffer, BodyWriter writer) throws IOException {
     try {
-      writer.writeBody(new ByteBufOutputStream(buffer));
+      writer.writeBody(new ResponseStream(buffer));
       return buffer;
     } catch (IOException | RuntimeException | OutOfMemoryError exception) {
       buffer.release();
@@ -100,7 +104,8 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
       throws IOException {
     ByteBuf json =
         writeJson(
-            allocator.ioBuffer(Math.clamp(body.admittedBytes(), 256, 1 << 30)), body.writer());
+            allocator.ioBuffer(Math.clamp(body.admittedBytes() + MIN_BUFFER_BYTES, 0, 1 << 30)),
+            body.writer());
     // An error is never filtered away.
     if (filterPath != null && body.status() < 400) {
       try (InputStream input = new ByteBufInputStream(json, true)) {
@@ -167,7 +172,7 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
     return fillBuffer(
         buffer,
         output -> {
-          try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+          try (JsonGenerator generator = Json.MAPPER.getFactory().createGenerator(output)) {
             writer.writeJson(generator);
           }
         });
@@ -176,7 +181,12 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
   private static FullHttpResponse createResponse(
       int status, CharSequence contentType, ByteBuf body) {
     FullHttpResponse response =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), body);
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            body,
+            new DefaultHttpHeaders(),
+            EmptyHttpHeaders.INSTANCE);
     response
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, contentType)

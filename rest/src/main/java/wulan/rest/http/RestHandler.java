@@ -11,6 +11,10 @@ public interface RestHandler {
     void executeAction(Callback<RestResponse> callback);
   }
 
+  /** An action that only hands work to a loop, and so runs on the thread that has prepared it. */
+  @FunctionalInterface
+  interface ThreadSafeAction extends Action {}
+
   /**
    * Parses {@code request}, on any thread. Afterwards, a query parameter that was not read is a
    * 400, and so is a body that was not read.

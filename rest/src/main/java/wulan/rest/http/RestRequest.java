@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
@@ -25,7 +25,7 @@ public final class RestRequest {
   private final String method;
   private final String path;
   private final Map<String, String> parameters;
-  private final Set<String> unreadParameters;
+  private final List<String> unreadParameters;
   private final byte[] body;
   private final Authorizer authorizer;
   private final BooleanSupplier cancelled;
@@ -41,7 +41,7 @@ public final class RestRequest {
     this.method = method;
     this.path = path;
     this.parameters = parameters;
-    this.unreadParameters = new TreeSet<>(parameters.keySet());
+    this.unreadParameters = new ArrayList<>(parameters.keySet());
     // A client whose GET cannot have a body sends it as a parameter.
     String source = body.length == 0 && method.equals("GET") ? parameters.get("source") : null;
     if (source != null) {
@@ -78,8 +78,11 @@ public final class RestRequest {
   }
 
   public @Nullable String getString(String name) {
-    unreadParameters.remove(name);
-    return parameters.get(name);
+    String value = parameters.get(name);
+    if (value != null) {
+      unreadParameters.remove(name);
+    }
+    return value;
   }
 
   public String getString(String name, String defaultValue) {
@@ -181,7 +184,7 @@ public final class RestRequest {
               + "] contains unrecognized parameter"
               + (unreadParameters.size() > 1 ? "s" : "")
               + ": ["
-              + String.join("], [", unreadParameters)
+              + String.join("], [", new TreeSet<>(unreadParameters))
               + "]");
     }
     if (!bodyRead && hasContent()) {

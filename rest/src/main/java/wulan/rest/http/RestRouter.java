@@ -1,13 +1,11 @@
 package wulan.rest.http;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
@@ -20,7 +18,7 @@ public final class RestRouter {
 
   private static final class PathNode {
     final Map<String, PathNode> literalChildren = new HashMap<>();
-    final Map<String, Route> routesByMethod = new TreeMap<>();
+    final Map<String, Route> routesByMethod = new HashMap<>();
     @Nullable PathNode variableChild;
   }
 
@@ -63,7 +61,7 @@ public final class RestRouter {
     checkNoEmptySegment(method, rawPath);
     List<String> segments = splitPath(rawPath);
     Set<String> allowedMethods = new TreeSet<>();
-    Route route = searchRoute(root, method, segments, allowedMethods);
+    Route route = searchRoute(root, method, segments, 0, allowedMethods);
     if (route == null && method.equals("OPTIONS") && !allowedMethods.isEmpty()) {
       return OPTIONS_ROUTE;
     } else if (route == null) {
@@ -94,7 +92,7 @@ public final class RestRouter {
 
   /** A list of unset variables, as in {@code /$A,$B/_close}, would otherwise select every index. */
   private static void checkIndexList(String rawPath, @Nullable String indexList) {
-    if (indexList != null && indexList.split(",").length == 0) {
+    if (indexList != null && indexList.startsWith(",") && indexList.split(",").length == 0) {
       throw WulanException.createIllegalArgument(
           "the index list in uri ["
               + rawPath
@@ -105,7 +103,7 @@ public final class RestRouter {
   /** Returns the value of the {@code Allow} header for {@code rawPath}. */
   String listAllowedMethods(String rawPath) {
     Set<String> allowedMethods = new TreeSet<>();
-    searchRoute(root, "OPTIONS", splitPath(rawPath), allowedMethods);
+    searchRoute(root, "OPTIONS", splitPath(rawPath), 0, allowedMethods);
     return String.join(",", allowedMethods);
   }
 
@@ -133,29 +131,43 @@ public final class RestRouter {
   }
 
   private static @Nullable Route searchRoute(
-      @Nullable PathNode node, String method, List<String> segments, Set<String> allowedMethods) {
+      @Nullable PathNode node,
+      String method,
+      List<String> segments,
+      int depth,
+      Set<String> allowedMethods) {
     if (node == null) {
       return null;
     }
-    if (segments.isEmpty()) {
+    if (depth == segments.size()) {
       Route route = node.routesByMethod.get(method);
       if (route == null) {
         allowedMethods.addAll(node.routesByMethod.keySet());
       }
       return route;
     }
-    List<String> remaining = segments.subList(1, segments.size());
+
     Route route =
         searchRoute(
-            node.literalChildren.get(segments.getFirst()), method, remaining, allowedMethods);
+            node.literalChildren.get(segments.get(depth)),
+            method,
+            segments,
+            depth + 1,
+            allowedMethods);
     return route != null || !allowedMethods.isEmpty()
         ? route
-        : searchRoute(node.variableChild, method, remaining, allowedMethods);
+        : searchRoute(node.variableChild, method, segments, depth + 1, allowedMethods);
   }
 
   private static List<String> splitPath(String path) {
-    List<String> segments = new ArrayList<>(Arrays.asList(path.split("/")));
-    segments.removeIf(String::isEmpty);
+    List<String> segments = new ArrayList<>(4);
+    for (int start = 0, end; start < path.length(); start = end + 1) {
+      end = path.indexOf('/', start);
+      end = end < 0 ? path.length() : end;
+      if (end > start) {
+        segments.add(path.substring(start, end));
+      }
+    }
     return segments;
   }
 }

@@ -22,7 +22,7 @@ public final class JsonOptions {
   private final String context;
   private final JsonNode object;
   private final String errorType;
-  private final List<String> readKeys = new ArrayList<>();
+  private final List<String> readKeys = new ArrayList<>(4);
 
   /**
    * @param context the name of the object in error messages, such as {@code bool}
@@ -184,7 +184,10 @@ public final class JsonOptions {
 
   /** Returns the constant whose name equals the value, ignoring case. */
   public <E extends Enum<E>> E getEnum(String key, E defaultValue) {
-    String text = getString(key, defaultValue.name());
+    String text = findString(key);
+    if (text == null) {
+      return defaultValue;
+    }
     E[] constants = defaultValue.getDeclaringClass().getEnumConstants();
     for (E constant : constants) {
       if (constant.name().equalsIgnoreCase(text)) {
@@ -199,7 +202,11 @@ public final class JsonOptions {
    * Returns the one of {@code choices} that equals the value, ignoring case; the first if absent.
    */
   public String getChoice(String key, String... choices) {
-    String text = getString(key, choices[0]).toLowerCase(Locale.ROOT);
+    String value = findString(key);
+    if (value == null) {
+      return choices[0];
+    }
+    String text = value.toLowerCase(Locale.ROOT);
     if (!Arrays.asList(choices).contains(text)) {
       throw createValueFailure(key, "one of " + Arrays.toString(choices), text);
     }
@@ -208,7 +215,10 @@ public final class JsonOptions {
 
   /** Parses the only key that has not been read, which is the name of a document field. */
   public <T> T parseField(BiFunction<String, JsonNode, T> parser) {
-    List<String> keys = listUnreadKeys();
+    List<String> keys =
+        readKeys.isEmpty() && object.size() == 1
+            ? List.of(object.fieldNames().next())
+            : listUnreadKeys();
     if (keys.size() > 1) {
       throw createFailure("query doesn't support multiple fields, found " + keys);
     } else if (keys.isEmpty() || keys.getFirst().isEmpty()) {

@@ -19,8 +19,7 @@ import wulan.runtime.WulanException;
 final class TextQueryParser {
   private static final Pattern AUTO_FUZZINESS =
       Pattern.compile("auto(?::(\\d{1,9}),(\\d{1,9}))?", Pattern.CASE_INSENSITIVE);
-  private static final Pattern FIELD_WITH_BOOST =
-      Pattern.compile("([^^]*)(?:\\^(\\d{1,9}(?:\\.\\d*)?|\\.\\d+))?");
+  private static final Pattern BOOST = Pattern.compile("\\d{1,9}(?:\\.\\d*)?|\\.\\d+");
 
   private TextQueryParser() {}
 
@@ -184,8 +183,13 @@ final class TextQueryParser {
   /** Reads the fuzzy options even without {@code fuzziness}, since clients send their defaults. */
   private static @Nullable Fuzziness findMatchFuzziness(JsonOptions options) {
     String distance = options.findString("fuzziness");
-    Fuzziness fuzziness = parseFuzziness(options, distance == null ? "0" : distance, "", "fuzzy_");
-    return distance == null ? null : fuzziness;
+    if (distance != null) {
+      return parseFuzziness(options, distance, "", "fuzzy_");
+    }
+    options.getInt("prefix_length", 0, 0);
+    options.getBoolean("fuzzy_transpositions", true);
+    options.findString("fuzzy_rewrite");
+    return null;
   }
 
   /**
@@ -216,15 +220,17 @@ final class TextQueryParser {
   private static Map<String, Float> parseFields(List<String> fields) {
     Map<String, Float> boostsByField = new TreeMap<>();
     for (String field : fields) {
-      Matcher matcher = FIELD_WITH_BOOST.matcher(field);
-      if (!matcher.matches()) {
+      int caretIndex = field.indexOf('^');
+      String boost = caretIndex < 0 ? null : field.substring(caretIndex + 1);
+      if (boost != null && !BOOST.matcher(boost).matches()) {
         throw WulanException.createIllegalArgument(
             "[fields] must contain NAME or NAME^BOOST with a boost of at least 0, but had ["
                 + field
                 + "]");
       }
       boostsByField.put(
-          matcher.group(1), matcher.group(2) == null ? 1f : Float.parseFloat(matcher.group(2)));
+          boost == null ? field : field.substring(0, caretIndex),
+          boost == null ? 1f : Float.parseFloat(boost));
     }
     return boostsByField;
   }

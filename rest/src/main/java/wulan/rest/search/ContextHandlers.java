@@ -12,6 +12,7 @@ import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchScope;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler.Action;
+import wulan.rest.http.RestHandler.ThreadSafeAction;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.rest.query.JsonOptions;
@@ -28,7 +29,7 @@ final class ContextHandlers {
     this.coordinator = coordinator;
   }
 
-  Action prepareContinueScroll(RestRequest request) {
+  ThreadSafeAction prepareContinueScroll(RestRequest request) {
     SearchResponseWriter writer = SearchResponseWriter.parseParameters(request);
     JsonOptions options =
         new JsonOptions("scroll", request.getJsonBody(), "illegal_argument_exception");

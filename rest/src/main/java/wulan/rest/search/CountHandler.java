@@ -37,19 +37,20 @@ final class CountHandler implements RestHandler {
     return lookups.prepareSearch(request, List.of(json), () -> prepareCount(request, json));
   }
 
-  private Action prepareCount(RestRequest request, ObjectNode json) {
+  private ThreadSafeAction prepareCount(RestRequest request, ObjectNode json) {
     Query uriQuery = QueryParser.parseUriQuery(request);
     SearchRequest search =
         new SearchRequest(
             SearchParameters.parseScope(request),
             SearchBodyParser.parseBody(json, uriQuery, true).body(),
-            SearchRequest.DEFAULT_TIMEOUT_NANOS,
+            SearchRequest.getClientTimeoutNanos(),
             !SearchResponseWriter.parseParameters(request).hidesFailures(),
             false,
             SearchParameters.getSource(request, json));
     return callback ->
         coordinator.executeSearch(
             search,
+            request::isCancelled,
             callback.onResult(
                 response ->
                     callback.onSuccess(

@@ -3,6 +3,7 @@ package wulan.rest.search;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -22,6 +23,14 @@ import wulan.rest.http.RawJson;
 /** Writes hits in OpenSearch's JSON format. */
 public final class HitsWriter {
   private static final String INNER_HITS = "inner_hits";
+
+  // The names that each hit repeats are encoded once.
+  private static final SerializedString INDEX = new SerializedString("_index");
+  private static final SerializedString ID = new SerializedString("_id");
+  private static final SerializedString SCORE = new SerializedString("_score");
+  private static final SerializedString MAX_SCORE = new SerializedString("max_score");
+  private static final SerializedString SOURCE = new SerializedString("_source");
+  private static final SerializedString SORT = new SerializedString("sort");
 
   private HitsWriter() {}
 
@@ -69,7 +78,7 @@ public final class HitsWriter {
       generator.writeStringField("relation", total == hits.totalCount() ? "eq" : "gte");
       generator.writeEndObject();
     }
-    writeScore(generator, "max_score", hits.maxScore());
+    writeScore(generator, MAX_SCORE, hits.maxScore());
     generator.writeArrayFieldStart("hits");
     for (int i = 0; i < hits.hits().size(); i++) {
       generator.writeStartObject();
@@ -102,9 +111,11 @@ public final class HitsWriter {
   private static void writeHitFields(JsonGenerator generator, Hit hit, FetchOptions options)
       throws IOException {
     HitContent content = requireNonNull(hit.content());
-    generator.writeStringField("_index", content.index());
+    generator.writeFieldName(INDEX);
+    generator.writeString(content.index());
     if (options.includeId()) {
-      generator.writeStringField("_id", content.id());
+      generator.writeFieldName(ID);
+      generator.writeString(content.id());
     }
     if (options.includeVersion()) {
       generator.writeNumberField("_version", content.version());
@@ -113,12 +124,12 @@ public final class HitsWriter {
       generator.writeNumberField("_seq_no", hit.seqNo());
       generator.writeNumberField("_primary_term", content.primaryTerm());
     }
-    writeScore(generator, "_score", hit.score());
+    writeScore(generator, SCORE, hit.score());
     if (options.includeId() && content.routing() != null) {
       generator.writeStringField("_routing", content.routing());
     }
     if (content.source() != null) {
-      generator.writeFieldName("_source");
+      generator.writeFieldName(SOURCE);
       RawJson.writeValue(generator, content.source());
     }
     JsonNode extras = content.extras();
@@ -131,7 +142,8 @@ public final class HitsWriter {
       }
     }
     if (!hit.sortValues().isEmpty() && (extras == null || !extras.has("sort"))) {
-      generator.writeArrayFieldStart("sort");
+      generator.writeFieldName(SORT);
+      generator.writeStartArray();
       for (Object value : hit.sortValues()) {
         switch (value) {
           case null -> generator.writeNull();
@@ -164,12 +176,13 @@ public final class HitsWriter {
     return nestedHits;
   }
 
-  private static void writeScore(JsonGenerator generator, String name, float score)
+  private static void writeScore(JsonGenerator generator, SerializedString name, float score)
       throws IOException {
+    generator.writeFieldName(name);
     if (Float.isNaN(score)) {
-      generator.writeNullField(name);
+      generator.writeNull();
     } else {
-      generator.writeNumberField(name, score);
+      generator.writeNumber(score);
     }
   }
 }

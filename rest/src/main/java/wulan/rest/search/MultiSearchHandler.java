@@ -56,7 +56,7 @@ final class MultiSearchHandler implements RestHandler {
     return lookups.prepareSearch(request, lines, () -> prepareSearches(request, lines));
   }
 
-  private Action prepareSearches(RestRequest request, List<JsonNode> lines) {
+  private ThreadSafeAction prepareSearches(RestRequest request, List<JsonNode> lines) {
     SearchResponseWriter writer = SearchResponseWriter.parseParameters(request, "responses");
     SearchParameters.checkExecutionHints(request);
     int concurrency = request.getInt("max_concurrent_searches", MAX_CONCURRENT_SEARCHES);
@@ -82,8 +82,12 @@ final class MultiSearchHandler implements RestHandler {
           "the last header line of the msearch request has no body line");
     }
     return callback ->
-        new Execution(request, items, writer, callback)
-            .startSearches(Math.min(concurrency, MAX_CONCURRENT_SEARCHES));
+        coordinator
+            .getSearchLoop()
+            .executeTask(
+                () ->
+                    new Execution(request, items, writer, callback)
+                        .startSearches(Math.min(concurrency, MAX_CONCURRENT_SEARCHES)));
   }
 
   /** Parses each line; a blank line is an empty object, except at the start and the end. */
@@ -141,7 +145,7 @@ final class MultiSearchHandler implements RestHandler {
         request::isCancelled);
   }
 
-  /** The searches of one request. Data loop only. */
+  /** The searches of one request. Search loop only. */
   private final class Execution {
     private final RestRequest request;
     private final List<Item> items;
@@ -185,6 +189,7 @@ final class MultiSearchHandler implements RestHandler {
         }
         SearchHandler.runSearch(
             coordinator,
+            request,
             item.parsed(),
             item.search(),
             Callback.createCallback(

@@ -94,7 +94,7 @@ public final class SearchBodyParser {
     checkCollapsedPaging(body);
     return new ParsedBody(
         body,
-        timeoutNanos <= 0 ? SearchRequest.DEFAULT_TIMEOUT_NANOS : timeoutNanos,
+        timeoutNanos <= 0 ? SearchRequest.getClientTimeoutNanos() : timeoutNanos,
         pointInTimeId,
         keepAliveNanos);
   }

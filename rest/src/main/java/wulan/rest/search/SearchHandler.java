@@ -29,7 +29,7 @@ final class SearchHandler implements RestHandler {
     return lookups.prepareSearch(request, List.of(json), () -> prepareSearch(request, json));
   }
 
-  private Action prepareSearch(RestRequest request, ObjectNode json) {
+  private ThreadSafeAction prepareSearch(RestRequest request, ObjectNode json) {
     SearchResponseWriter writer = SearchResponseWriter.parseParameters(request);
     boolean scroll = request.getString("scroll") != null;
 
@@ -43,25 +43,34 @@ final class SearchHandler implements RestHandler {
             "`slice` cannot be used outside of a scroll context or PIT context");
       }
       return callback ->
-          runSearch(coordinator, parsed, search, writer.toCallback(callback, "pit_id"));
+          runSearch(coordinator, request, parsed, search, writer.toCallback(callback, "pit_id"));
     }
     checkScroll(request, parsed);
     long keepAliveNanos = request.getNanos("scroll", 0);
     return callback ->
-        coordinator.openScroll(search, keepAliveNanos, writer.toCallback(callback, "_scroll_id"));
+        coordinator.openScroll(
+            search,
+            keepAliveNanos,
+            request::isCancelled,
+            writer.toCallback(callback, "_scroll_id"));
   }
 
   /** Searches the point in time of {@code parsed} if it has one, and otherwise the latest data. */
   static void runSearch(
       SearchCoordinator coordinator,
+      RestRequest request,
       ParsedBody parsed,
       SearchRequest search,
       Callback<SearchResponse> callback) {
     if (parsed.pointInTimeId() == null) {
-      coordinator.executeSearch(search, callback);
+      coordinator.executeSearch(search, request::isCancelled, callback);
     } else {
       coordinator.searchPointInTime(
-          parsed.pointInTimeId(), parsed.pointInTimeKeepAliveNanos(), search, callback);
+          parsed.pointInTimeId(),
+          parsed.pointInTimeKeepAliveNanos(),
+          search,
+          request::isCancelled,
+          callback);
     }
   }
 

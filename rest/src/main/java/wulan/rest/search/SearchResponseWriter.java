@@ -11,6 +11,7 @@ import wulan.api.search.ShardFailure;
 import wulan.rest.aggregation.AggregationWriter;
 import wulan.rest.http.FailureWriter;
 import wulan.rest.http.FilterPath;
+import wulan.rest.http.ResponseStream;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Callback;
@@ -60,6 +61,9 @@ record SearchResponseWriter(boolean typedKeys, boolean totalAsInteger, boolean h
     writeTermination(generator, response);
     writeShards(generator, response.shardCount(), response.failures());
     HitsWriter.writeHits(generator, response, totalAsInteger);
+    if (!response.aggregations().isEmpty()) {
+      ResponseStream.enforceSizeLimit(generator);
+    }
     AggregationWriter.writeAggregations(
         generator,
         response.body().aggregations(),

@@ -11,22 +11,23 @@ public final class SearchRoutes {
 
   public static void registerRoutes(
       RestRouter router, SearchCoordinator coordinator, DocumentCoordinator documents) {
+    SearchCoordinator searches = coordinator.bindToSearchLoop();
     DocumentLookups lookups = new DocumentLookups(documents);
     router.registerRoute(
-        "GET,POST", null, new SearchHandler(coordinator, lookups), "/_search", "/{index}/_search");
+        "GET,POST", null, new SearchHandler(searches, lookups), "/_search", "/{index}/_search");
     router.registerRoute(
         "GET,POST",
         null,
-        new MultiSearchHandler(coordinator, lookups),
+        new MultiSearchHandler(searches, lookups),
         "/_msearch",
         "/{index}/_msearch");
     router.registerRoute(
         "GET,POST",
         Access.SEARCH,
-        new CountHandler(coordinator, lookups),
+        new CountHandler(searches, lookups),
         "/_count",
         "/{index}/_count");
-    ContextHandlers contexts = new ContextHandlers(coordinator);
+    ContextHandlers contexts = new ContextHandlers(searches);
     String[] scrollPaths = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
     router.registerRoute("GET,POST", null, contexts::prepareContinueScroll, scrollPaths);
     router.registerRoute("DELETE", null, contexts::prepareClearScroll, scrollPaths);

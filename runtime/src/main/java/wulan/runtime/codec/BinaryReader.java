@@ -52,15 +52,11 @@ public final class BinaryReader {
   }
 
   public int readFixedInt() {
-    int value = 0;
-    for (int i = 0; i < Integer.BYTES; i++) {
-      value = (value << 8) | (readByte() & 0xFF);
-    }
-    return value;
+    return (int) BinaryWriter.INT_HANDLE.get(bytes, skipBytes(Integer.BYTES));
   }
 
   public long readFixedLong() {
-    return ((long) readFixedInt() << 32) | Integer.toUnsignedLong(readFixedInt());
+    return (long) BinaryWriter.LONG_HANDLE.get(bytes, skipBytes(Long.BYTES));
   }
 
   public long readLong() {
@@ -104,6 +100,12 @@ public final class BinaryReader {
     int length = readLength();
     offset += length;
     return new String(bytes, offset - length, length, UTF_8);
+  }
+
+  /** Returns the array index of the first of the {@code length} skipped bytes. */
+  private int skipBytes(int length) {
+    offset = Objects.checkFromIndexSize(offset, length, limit) + length;
+    return offset - length;
   }
 
   void checkEndOfInput() {

@@ -2,14 +2,23 @@ package wulan.runtime.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growable byte buffer with the primitive encodings of {@link BinaryReader}. Not thread-safe. */
 public final class BinaryWriter {
-  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
+  static final VarHandle INT_HANDLE =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG_HANDLE =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private byte[] bytes = new byte[256];
+  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
+  private static final int DEFAULT_CAPACITY = 256;
+
+  private byte[] bytes;
   private int size;
   private int formatVersion;
 
@@ -19,6 +28,11 @@ public final class BinaryWriter {
   }
 
   public BinaryWriter(int formatVersion) {
+    this(formatVersion, DEFAULT_CAPACITY);
+  }
+
+  public BinaryWriter(int formatVersion, int initialCapacity) {
+    bytes = new byte[initialCapacity];
     this.formatVersion = formatVersion;
   }
 
@@ -39,14 +53,19 @@ public final class BinaryWriter {
   /** Writes 4 bytes, big-endian. */
   public void writeFixedInt(int value) {
     ensureCapacity(Integer.BYTES);
-    for (int shift = 24; shift >= 0; shift -= 8) {
-      bytes[size++] = (byte) (value >>> shift);
-    }
+    INT_HANDLE.set(bytes, size, value);
+    size += Integer.BYTES;
+  }
+
+  /** Replaces the 4 bytes at {@code offset}, which have been written. */
+  public void setFixedInt(int offset, int value) {
+    INT_HANDLE.set(bytes, offset, value);
   }
 
   public void writeFixedLong(long value) {
-    writeFixedInt((int) (value >>> 32));
-    writeFixedInt((int) value);
+    ensureCapacity(Long.BYTES);
+    LONG_HANDLE.set(bytes, size, value);
+    size += Long.BYTES;
   }
 
   /** Writes a zigzag varint of 1 to 10 bytes. */

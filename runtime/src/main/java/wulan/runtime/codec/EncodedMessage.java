@@ -2,6 +2,7 @@ package wulan.runtime.codec;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Message;
 import wulan.runtime.WulanException;
@@ -14,13 +15,21 @@ import wulan.runtime.WulanException;
 public final class EncodedMessage {
   public static final Codec<EncodedMessage> CODEC =
       Codec.createCodec(
-          (writer, encoded) -> writer.writeBytes(encoded.getBytes(writer.getFormatVersion())),
-          reader -> new EncodedMessage(null, reader.readBytes()));
+          (writer, encoded) -> {
+            ByteBuffer bytes = encoded.getBytes(writer.getFormatVersion());
+            writer.writeLong(bytes.limit());
+            writer.writeRawBytes(bytes.array(), bytes.arrayOffset(), bytes.limit());
+          },
+          reader -> new EncodedMessage(null, ByteBuffer.wrap(reader.readBytes())));
+
+  private static final int DEFAULT_CAPACITY = 512;
 
   private final @Nullable Message message;
-  private volatile byte @Nullable [] bytes;
 
-  private EncodedMessage(@Nullable Message message, byte @Nullable [] bytes) {
+  /** Backed by an array, from its start. */
+  private volatile @Nullable ByteBuffer bytes;
+
+  private EncodedMessage(@Nullable Message message, @Nullable ByteBuffer bytes) {
     this.message = message;
     this.bytes = bytes;
   }
@@ -32,24 +41,40 @@ public final class EncodedMessage {
   }
 
   /**
+   * Encodes {@code message} on the calling thread, and keeps no reference to it.
+   *
+   * @param expectedSize the initial capacity of the buffer
+   */
+  public static EncodedMessage encodeNow(Message message, int formatVersion, int expectedSize) {
+    BinaryWriter writer = new BinaryWriter(formatVersion, expectedSize);
+    writer.writeLong(formatVersion);
+    MessageTypes.CODEC.writeValue(writer, message);
+    return new EncodedMessage(null, writer.asByteBuffer());
+  }
+
+  /**
    * Returns the message, which a receiving node decodes on each call. Throws a 400 if it is not a
    * valid record of {@code expectedType}.
    */
   public <M extends Message> M decodeMessage(Class<M> expectedType) {
     try {
-      return expectedType.cast(
-          message != null
-              ? message
-              : MessageTypes.CODEC.decodeVersioned(requireNonNull(bytes), "the message"));
+      return expectedType.cast(message != null ? message : decodeBytes(requireNonNull(bytes)));
     } catch (UnsupportedFormatException | RuntimeException exception) {
       throw WulanException.createIllegalArgument("cannot decode a message: " + exception);
     }
   }
 
-  private byte[] getBytes(int formatVersion) {
-    byte[] encoded = bytes;
+  private static Message decodeBytes(ByteBuffer bytes) throws UnsupportedFormatException {
+    BinaryReader reader = new BinaryReader(bytes.array(), bytes.arrayOffset(), bytes.limit());
+    reader.setFormatVersion(reader.readInt(), "the message");
+    return MessageTypes.CODEC.readLastValue(reader);
+  }
+
+  private ByteBuffer getBytes(int formatVersion) {
+    ByteBuffer encoded = bytes;
     if (encoded == null) {
-      encoded = MessageTypes.CODEC.encodeVersioned(requireNonNull(message), formatVersion);
+      encoded =
+          requireNonNull(encodeNow(requireNonNull(message), formatVersion, DEFAULT_CAPACITY).bytes);
       bytes = encoded;
     }
     return encoded;

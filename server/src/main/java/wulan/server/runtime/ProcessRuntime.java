@@ -26,6 +26,7 @@ import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.PriorityExecutor;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.transport.ChannelSecurity;
@@ -40,6 +41,8 @@ public final class ProcessRuntime implements NodeRuntime {
   private static final Logger LOG = LoggerFactory.getLogger(ProcessRuntime.class);
   private static final int SYNC_THREAD_COUNT = 4;
   private static final int COPY_THREAD_COUNT = 4;
+  private static final int MIN_LONG_SEARCH_LIMIT = 64;
+  private static final int LONG_SEARCHES_PER_PROCESSOR = 8;
 
   private final DataDirectory dataDirectory;
   private final NodeIdentity identity;
@@ -49,6 +52,7 @@ public final class ProcessRuntime implements NodeRuntime {
   private final Map<Lane.Kind, Lane> lanes = new EnumMap<>(Lane.Kind.class);
   private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
   private final Transport transport;
+  private final SearchPool searchPool;
 
   /** Only a master gives its state lane a thread of its own, because only there is it busy. */
   public ProcessRuntime(
@@ -68,6 +72,7 @@ public final class ProcessRuntime implements NodeRuntime {
     schedulers.put(Lane.Kind.CONTROL, control);
     schedulers.put(Lane.Kind.STATE, masterEligible ? createScheduler("state", random) : control);
     schedulers.put(Lane.Kind.DATA, data);
+    schedulers.put(Lane.Kind.SEARCH, createScheduler("client", random));
     schedulers.put(Lane.Kind.RECOVERY, createScheduler("recovery", random));
     getScheduler(Lane.Kind.RECOVERY)
         .executeTask(
@@ -87,7 +92,14 @@ public final class ProcessRuntime implements NodeRuntime {
     createPool(Pool.WRITE, Math.max(4, processorCount));
     createPool(Pool.IMPORT, Math.max(2, processorCount));
     createPool(Pool.REFRESH, Math.max(2, processorCount / 2));
-    createPool(Pool.SEARCH, Math.max(2, processorCount));
+    createPool(Pool.REQUEST, Math.max(2, processorCount));
+    searchPool =
+        new SearchPool(
+            Math.max(2, processorCount),
+            Math.max(MIN_LONG_SEARCH_LIMIT, LONG_SEARCHES_PER_PROCESSOR * processorCount),
+            createThreadFactory(Pool.SEARCH),
+            getScheduler(Lane.Kind.SEARCH));
+    pools.put(Pool.SEARCH, searchPool.getThreads());
     createPool(Pool.BACKGROUND, Math.max(3, processorCount / 2));
     createPool(Pool.COPY, COPY_THREAD_COUNT);
   }
@@ -135,7 +147,10 @@ public final class ProcessRuntime implements NodeRuntime {
 
   @Override
   public BlockingExecutor getExecutor(Pool pool, Scheduler callbackLoop) {
-    Executor executor = getPool(pool);
+    Executor executor =
+        pool == Pool.SEARCH
+            ? task -> searchPool.executeTask(callbackLoop.getNanos(), task)
+            : getPool(pool);
     return new BlockingExecutor() {
       @Override
       public <T> void submitTask(Task<T> task, Callback<T> callback) {
@@ -143,6 +158,11 @@ public final class ProcessRuntime implements NodeRuntime {
             () -> callbackLoop.executeTask(new BlockingJob<>(task, callback).runJob()));
       }
     };
+  }
+
+  @Override
+  public PriorityExecutor getSearchExecutor() {
+    return searchPool;
   }
 
   @Override
@@ -173,24 +193,26 @@ public final class ProcessRuntime implements NodeRuntime {
     return scheduler;
   }
 
-  private void createPool(Pool pool, int threadCount) {
+  private ThreadFactory createThreadFactory(Pool pool) {
     ThreadFactory namingFactory =
         new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true);
-    ThreadFactory factory =
-        task -> {
-          Thread thread =
-              namingFactory.newThread(
-                  () -> {
-                    if (pool == Pool.COPY) {
-                      ThreadPriorities.lowerPriority(ThreadPriorities.RECOVERY_NICE_INCREMENT);
-                    } else if (pool == Pool.IMPORT) {
-                      ThreadPriorities.lowerPriority(ThreadPriorities.IMPORT_NICE_INCREMENT);
-                    }
-                    task.run();
-                  });
-          thread.setUncaughtExceptionHandler((_, defect) -> handleDefect(defect));
-          return thread;
-        };
+    return task -> {
+      Thread thread =
+          namingFactory.newThread(
+              () -> {
+                if (pool == Pool.COPY) {
+                  ThreadPriorities.lowerPriority(ThreadPriorities.RECOVERY_NICE_INCREMENT);
+                } else if (pool == Pool.IMPORT) {
+                  ThreadPriorities.lowerPriority(ThreadPriorities.IMPORT_NICE_INCREMENT);
+                }
+                task.run();
+              });
+      thread.setUncaughtExceptionHandler((_, defect) -> handleDefect(defect));
+      return thread;
+    };
+  }
+
+  private void createPool(Pool pool, int threadCount) {
     // The queue is bounded by the callers; tasks are discarded only once the node has stopped.
     pools.put(
         pool,
@@ -200,7 +222,7 @@ public final class ProcessRuntime implements NodeRuntime {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            factory,
+            createThreadFactory(pool),
             new ThreadPoolExecutor.DiscardPolicy()));
   }
 

@@ -15,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
@@ -99,8 +100,10 @@ public record SecurityDirectory(Path path) {
             .endpointIdentificationAlgorithm(null)
             .protocols("TLSv1.3")
             .build();
+    Executor handshakeExecutor = HandshakeExecutors.createExecutor("node-tls");
     return (pipeline, outbound) ->
-        pipeline.addLast((outbound ? client : server).newHandler(pipeline.channel().alloc()));
+        pipeline.addLast(
+            (outbound ? client : server).newHandler(pipeline.channel().alloc(), handshakeExecutor));
   }
 
   /** Returns a client context that trusts only the CA in {@code caCertificate}. */

@@ -96,7 +96,9 @@ public final class MemorySearcher implements NodeSearcher {
   }
 
   @Override
-  public List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits) throws IOException {
+  public List<Hit> fetchHits(
+      SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
+      throws IOException {
     engine.throwInjectedFailure();
     List<Hit> fetchedHits = new ArrayList<>();
     for (Hit hit : hits) {
@@ -122,7 +124,8 @@ public final class MemorySearcher implements NodeSearcher {
   }
 
   @Override
-  public ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards) {
+  public ScoreStatistics collectStatistics(
+      SearchJob job, List<Shard> shards, Runnable checkDeadline) {
     return ScoreStatistics.sumStatistics(List.of());
   }
 }

@@ -4,32 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.simulation.Simulation;
 
-class SearchAdmissionTest {
-  private final Simulation simulation = new Simulation(1);
-  private final SearchAdmission admission =
-      new SearchAdmission(
-          simulation.addMachine("node").startProcess().getLane(Lane.Kind.DATA).scheduler());
+class ConcurrencyLimitTest {
+  private final ConcurrencyLimit limit = new ConcurrencyLimit();
+  private long nowNanos;
 
   /** Completes ten rounds in each window, of which {@code delayedCount} waited 200 ms. */
   private void runWindows(int windowCount, int nodeCount, int delayedCount) {
     for (int window = 0; window < windowCount; window++) {
       for (int round = 0; round < 10; round++) {
-        simulation.runFor(Nanos.ofMillis(11));
-        admission.recordRound(nodeCount, Nanos.ofMillis(round < delayedCount ? 200 : 1));
+        nowNanos += Nanos.ofMillis(11);
+        limit.recordRound(nodeCount, Nanos.ofMillis(round < delayedCount ? 200 : 1), nowNanos);
       }
     }
   }
 
   private int measureLimit() {
     int admittedCount = 0;
-    while (admission.tryAdmit() == null) {
+    while (limit.tryAcquirePermit()) {
       admittedCount++;
     }
-    IntStream.range(0, admittedCount).forEach(_ -> admission.releasePermit());
+    IntStream.range(0, admittedCount).forEach(_ -> limit.releasePermit());
     return admittedCount;
   }
 
@@ -37,7 +33,7 @@ class SearchAdmissionTest {
   void keepsTheLimitThroughAPauseAndWithOneSlowNode() {
     runWindows(3, 2, 10);
     runWindows(50, 2, 3);
-    assertThat(measureLimit()).isEqualTo(SearchAdmission.MAX_LIMIT);
+    assertThat(measureLimit()).isEqualTo(ConcurrencyLimit.MAX_LIMIT);
   }
 
   @Test
@@ -47,6 +43,6 @@ class SearchAdmissionTest {
     runWindows(10, 34, 10);
     assertThat(measureLimit()).isEqualTo(8);
     runWindows(40, 34, 0);
-    assertThat(measureLimit()).isEqualTo(SearchAdmission.MAX_LIMIT);
+    assertThat(measureLimit()).isEqualTo(ConcurrencyLimit.MAX_LIMIT);
   }
 }

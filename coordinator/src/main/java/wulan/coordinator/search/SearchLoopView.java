@@ -1,0 +1,38 @@
+package wulan.coordinator.search;
+
+import java.util.function.Consumer;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+
+/** The applied state and the state lease, for the search loop. */
+record SearchLoopView(ClusterView view, Scheduler dataLoop, Scheduler searchLoop) {
+  SearchLoopView(ClusterView view, NodeRuntime runtime) {
+    this(
+        view,
+        runtime.getLane(Lane.Kind.DATA).scheduler(),
+        runtime.getLane(Lane.Kind.SEARCH).scheduler());
+  }
+
+  /** As {@link ClusterView#awaitLease}. */
+  void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
+    if (view.hasLease()) {
+      callback.onSuccess(view.getState());
+    } else {
+      dataLoop.executeTask(() -> view.awaitLease(timeoutNanos, callback.dispatchOn(searchLoop)));
+    }
+  }
+
+  /** Passes the latest state to {@code listener} after an index has been created or deleted. */
+  void addIndexListener(Consumer<ClusterState> listener) {
+    view.addListener(
+        (previous, current, _) -> {
+          if (previous.indexNames() != current.indexNames()) {
+            searchLoop.executeTask(() -> listener.accept(view.getState()));
+          }
+        });
+  }
+}

@@ -1,0 +1,161 @@
+package wulan.server.runtime;
+
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.BlockingJob;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.PriorityExecutor;
+import wulan.runtime.Scheduler;
+import wulan.runtime.WulanException;
+
+/**
+ * The threads of shard searches. A task that runs longer than a time slice becomes a <em>long
+ * task</em>: the pool gains a thread in its place, and the long tasks share a fixed number of
+ * permits in round-robin order. So a short task never waits for a long one to end, and long tasks
+ * alone still use every processor. See journal/search-isolation.md.
+ */
+final class SearchPool implements PriorityExecutor {
+  static final long SLICE_NANOS = Nanos.ofMillis(20);
+
+  /** Beyond the limit of long tasks, a task keeps its thread for this long, and then fails. */
+  static final long MAX_UNSHARED_NANOS = Nanos.ofMillis(100);
+
+  /** A waiting task can hold a lock that a running one needs, so the wait for a permit ends. */
+  private static final long MAX_PERMIT_WAIT_NANOS = Nanos.ofSeconds(2);
+
+  private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
+
+  private final ThreadPoolExecutor threads;
+  private final Scheduler callbackLoop;
+  private final int threadCount;
+  private final int maxLongTaskCount;
+  private final Semaphore permits;
+  private int longTaskCount;
+
+  SearchPool(int threadCount, int maxLongTaskCount, ThreadFactory factory, Scheduler callbackLoop) {
+    this.threadCount = threadCount;
+    this.maxLongTaskCount = maxLongTaskCount;
+    this.callbackLoop = callbackLoop;
+    permits = new Semaphore(threadCount, true);
+    threads =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new PriorityBlockingQueue<>(),
+            factory,
+            new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  /** Returns the threads, for their statistics and their shutdown only. */
+  ThreadPoolExecutor getThreads() {
+    return threads;
+  }
+
+  @Override
+  public int getThreadCount() {
+    return threadCount;
+  }
+
+  @Override
+  public <T> void submitTask(long rank, BlockingExecutor.Task<T> task, Callback<T> callback) {
+    executeTask(rank, () -> callbackLoop.executeTask(new BlockingJob<>(task, callback).runJob()));
+  }
+
+  void executeTask(long rank, Runnable task) {
+    threads.execute(new Job(rank, task));
+  }
+
+  @Override
+  public long yieldThread() {
+    Job job = CURRENT_JOB.get();
+    return job == null ? 0 : job.yieldIfSliceEnded();
+  }
+
+  private synchronized boolean tryAddLongTask() {
+    if (longTaskCount == maxLongTaskCount) {
+      return false;
+    }
+    longTaskCount++;
+    threads.setMaximumPoolSize(threadCount + longTaskCount);
+    threads.setCorePoolSize(threadCount + longTaskCount);
+    return true;
+  }
+
+  private synchronized void removeLongTask() {
+    longTaskCount--;
+    threads.setCorePoolSize(threadCount + longTaskCount);
+    threads.setMaximumPoolSize(threadCount + longTaskCount);
+  }
+
+  private final class Job implements Runnable, Comparable<Job> {
+    private final long rank;
+    private final Runnable work;
+    private long sliceStartNanos;
+    private boolean longRunning;
+    private boolean holdsPermit;
+
+    Job(long rank, Runnable work) {
+      this.rank = rank;
+      this.work = work;
+    }
+
+    @Override
+    public int compareTo(Job other) {
+      return Long.compare(rank, other.rank);
+    }
+
+    @Override
+    public void run() {
+      sliceStartNanos = System.nanoTime();
+      CURRENT_JOB.set(this);
+      try {
+        work.run();
+      } finally {
+        CURRENT_JOB.set(null);
+        releasePermit();
+        if (longRunning) {
+          removeLongTask();
+        }
+      }
+    }
+
+    long yieldIfSliceEnded() {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - sliceStartNanos < SLICE_NANOS) {
+        return 0;
+      }
+      longRunning = longRunning || tryAddLongTask();
+      if (!longRunning) {
+        if (nowNanos - sliceStartNanos < MAX_UNSHARED_NANOS) {
+          return 0;
+        }
+        throw WulanException.createRejection(
+            "the search has run for over %d ms, and this node already runs %d long searches"
+                .formatted(Nanos.toMillis(MAX_UNSHARED_NANOS), maxLongTaskCount));
+      }
+      releasePermit();
+      try {
+        holdsPermit = permits.tryAcquire(MAX_PERMIT_WAIT_NANOS, TimeUnit.NANOSECONDS);
+      } catch (InterruptedException exception) {
+        throw new IllegalStateException("a search thread must not be interrupted", exception);
+      }
+      sliceStartNanos = System.nanoTime();
+      return sliceStartNanos - nowNanos;
+    }
+
+    private void releasePermit() {
+      if (holdsPermit) {
+        holdsPermit = false;
+        permits.release();
+      }
+    }
+  }
+}

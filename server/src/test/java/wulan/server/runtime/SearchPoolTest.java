@@ -1,0 +1,81 @@
+package wulan.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.Unit;
+import wulan.transport.LoopScheduler;
+
+@Timeout(120)
+class SearchPoolTest {
+  private static final int MAX_LONG_TASK_COUNT = 4;
+
+  private final LoopScheduler loop = new LoopScheduler("callbacks", 1, _ -> {});
+  private final SearchPool pool = new SearchPool(1, MAX_LONG_TASK_COUNT, Thread::new, loop);
+  private final AtomicBoolean stopped = new AtomicBoolean();
+
+  @AfterEach
+  void stopThreads() {
+    stopped.set(true);
+    pool.getThreads().close();
+    loop.shutDown();
+  }
+
+  private <T> CompletableFuture<T> submitTask(long rank, BlockingExecutor.Task<T> task) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    pool.submitTask(
+        rank, task, Callback.createCallback(future::complete, future::completeExceptionally));
+    return future;
+  }
+
+  private Unit runUntilStopped() {
+    while (!stopped.get()) {
+      pool.yieldThread();
+      LockSupport.parkNanos(Nanos.ofMillis(1));
+    }
+    return Unit.INSTANCE;
+  }
+
+  @Test
+  void runsShortTasksBesideLongOnesAndRefusesTooManyLongOnes() {
+    List<CompletableFuture<Unit>> longTasks = new ArrayList<>();
+    for (int rank = 0; rank < MAX_LONG_TASK_COUNT; rank++) {
+      longTasks.add(submitTask(rank, this::runUntilStopped));
+    }
+    CompletableFuture<Unit> excessTask = submitTask(MAX_LONG_TASK_COUNT, this::runUntilStopped);
+
+    assertThat(submitTask(MAX_LONG_TASK_COUNT + 1, () -> "short").join()).isEqualTo("short");
+    assertThatThrownBy(excessTask::join).hasMessageContaining("already runs 4 long searches");
+    assertThat(longTasks).noneMatch(CompletableFuture::isDone);
+
+    stopped.set(true);
+    longTasks.forEach(CompletableFuture::join);
+    pool.getThreads().close();
+    assertThat(pool.getThreads().getMaximumPoolSize()).isEqualTo(1);
+  }
+
+  @Test
+  void startsTheLowestRankFirst() {
+    CompletableFuture<Unit> released = new CompletableFuture<>();
+    List<CompletableFuture<?>> tasks = new ArrayList<>(List.of(submitTask(0, released::join)));
+    List<Integer> startedRanks = new ArrayList<>();
+    for (int rank : List.of(3, 1, 2)) {
+      tasks.add(submitTask(rank, () -> startedRanks.add(rank)));
+    }
+    released.complete(Unit.INSTANCE);
+    tasks.forEach(CompletableFuture::join);
+
+    assertThat(startedRanks).containsExactly(1, 2, 3);
+  }
+}
