@@ -26,7 +26,7 @@ final class CatchUpSource implements RecoverySource.Transfer {
   private final ShardLog log;
   private final StoreDriver store;
   private final boolean prefersFiles;
-  private final LongToIntFunction throttledBytesFunction;
+  private final WriteCredit credit;
   private final TransferResource<OperationReader> reader;
 
   /** The store must have applied this before it is read, so that the copy gains on the log. */
@@ -42,7 +42,6 @@ final class CatchUpSource implements RecoverySource.Transfer {
 
   /**
    * @param prefersFiles whether to refuse a copy that lacks most of a large shard
-   * @param throttledBytesFunction returns how many bytes of a batch count against the throttle
    */
   CatchUpSource(
       ReplicationContext context,
@@ -50,14 +49,14 @@ final class CatchUpSource implements RecoverySource.Transfer {
       StoreDriver store,
       long afterSeqNo,
       boolean prefersFiles,
-      LongToIntFunction throttledBytesFunction) {
+      WriteCredit credit) {
     this.context = context;
     this.shardId = group.shardId;
     this.log = group.log;
     this.store = store;
     this.afterSeqNo = afterSeqNo;
     this.prefersFiles = prefersFiles;
-    this.throttledBytesFunction = throttledBytesFunction;
+    this.credit = credit;
     this.reader = new TransferResource<>(context, shardId);
     this.minSeqNo = Math.max(afterSeqNo, log.getCommitPoint());
     store.requestApply(minSeqNo);
@@ -143,7 +142,7 @@ final class CatchUpSource implements RecoverySource.Transfer {
 
   private void throttleBatch(List<Operation> operations) {
     long bytes = operations.stream().mapToLong(CatchUpSource::estimateBytes).sum();
-    ChangeBatch next = new ChangeBatch(operations, bytes, throttledBytesFunction.applyAsInt(bytes));
+    ChangeBatch next = new ChangeBatch(operations, bytes, credit.computeThrottledBytes(bytes));
     context.throttle.awaitSendPermit(
         bytes,
         next.throttledBytes(),

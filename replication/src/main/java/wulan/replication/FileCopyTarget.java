@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.runtime.Nanos;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -29,6 +30,11 @@ final class FileCopyTarget extends RecoveryTarget {
   /** Chunks are requested ahead, so that the source's reads overlap the local writes. */
   private static final int WINDOW_CHUNKS = 3;
 
+  private static final int INITIAL_CHUNK_BYTES = 256 << 10;
+
+  /** Chunks grow while they arrive within this time, which is far below the timeout of a call. */
+  private static final long FAST_REPLY_NANOS = Nanos.ofMillis(500);
+
   private static final class Transfer {
     final StoreFile file;
     final long offset;
@@ -52,6 +58,7 @@ final class FileCopyTarget extends RecoveryTarget {
   private final Deque<Transfer> transfers = new ArrayDeque<>();
   private Cancellable slot = () -> {};
   private List<StoreFile> files = List.of();
+  private int maxChunkBytes = INITIAL_CHUNK_BYTES;
 
   /** Assigned by a disk task. Those run one at a time, and the loop reads it between them. */
   private @Nullable FileReceiver receiver;
@@ -164,7 +171,7 @@ final class FileCopyTarget extends RecoveryTarget {
     while (transfers.size() < WINDOW_CHUNKS && !remainders.isEmpty()) {
       Remainder rest = remainders.removeFirst();
       int length =
-          (int) Math.min(context.throttle.getChunkBytes(), rest.file.length() - rest.offset);
+          (int) Math.min(Math.min(maxChunkBytes, context.throttle.getChunkBytes()), rest.file.length() - rest.offset);
       if (rest.offset + length < rest.file.length()) {
         remainders.addFirst(new Remainder(rest.file, rest.offset + length));
       }
@@ -175,11 +182,17 @@ final class FileCopyTarget extends RecoveryTarget {
   }
 
   private void requestChunk(Transfer transfer) {
+    long startNanos = context.scheduler.getNanos();
     callSourceOrAbort(
         new RecoveryMessages.ReadChunk(
             header, transfer.file.name(), transfer.offset, transfer.length),
         chunk -> {
           transfer.chunk = chunk;
+          if (context.scheduler.getNanos() - startNanos > FAST_REPLY_NANOS) {
+            maxChunkBytes = Math.max(INITIAL_CHUNK_BYTES, maxChunkBytes / 2);
+          } else if (transfer.length == maxChunkBytes) {
+            maxChunkBytes = Math.min(ByteChunk.MAX_BYTES, 2 * maxChunkBytes);
+          }
           advanceRecovery();
         });
   }

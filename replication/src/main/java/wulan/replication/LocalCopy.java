@@ -135,6 +135,11 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
     switch (message) {
       case StreamMessage.Probe probe -> current.handleProbe(probe);
       case StreamMessage.Append append -> {
+        if (!isInSync() && !append.entries().isEmpty()) {
+          long bytes = ShardLog.sumBytes(append.entries());
+          lifecycle.recordReplay(sender.id(), bytes);
+          context.throttle.countReceivedBytes(bytes);
+        }
         current.handleAppend(append);
         waiters.completeSatisfied();
       }

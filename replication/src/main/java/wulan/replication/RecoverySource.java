@@ -27,12 +27,6 @@ final class RecoverySource {
   /** The ticks after which a target that answers no message loses its transfer and its lease. */
   private static final int MAX_SILENT_TICKS = 300;
 
-  /**
-   * For each byte written to the shard during a catch-up, this many bypass the recovery throttle.
-   * So the copy gains on the primary at least at the write rate, however low the throttle is.
-   */
-  private static final int CREDIT_PER_WRITTEN_BYTE = 2;
-
   /** A file copy or a catch-up. */
   interface Transfer {
     void handleTick();
@@ -49,8 +43,8 @@ final class RecoverySource {
     /** The running or the last transfer takes the target to this sequence number or further. */
     long reachedSeqNo = -1;
 
-    /** The log's appended bytes whose credit has been used, or -1 before the first catch-up. */
-    long creditedLogBytes = -1;
+    /** Null before the first catch-up. */
+    @Nullable WriteCredit credit;
 
     int silentTicks;
 
@@ -83,15 +77,6 @@ final class RecoverySource {
       reachedSeqNo = group.log.getCommitPoint();
     }
 
-    /** Uses the available credit for a batch of {@code bytes}, and returns the rest. */
-    int computeThrottledBytes(long bytes) {
-      long creditBytes =
-          Math.min(
-              bytes, CREDIT_PER_WRITTEN_BYTE * (group.log.getAppendedBytes() - creditedLogBytes));
-      creditedLogBytes += creditBytes / CREDIT_PER_WRITTEN_BYTE;
-      return Math.toIntExact(bytes - creditBytes);
-    }
-
     void close() {
       endTransfer();
       lease.releaseLease();
@@ -113,8 +98,8 @@ final class RecoverySource {
   void openChanges(RecoveryMessages.OpenChanges request, Callback<ChangeRange> reply) {
     Recovery recovery = requireRecovery(request.header());
     if (recovery.transfer == null) {
-      if (recovery.creditedLogBytes < 0) {
-        recovery.creditedLogBytes = group.log.getAppendedBytes();
+      if (recovery.credit == null) {
+        recovery.credit = new WriteCredit(group.log);
       }
       recovery.startTransfer(
           new CatchUpSource(
@@ -123,7 +108,7 @@ final class RecoverySource {
               store,
               request.afterSeqNo(),
               recovery.isFirstTransfer(),
-              recovery::computeThrottledBytes));
+              recovery.credit));
       recovery.retainAfter(request.afterSeqNo());
     }
     CatchUpSource catchUp = requireTransfer(request.header(), CatchUpSource.class);
@@ -141,7 +126,7 @@ final class RecoverySource {
   void listFiles(RecoveryMessages.ListFiles request, Callback<FileList> reply) {
     Recovery recovery = requireRecovery(request.header());
     if (!(recovery.transfer instanceof FileCopySource)) {
-      recovery.creditedLogBytes = -1;
+      recovery.credit = null;
       recovery.startTransfer(
           new FileCopySource(
               context,

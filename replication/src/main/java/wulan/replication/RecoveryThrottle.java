@@ -12,23 +12,24 @@ import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 
 /**
- * Limits the bytes per second of all file copies and catch-ups from and to this node. Data loop
+ * Limits the bytes per second of all recoveries from and to this node. Data loop
  * only.
  */
 final class RecoveryThrottle {
   private static final long WINDOW_NANOS = Nanos.ofMillis(500);
   private static final long MAX_WINDOW_NANOS = Nanos.ofSeconds(2);
   private static final int TARGET_SAMPLE_COUNT = 100;
-  private static final int MAX_SAMPLE_COUNT = 1024;
   private static final int CHUNKS_PER_SECOND = 25;
 
   /**
-   * Copying pauses for {@link #PAUSE_MILLIS} of each period, to measure searches without it. The
-   * wall clock makes the nodes pause together; skew only blurs the measurement.
+   * While latency holds the rate below the nominal one, copying pauses for {@link #PAUSE_MILLIS} of
+   * each period, to measure requests without it. The wall clock makes the nodes pause together; skew only blurs the measurement.
    */
   private static final long PAUSE_PERIOD_MILLIS = 3200;
 
   private static final long PAUSE_MILLIS = 500;
+  private static final long MAX_PAUSING_BYTES_PER_SECOND =
+      RateController.NOMINAL_BYTES_PER_SECOND * 7 / 8;
 
   /** Unused time up to this long is made up for, so that late timers do not lower the rate. */
   private static final long MAX_BURST_NANOS = Nanos.ofMillis(10);
@@ -38,14 +39,16 @@ final class RecoveryThrottle {
   private final Scheduler scheduler;
   private final RateController controller = new RateController();
   private final Deque<Permit> waitingPermits = new ArrayDeque<>();
-  private final AtomicLongArray samples = new AtomicLongArray(MAX_SAMPLE_COUNT);
-  private final AtomicInteger sampleCount = new AtomicInteger();
   private String mode = "feedback";
   private long ceiling;
-  private long nextPermitNanos;
+
+  /** The granted bytes that the rate had not yet covered at {@link #lastGrantNanos}. */
+  private double debtBytes;
+
+  private long lastGrantNanos;
   private boolean timerSet;
   private boolean paused;
-  private boolean competesWithSearches;
+  private boolean competesWithRequests;
   private long windowStartNanos;
   private long windowBytes;
   private long sentBytes;
@@ -60,9 +63,14 @@ final class RecoveryThrottle {
     ceiling = Math.max(0, ClusterSettings.RECOVERY_MAX_BYTES_PER_SECOND.getValue(state));
   }
 
-  /** Thread-safe. A window keeps its latest samples. */
+  /** Thread-safe. */
   void recordSearchLatency(long nanos) {
-    samples.lazySet(sampleCount.getAndIncrement() & (MAX_SAMPLE_COUNT - 1), nanos);
+    controller.searches.recordLatency(nanos);
+  }
+
+  /** Thread-safe. */
+  void recordWriteLatency(long nanos) {
+    controller.writes.recordLatency(nanos);
   }
 
   /** Returns the current limit, or 0 for none. */
@@ -120,46 +128,48 @@ final class RecoveryThrottle {
     awaitReceivePermit(bytes, bytes, action);
   }
 
+  /** Counts bytes that only their sender throttles. */
+  void countReceivedBytes(long bytes) {
+    receivedBytes += bytes;
+  }
+
   void handleTick() {
     long elapsedNanos = scheduler.getNanos() - windowStartNanos;
-    int count = sampleCount.get();
+    int count = Math.max(controller.searches.getSampleCount(), controller.writes.getSampleCount());
     boolean pauseDue =
         mode.equals("feedback")
-            && competesWithSearches
+            && competesWithRequests
+            && controller.getBytesPerSecond() < MAX_PAUSING_BYTES_PER_SECOND
             && Math.floorMod(scheduler.getWallMillis(), PAUSE_PERIOD_MILLIS) < PAUSE_MILLIS;
     if (paused != pauseDue) {
-      long[] latencies = closeWindow();
+      closeWindow();
       if (paused) {
-        controller.addToBaseline(latencies);
+        controller.addWindowToBaseline();
       }
       paused = pauseDue;
       scheduleGrants();
       return;
     }
-    // A percentile of few searches is mostly noise, so a window stretches to collect more.
+    // A percentile of few requests is mostly noise, so a window stretches to collect more.
     if (!paused
         && elapsedNanos
             >= (count > 0 && count < TARGET_SAMPLE_COUNT ? MAX_WINDOW_NANOS : WINDOW_NANOS)) {
       long usedBytesPerSecond = windowBytes * 1000 / Nanos.toMillis(elapsedNanos);
-      competesWithSearches = usedBytesPerSecond > 0 && count >= TARGET_SAMPLE_COUNT;
-      long[] latencies = closeWindow();
-      if (!competesWithSearches
+      competesWithRequests = usedBytesPerSecond > 0 && count >= TARGET_SAMPLE_COUNT;
+      closeWindow();
+      if (!competesWithRequests
           && controller.getBytesPerSecond() == RateController.MIN_BYTES_PER_SECOND) {
-        // A pause would see too few searches, so latency at the floor counts as due to the load.
-        controller.addToBaseline(latencies);
+        // A pause would see too few requests, so latency at the floor counts as due to the load.
+        controller.addWindowToBaseline();
       }
-      controller.updateRate(latencies, usedBytesPerSecond);
+      controller.updateRate(usedBytesPerSecond);
     }
   }
 
-  /** Starts a new window, and returns the sorted latencies of the previous one. */
-  private long[] closeWindow() {
-    long[] latencies = new long[Math.min(MAX_SAMPLE_COUNT, sampleCount.getAndSet(0))];
-    Arrays.setAll(latencies, samples::get);
-    Arrays.sort(latencies);
+  private void closeWindow() {
+    controller.closeWindow();
     windowStartNanos = scheduler.getNanos();
     windowBytes = 0;
-    return latencies;
   }
 
   private void awaitPermit(int bytes, Runnable action) {
@@ -184,21 +194,23 @@ final class RecoveryThrottle {
       return;
     }
     long nowNanos = scheduler.getNanos();
-    long bytesPerSecond = getBytesPerSecond();
-    while (!waitingPermits.isEmpty() && (bytesPerSecond == 0 || nextPermitNanos <= nowNanos)) {
+    double bytesPerNano = getBytesPerSecond() / 1e9;
+    debtBytes =
+        Math.max(
+            debtBytes - bytesPerNano * (nowNanos - lastGrantNanos), -bytesPerNano * MAX_BURST_NANOS);
+    lastGrantNanos = nowNanos;
+    while (!waitingPermits.isEmpty() && (bytesPerNano == 0 || debtBytes <= 0)) {
       Permit permit = waitingPermits.removeFirst();
       windowBytes += permit.bytes;
-      nextPermitNanos =
-          bytesPerSecond == 0
-              ? nowNanos
-              : Math.max(nextPermitNanos, nowNanos - MAX_BURST_NANOS)
-                  + Nanos.ofSeconds(permit.bytes) / bytesPerSecond;
+      debtBytes = bytesPerNano == 0 ? 0 : debtBytes + permit.bytes;
       permit.action.run();
     }
     timerSet = !waitingPermits.isEmpty();
     if (timerSet) {
+      // The debt is in bytes, so a changed limit applies from the next tick on.
       scheduler.scheduleTask(
-          Math.min(WINDOW_NANOS, nextPermitNanos - nowNanos), this::grantPermits);
+          Math.min(ReplicationContext.TICK_NANOS, 1 + (long) (debtBytes / bytesPerNano)),
+          this::grantPermits);
     }
   }
 }

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.replication.log.ShardLog;
 import java.util.List;
 import java.util.function.Consumer;
 import wulan.replication.StreamMessage.Header;
@@ -19,12 +20,14 @@ final class ReplicaRecovery {
   private final ReplicationContext context;
   private final TermState term;
   private final ReplicaProgress progress;
+  private WriteCredit credit;
   private boolean readingLog;
 
   ReplicaRecovery(ReplicationContext context, TermState term, ReplicaProgress progress) {
     this.context = context;
     this.term = term;
     this.progress = progress;
+    this.credit = new WriteCredit(term.log);
   }
 
   /** Returns the header of the current session. */
@@ -46,6 +49,7 @@ final class ReplicaRecovery {
   /** Chooses the log or the store for a copy whose matched log ends at {@code lastSeqNo}. */
   void handleMatch(long lastSeqNo) {
     progress.startStreaming(lastSeqNo);
+    credit = new WriteCredit(term.log);
     if (lastSeqNo < 0
         && !progress.isRequiredForCommit()
         && term.log.getCommitPoint() > MAX_REPLAYED_HISTORY) {
@@ -94,9 +98,19 @@ final class ReplicaRecovery {
     context.backgroundExecutor.submitTask(
         term.log.prepareRead(firstSeqNo, lastSeqNo),
         Callback.createCallback(
-            entries -> finishRead(() -> onEntries.accept(entries)),
+            entries -> throttleEntries(entries, () -> finishRead(() -> onEntries.accept(entries))),
             // The record is corrupt, or its segment was released during the read.
             _ -> finishRead(this::switchToRecovery)));
+  }
+
+  /** Only a copy that no write waits for is throttled. */
+  private void throttleEntries(List<LogEntry> entries, Runnable action) {
+    if (progress.isRequiredForCommit()) {
+      action.run();
+    } else {
+      long bytes = ShardLog.sumBytes(entries);
+      context.throttle.awaitSendPermit(bytes, credit.computeThrottledBytes(bytes), action);
+    }
   }
 
   private void finishRead(Runnable action) {

@@ -103,6 +103,7 @@ final class ShardRequestHandlers {
   private void handleWrite(
       NodeIdentity sender, WriteRequest request, Callback<WriteResponse> reply) {
     WriteCall call = new WriteCall(request, computeDeadline(request.timeoutNanos()));
+    long startNanos = context.scheduler.getNanos();
     gatherOutcomes(
         request.shards(),
         (WriteRequest.Shard shard, Consumer<WriteResponse.Outcome> done) ->
@@ -124,10 +125,12 @@ final class ShardRequestHandlers {
                       }
                     },
                     failure -> refuseWrite(request, shard, failure.getFailure(), done))),
-        outcomes ->
-            call.responseBudget
-                .closeAfterReply(context.dataLane, sender.address(), reply)
-                .onSuccess(new WriteResponse(outcomes)));
+        outcomes -> {
+          context.throttle.recordWriteLatency(context.scheduler.getNanos() - startNanos);
+          call.responseBudget
+              .closeAfterReply(context.dataLane, sender.address(), reply)
+              .onSuccess(new WriteResponse(outcomes));
+        });
   }
 
   /** The network can repeat an attempt that an earlier term or process of this node executed. */

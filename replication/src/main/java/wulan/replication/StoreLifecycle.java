@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -87,6 +88,9 @@ final class StoreLifecycle {
   /** The transfers that have completed since the copy was last in sync, or null. */
   private CopyStats.@Nullable Recovery completedTransfers;
 
+  /** When {@link #completedTransfers} last grew. */
+  private long lastTransferNanos;
+
   private int failedCatchUpCount;
 
   /** Whether an unfinished file copy, also of an earlier process, can have left files. */
@@ -118,6 +122,16 @@ final class StoreLifecycle {
     return state instanceof Recovering(RecoveryTarget target)
         ? target.getProgress().addEarlier(completedTransfers)
         : lastRecovery;
+  }
+
+  /** Adds {@code bytes} from the log of {@code source} to the recovery of the open store. */
+  void recordReplay(NodeId source, long bytes) {
+    long nowNanos = context.scheduler.getNanos();
+    long elapsedNanos = completedTransfers == null ? 0 : nowNanos - lastTransferNanos;
+    lastTransferNanos = nowNanos;
+    lastRecovery =
+        new CopyStats.Recovery(source, bytes, bytes, elapsedNanos).addEarlier(completedTransfers);
+    completedTransfers = lastRecovery;
   }
 
   void openStore(IndexMetadata index, BlockingExecutor executor) {
@@ -311,6 +325,7 @@ final class StoreLifecycle {
     }
     if (outcome instanceof RecoveryTarget.CaughtUp || outcome instanceof RecoveryTarget.Installed) {
       completedTransfers = lastRecovery;
+      lastTransferNanos = context.scheduler.getNanos();
     }
     switch (outcome) {
       case RecoveryTarget.CaughtUp(ShardStore store, long seqNo, TermHistory terms) -> {

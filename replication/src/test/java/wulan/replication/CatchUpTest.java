@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.replication.log.ShardLog;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createItem;
@@ -86,6 +88,18 @@ final class CatchUpTest {
   void newCopyJoinsUnderWritesAfterOneFileCopyThatOutlastsTheWal() {
     recovery.putClusterSetting(RATE_CEILING, "256kb");
     recovery.writeForSeconds(5);
+    AtomicLong replayedBytes = new AtomicLong();
+    fixture
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, destination, message) -> {
+              if (destination.equals(third.getAddress())
+                  && message instanceof StreamMessage.Append append) {
+                replayedBytes.addAndGet(ShardLog.sumBytes(append.entries()));
+              }
+              return true;
+            });
 
     fixture.addCopy(third, null);
 
@@ -99,7 +113,7 @@ final class CatchUpTest {
     assertThat(catchUpBytes).isPositive();
     fixture.runForMillis(1000);
     assertThat(fixture.getStats(third).recovery().copiedBytes())
-        .isEqualTo(recovery.countFileBytes() + catchUpBytes)
+        .isEqualTo(recovery.countFileBytes() + catchUpBytes + replayedBytes.get())
         .isEqualTo(third.service.getStats().recoveryBytesReceived());
   }
 

@@ -19,7 +19,7 @@ final class RateControllerTest {
   @BeforeEach
   void learnBaseline() {
     for (int window = 0; window < 50; window++) {
-      controller.updateRate(createWindow(1), 0);
+      runWindow(1, 0);
     }
   }
 
@@ -28,29 +28,28 @@ final class RateControllerTest {
     List<Long> rates = new ArrayList<>();
     for (int window = 0; window < 300; window++) {
       long rate = controller.getBytesPerSecond();
-      controller.updateRate(createWindow(1 + 0.1 * rate / (200 * MEGABYTE)), rate);
+      runWindow(1 + 0.1 * rate / (100 * MEGABYTE), rate);
       rates.add(rate / MEGABYTE);
     }
-    assertThat(rates.subList(150, 300)).allMatch(rate -> rate >= 150 && rate <= 280);
+    assertThat(rates.subList(150, 300)).allMatch(rate -> rate >= 75 && rate <= 140);
   }
 
   @Test
   void stallsThatAlsoHappenWithoutRecoveryDoNotLowerTheRate() {
     for (int window = 0; window < 200; window++) {
-      controller.updateRate(
-          createWindow(window % 4 == 0 ? 5 : 1), window < 50 ? 0 : controller.getBytesPerSecond());
+      runWindow(window % 4 == 0 ? 5 : 1, window < 50 ? 0 : controller.getBytesPerSecond());
     }
     assertThat(controller.getBytesPerSecond())
-        .isGreaterThan(RateController.INITIAL_BYTES_PER_SECOND);
+        .isGreaterThan(RateController.NOMINAL_BYTES_PER_SECOND);
   }
 
   @Test
   void earlierOverloadDoesNotRaiseTheBaseline() {
     for (int window = 0; window < 3; window++) {
-      controller.updateRate(createWindow(500), 0);
+      runWindow(500, 0);
     }
     long rate = controller.getBytesPerSecond();
-    controller.updateRate(createWindow(2), rate);
+    runWindow(2, rate);
     assertThat(controller.getBytesPerSecond()).isLessThan(rate);
   }
 
@@ -59,9 +58,10 @@ final class RateControllerTest {
     long lowestRate = Long.MAX_VALUE;
     for (int window = 0; window < 200; window++) {
       if (window % 5 == 4) {
-        controller.addToBaseline(createWindow(2));
+        closeWindow(2, 1);
+        controller.addWindowToBaseline();
       }
-      controller.updateRate(createWindow(2), controller.getBytesPerSecond());
+      runWindow(2, controller.getBytesPerSecond());
       lowestRate = Math.min(lowestRate, controller.getBytesPerSecond());
     }
     assertThat(lowestRate).isEqualTo(RateController.MIN_BYTES_PER_SECOND);
@@ -71,16 +71,39 @@ final class RateControllerTest {
   @Test
   void withoutSearchesFollowsWhatTheDisksAchieve() {
     for (int window = 0; window < 20; window++) {
-      controller.updateRate(new long[0], Math.min(500 * MEGABYTE, controller.getBytesPerSecond()));
+      controller.closeWindow();
+      controller.updateRate(Math.min(500 * MEGABYTE, controller.getBytesPerSecond()));
     }
     assertThat(controller.getBytesPerSecond()).isEqualTo(1000 * MEGABYTE);
   }
 
-  /** Returns log-normal latencies whose median is {@code slowdown} times 5 ms. */
-  private long[] createWindow(double slowdown) {
-    return LongStream.generate(() -> (long) (5e6 * slowdown * Math.exp(random.nextGaussian() / 2)))
-        .limit(500)
-        .sorted()
-        .toArray();
+  @Test
+  void slowWritesLowerTheRateWhileSearchesAreUnaffected() {
+    List<Long> rates = new ArrayList<>();
+    for (int window = 0; window < 300; window++) {
+      long rate = controller.getBytesPerSecond();
+      closeWindow(1, 1 + 0.5 * rate / (80 * MEGABYTE));
+      controller.updateRate(rate);
+      rates.add(rate / MEGABYTE);
+    }
+    assertThat(rates.subList(150, 300)).allMatch(rate -> rate >= 60 && rate <= 110);
+  }
+
+  private void runWindow(double searchSlowdown, long usedBytesPerSecond) {
+    closeWindow(searchSlowdown, 1);
+    controller.updateRate(usedBytesPerSecond);
+  }
+
+  /** Records log-normal latencies, whose medians are multiples of 5 ms and of 15 ms. */
+  private void closeWindow(double searchSlowdown, double writeSlowdown) {
+    for (int i = 0; i < 500; i++) {
+      controller.searches.recordLatency(drawLatency(5e6 * searchSlowdown));
+      controller.writes.recordLatency(drawLatency(15e6 * writeSlowdown));
+    }
+    controller.closeWindow();
+  }
+
+  private long drawLatency(double medianNanos) {
+    return (long) (medianNanos * Math.exp(random.nextGaussian() / 2));
   }
 }

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.runtime.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createIndexItem;
@@ -50,13 +51,16 @@ final class RecoveryTest {
 
   @Test
   void returningCopyCatchesUpFromTheWal() {
+    RecoveryFixture recovery = new RecoveryFixture(fixture);
     second.crashNode();
     fixture.putDocument("a", "2");
     fixture.runForMillis(2000);
     second.startNode();
 
     fixture.assertConverges(List.of(first, second));
-    assertThat(fixture.getStats(second).recovery()).isNull();
+    assertThat(fixture.getStats(second).recovery().source()).isEqualTo(first.getId());
+    assertThat(fixture.getStats(second).recovery().copiedBytes()).isBetween(1L, 1000L);
+    assertThat(recovery.listMessages(Message.class)).isEmpty();
   }
 
   @Test
@@ -195,6 +199,31 @@ final class RecoveryTest {
     assertThat(recovery.elapsedNanos())
         .isGreaterThan(
             Nanos.ofSeconds(recovery.totalBytes() - StoreFile.BLOCK_BYTES) / (256 << 10));
+  }
+
+  @Test
+  void copyFromTheWalRespectsTheCeilingAndAChangeAppliesAtOnce() {
+    RecoveryFixture recovery = new RecoveryFixture(fixture);
+    for (int i = 0; i < 2; i++) {
+      fixture.putDocument("large-" + i, "x".repeat(40_000));
+    }
+    fixture.runForMillis(2000);
+    recovery.putClusterSetting("indices.recovery.max_bytes_per_sec", "1b");
+    // The first batch is granted at once, and leaves the debt for which the second copy waits.
+    fixture.addCopy(third, null);
+    fixture.assertConverges(fixture.nodes);
+    second.crashNode();
+    fixture.putDocument("large-0", "y".repeat(40_000));
+    fixture.runForMillis(2000);
+    second.startNode();
+
+    fixture.runForMillis(60_000);
+    assertThat(fixture.isActive(second)).isFalse();
+    recovery.putClusterSetting("indices.recovery.max_bytes_per_sec", "10mb");
+    fixture.runForMillis(1000);
+
+    assertThat(fixture.isActive(second)).isTrue();
+    assertThat(recovery.listMessages(Message.class)).isEmpty();
   }
 
   /** Scenario 38. */

@@ -22,7 +22,7 @@ final class RecoveryThrottleTest {
   @Test
   void keepsItsRateWhileLatencyRisesForAnotherReason() {
     assertThat(measureRate(() -> Math.pow(2, simulation.getNanos() / 1e9 / RECOVERY_SECONDS)))
-        .isGreaterThan(3 * RateController.MIN_BYTES_PER_SECOND);
+        .isGreaterThan(2 * RateController.MIN_BYTES_PER_SECOND);
   }
 
   @Test
@@ -30,7 +30,7 @@ final class RecoveryThrottleTest {
     assertThat(
             measureRate(() -> scheduler.getNanos() - lastPermitNanos < Nanos.ofMillis(20) ? 2 : 1))
         .isBetween(
-            RateController.MIN_BYTES_PER_SECOND * 3 / 4, 2 * RateController.MIN_BYTES_PER_SECOND);
+            RateController.MIN_BYTES_PER_SECOND * 3 / 4, 3 * RateController.MIN_BYTES_PER_SECOND / 2);
   }
 
   /** Returns the bytes per second of a recovery during which searches take {@code slowdown}. */

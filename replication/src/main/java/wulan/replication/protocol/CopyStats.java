@@ -12,7 +12,7 @@ import wulan.runtime.codec.TypeId;
  * @param allocationId 0 for files that are not assigned
  * @param lastTerm the primary term of the operation {@code lastSeqNo}, or 0
  * @param store without document counts while the store is not open
- * @param recovery the file copy and the catch-ups of the running or latest recovery of this copy,
+ * @param recovery the transfers of the running or latest recovery of this copy,
  *     or null
  */
 public record CopyStats(
@@ -48,8 +48,8 @@ public record CopyStats(
   }
 
   /**
-   * The progress of a transfer. For a file copy, {@code copiedBytes} includes reused files. For a
-   * catch-up, {@code totalBytes} grows with each received batch.
+   * The progress of a transfer. For a file copy, {@code copiedBytes} includes reused files. For
+   * operations, {@code totalBytes} grows with each received batch.
    */
   public record Recovery(NodeId source, long totalBytes, long copiedBytes, long elapsedNanos) {
     /** Returns the sum of this transfer and {@code earlier}, if that is not null. */

@@ -1,5 +1,6 @@
 package wulan.rest.cat;
 
+import wulan.state.ShardCopy;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import wulan.state.NodeInfo;
 import wulan.state.ShardRouting;
 
 /**
- * {@code _cat/recovery}: the running or latest recovery from a store into each shard copy that had
+ * {@code _cat/recovery}: the running or latest recovery of each shard copy that had
  * one.
  */
 record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row> {
@@ -96,18 +97,19 @@ record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row
       NodeInfo target =
           view.relocationTarget() != null ? view.relocationTarget() : view.getAssignedNode();
       ShardRouting routing = requireNonNull(state.getShard(view.getShardId()));
-      CopyStats stats =
-          target == null
-              ? null
-              : table.findStats(view.getShardId(), routing.findCopy(target.getId()));
-      if (target != null && stats != null && stats.recovery() != null) {
+      ShardCopy copy = target == null ? null : routing.findCopy(target.getId());
+      CopyStats stats = copy == null ? null : table.findStats(view.getShardId(), copy);
+      if (target == null || copy == null || stats == null) {
+        continue;
+      }
+      CopyStats.Recovery recovery = stats.recovery();
+      ShardCopy primary = routing.findActivePrimary(state);
+      if (recovery == null && primary != null && !copy.isActive(state)) {
+        recovery = new CopyStats.Recovery(primary.nodeId(), 0, 0, 0); // Nothing has arrived yet.
+      }
+      if (recovery != null) {
         rows.add(
-            new Row(
-                view.index().name(),
-                stats,
-                stats.recovery(),
-                state.getNode(stats.recovery().source()),
-                target));
+            new Row(view.index().name(), stats, recovery, state.getNode(recovery.source()), target));
       }
     }
     return rows;
