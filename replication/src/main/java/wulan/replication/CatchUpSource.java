@@ -2,7 +2,6 @@ package wulan.replication;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.LongToIntFunction;
 import wulan.replication.RecoveryMessages.ChangeBatch;
 import wulan.replication.RecoveryMessages.ChangeRange;
 import wulan.replication.ShardStore.OperationReader;

@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.runtime.Nanos;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -17,6 +16,7 @@ import wulan.runtime.ByteChunk;
 import wulan.runtime.Cancellable;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
@@ -28,7 +28,7 @@ import wulan.runtime.WulanException;
  */
 final class FileCopyTarget extends RecoveryTarget {
   /** Chunks are requested ahead, so that the source's reads overlap the local writes. */
-  private static final int WINDOW_CHUNKS = 3;
+  private static final int WINDOW_CHUNKS = 2;
 
   private static final int INITIAL_CHUNK_BYTES = 256 << 10;
 
@@ -171,7 +171,10 @@ final class FileCopyTarget extends RecoveryTarget {
     while (transfers.size() < WINDOW_CHUNKS && !remainders.isEmpty()) {
       Remainder rest = remainders.removeFirst();
       int length =
-          (int) Math.min(Math.min(maxChunkBytes, context.throttle.getChunkBytes()), rest.file.length() - rest.offset);
+          (int)
+              Math.min(
+                  Math.min(maxChunkBytes, context.throttle.getChunkBytes()),
+                  rest.file.length() - rest.offset);
       if (rest.offset + length < rest.file.length()) {
         remainders.addFirst(new Remainder(rest.file, rest.offset + length));
       }

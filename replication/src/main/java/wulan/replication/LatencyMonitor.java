@@ -58,6 +58,11 @@ final class LatencyMonitor {
     return window.length >= MIN_SAMPLE_COUNT;
   }
 
+  /** Returns the median of the closed window, or 0 if it is not measured. */
+  long getMedianNanos() {
+    return isMeasured() ? window[window.length / 2] : 0;
+  }
+
   /** Takes the closed window as one that recovery has not slowed. */
   void addWindowToBaseline() {
     if (isMeasured() && baselineWindows.peekLast() != window) {

@@ -32,6 +32,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   private final Map<ShardId, StoreApplier> searchedAppliers = new ConcurrentHashMap<>();
 
   private final WalTrimmer walTrimmer;
+  private final CapacityReporter capacityReporter;
   private boolean joined;
   private long tickCount;
   private boolean reportScheduled;
@@ -41,6 +42,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   LocalCopies(ReplicationContext context) throws IOException {
     this.context = context;
     this.walTrimmer = new WalTrimmer(context, copies.values());
+    this.capacityReporter = new CapacityReporter(context, this);
     context.stores.listShards().forEach(this::addCopy);
     context.nodeLog.listShards().forEach(this::addCopy);
   }
@@ -95,6 +97,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     walTrimmer.trimWal();
     context.throttle.handleTick();
     context.fileCopies.admitWaiting();
+    capacityReporter.handleTick();
   }
 
   @Override

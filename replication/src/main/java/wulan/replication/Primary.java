@@ -53,7 +53,7 @@ final class Primary {
   void applyRouting(ClusterState state, ShardRouting routing) {
     group.applyRouting(state, routing);
     successorAllocationId = findSuccessor(state, routing);
-    handOverIfDue();
+    handOverTo(successorAllocationId);
   }
 
   void handleStoreProgress() {
@@ -66,7 +66,7 @@ final class Primary {
     group.handleTick();
     writes.refuseExpired(nowNanos, "timed out waiting for the in-sync copies or the store");
     recoveries.handleTick();
-    handOverIfDue();
+    handOverTo(successorAllocationId);
   }
 
   void close() {
@@ -189,18 +189,18 @@ final class Primary {
   }
 
   /**
-   * Pauses writes, waits until the log is committed, and asks the master to promote the successor.
-   * A promotion is safe at any time; the pause only prevents unknown outcomes. So writes resume if
-   * a step takes longer than {@link #HAND_OVER_TIMEOUT_NANOS}.
+   * Pauses writes, waits until the log is committed, and asks the master to promote the copy {@code
+   * allocationId}, unless that is 0 or the last attempt is recent. A promotion is safe at any time;
+   * the pause only prevents unknown outcomes. So writes resume if a step takes longer than {@link
+   * #HAND_OVER_TIMEOUT_NANOS}.
    */
-  private void handOverIfDue() {
+  void handOverTo(long allocationId) {
     long nowNanos = context.scheduler.getNanos();
-    if (successorAllocationId == 0 || nowNanos < nextHandOverNanos || group.isClosed()) {
+    if (allocationId == 0 || nowNanos < nextHandOverNanos || group.isClosed()) {
       return;
     }
     nextHandOverNanos = nowNanos + HAND_OVER_RETRY_NANOS;
-    HandOverRequest request =
-        new HandOverRequest(group.shardId, group.primaryTerm, successorAllocationId);
+    HandOverRequest request = new HandOverRequest(group.shardId, group.primaryTerm, allocationId);
     Callback<ClusterState> resume =
         Callback.createCallback(_ -> writes.setPaused(false), _ -> writes.setPaused(false));
     writes.setPaused(true);

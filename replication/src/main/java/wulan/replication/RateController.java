@@ -27,10 +27,12 @@ final class RateController {
   final LatencyMonitor searches = new LatencyMonitor(200_000);
   final LatencyMonitor writes = new LatencyMonitor(Nanos.ofMillis(10));
 
-  private long bytesPerSecond = NOMINAL_BYTES_PER_SECOND;
+  // Each signal has its own limit, so that the noise of one does not slow the rise of the other.
+  private long searchLimit = NOMINAL_BYTES_PER_SECOND;
+  private long writeLimit = NOMINAL_BYTES_PER_SECOND;
 
   long getBytesPerSecond() {
-    return bytesPerSecond;
+    return Math.min(searchLimit, writeLimit);
   }
 
   /** Starts a new window of requests. The other methods use the one that this closes. */
@@ -49,20 +51,21 @@ final class RateController {
   void updateRate(long usedBytesPerSecond) {
     if (usedBytesPerSecond == 0) {
       addWindowToBaseline();
-      bytesPerSecond += (NOMINAL_BYTES_PER_SECOND - bytesPerSecond) / 8;
-      return;
     }
     double searchTolerance =
-        bytesPerSecond > NOMINAL_BYTES_PER_SECOND ? SURPLUS_SEARCH_TOLERANCE : SEARCH_TOLERANCE;
-    double factor =
-        Math.min(computeFactor(searches, searchTolerance), computeFactor(writes, WRITE_TOLERANCE));
-    // A limit far above the achieved rate would let a burst through.
-    long maxBytesPerSecond = Math.max(NOMINAL_BYTES_PER_SECOND, 2 * usedBytesPerSecond);
-    bytesPerSecond =
-        Math.clamp((long) (bytesPerSecond * factor), MIN_BYTES_PER_SECOND, maxBytesPerSecond);
+        searchLimit > NOMINAL_BYTES_PER_SECOND ? SURPLUS_SEARCH_TOLERANCE : SEARCH_TOLERANCE;
+    searchLimit = adjustLimit(searchLimit, searches, searchTolerance, usedBytesPerSecond);
+    writeLimit = adjustLimit(writeLimit, writes, WRITE_TOLERANCE, usedBytesPerSecond);
   }
 
-  private static double computeFactor(LatencyMonitor monitor, double tolerance) {
-    return monitor.isMeasured() ? Math.exp(GAIN * monitor.computeHeadroom(tolerance)) : 2;
+  private static long adjustLimit(
+      long limit, LatencyMonitor monitor, double tolerance, long usedBytesPerSecond) {
+    if (usedBytesPerSecond == 0) {
+      return limit + (NOMINAL_BYTES_PER_SECOND - limit) / 8;
+    }
+    double factor = monitor.isMeasured() ? Math.exp(GAIN * monitor.computeHeadroom(tolerance)) : 2;
+    // A limit far above the achieved rate would let a burst through.
+    long maxLimit = Math.max(NOMINAL_BYTES_PER_SECOND, 2 * usedBytesPerSecond);
+    return Math.clamp((long) (limit * factor), MIN_BYTES_PER_SECOND, maxLimit);
   }
 }

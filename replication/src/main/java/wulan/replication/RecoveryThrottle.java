@@ -1,29 +1,24 @@
 package wulan.replication;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
 import wulan.runtime.ByteChunk;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 
-/**
- * Limits the bytes per second of all recoveries from and to this node. Data loop
- * only.
- */
+/** Limits the bytes per second of all recoveries from and to this node. Data loop only. */
 final class RecoveryThrottle {
   private static final long WINDOW_NANOS = Nanos.ofMillis(500);
   private static final long MAX_WINDOW_NANOS = Nanos.ofSeconds(2);
   private static final int TARGET_SAMPLE_COUNT = 100;
-  private static final int CHUNKS_PER_SECOND = 25;
+  private static final int CHUNKS_PER_SECOND = 16;
 
   /**
    * While latency holds the rate below the nominal one, copying pauses for {@link #PAUSE_MILLIS} of
-   * each period, to measure requests without it. The wall clock makes the nodes pause together; skew only blurs the measurement.
+   * each period, to measure requests without it. The wall clock makes the nodes pause together;
+   * skew only blurs the measurement.
    */
   private static final long PAUSE_PERIOD_MILLIS = 3200;
 
@@ -95,6 +90,11 @@ final class RecoveryThrottle {
                 bytesPerSecond / CHUNKS_PER_SECOND / StoreFile.BLOCK_BYTES,
                 1,
                 ByteChunk.MAX_BYTES / StoreFile.BLOCK_BYTES);
+  }
+
+  /** Returns the median latency of the recent searches, or 0 if there were few. */
+  long getMedianSearchNanos() {
+    return controller.searches.getMedianNanos();
   }
 
   long getSentBytes() {
@@ -197,7 +197,8 @@ final class RecoveryThrottle {
     double bytesPerNano = getBytesPerSecond() / 1e9;
     debtBytes =
         Math.max(
-            debtBytes - bytesPerNano * (nowNanos - lastGrantNanos), -bytesPerNano * MAX_BURST_NANOS);
+            debtBytes - bytesPerNano * (nowNanos - lastGrantNanos),
+            -bytesPerNano * MAX_BURST_NANOS);
     lastGrantNanos = nowNanos;
     while (!waitingPermits.isEmpty() && (bytesPerNano == 0 || debtBytes <= 0)) {
       Permit permit = waitingPermits.removeFirst();

@@ -1,10 +1,10 @@
 package wulan.replication;
 
-import wulan.replication.log.ShardLog;
 import java.util.List;
 import java.util.function.Consumer;
 import wulan.replication.StreamMessage.Header;
 import wulan.replication.log.LogEntry;
+import wulan.replication.log.ShardLog;
 import wulan.runtime.Callback;
 
 /**

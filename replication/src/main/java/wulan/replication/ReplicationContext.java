@@ -20,6 +20,7 @@ final class ReplicationContext {
   static final long TICK_NANOS = Nanos.ofMillis(100);
 
   final NodeIdentity identity;
+  final int processorCount;
   final Scheduler scheduler;
   final Network network;
   final Lane dataLane;
@@ -68,6 +69,7 @@ final class ReplicationContext {
       ReplicationOptions options)
       throws IOException {
     this.identity = runtime.getIdentity();
+    this.processorCount = runtime.getProcessorCount();
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.network = runtime.getLane(Lane.Kind.DATA).network();
     this.dataLane = runtime.getLane(Lane.Kind.DATA);

@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +15,7 @@ import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Invariants;
+import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;

@@ -1,18 +1,18 @@
 package wulan.replication;
 
-import wulan.replication.log.ShardLog;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createItem;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
+import wulan.replication.log.ShardLog;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.Nanos;
 import wulan.runtime.Rpc;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +13,8 @@ final class RateControllerTest {
   private static final long MEGABYTE = 1 << 20;
 
   private final RateController controller = new RateController();
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom searchRandom = new SplittableRandom(1);
+  private final SplittableRandom writeRandom = new SplittableRandom(2);
 
   @BeforeEach
   void learnBaseline() {
@@ -97,13 +97,13 @@ final class RateControllerTest {
   /** Records log-normal latencies, whose medians are multiples of 5 ms and of 15 ms. */
   private void closeWindow(double searchSlowdown, double writeSlowdown) {
     for (int i = 0; i < 500; i++) {
-      controller.searches.recordLatency(drawLatency(5e6 * searchSlowdown));
-      controller.writes.recordLatency(drawLatency(15e6 * writeSlowdown));
+      controller.searches.recordLatency(drawLatency(searchRandom, 5e6 * searchSlowdown));
+      controller.writes.recordLatency(drawLatency(writeRandom, 15e6 * writeSlowdown));
     }
     controller.closeWindow();
   }
 
-  private long drawLatency(double medianNanos) {
+  private static long drawLatency(SplittableRandom random, double medianNanos) {
     return (long) (medianNanos * Math.exp(random.nextGaussian() / 2));
   }
 }

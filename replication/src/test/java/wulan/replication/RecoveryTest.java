@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.runtime.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createIndexItem;
@@ -29,12 +28,14 @@ import wulan.runtime.ByteChunk;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.Settings;
 import wulan.state.StateChange;
+import wulan.state.admin.CapacityReport;
 import wulan.state.shard.AcceptDataLossRequest;
 
 /** Restarts, catch-up, and damaged, full, empty and old disks. */
@@ -224,6 +225,20 @@ final class RecoveryTest {
 
     assertThat(fixture.isActive(second)).isTrue();
     assertThat(recovery.listMessages(Message.class)).isEmpty();
+  }
+
+  @Test
+  void primaryReportsItsSizeAndHandsOverWhenTheMasterAsks() {
+    fixture.runForMillis(6000);
+    assertThat(first.link.lastCapacityReport.bytesByShard()).containsOnlyKeys(SHARD);
+    assertThat(second.link.lastCapacityReport.bytesByShard()).isEmpty();
+
+    first.link.capacityReply.onSuccess(
+        new CapacityReport.Response(Map.of(SHARD, fixture.getCopy(second).allocationId())));
+
+    fixture.waitUntil(() -> fixture.findPrimary() == second);
+    assertThat(fixture.getDocument("a")).isEqualTo("1");
+    fixture.assertConverges(List.of(first, second));
   }
 
   /** Scenario 38. */

@@ -30,7 +30,8 @@ final class RecoveryThrottleTest {
     assertThat(
             measureRate(() -> scheduler.getNanos() - lastPermitNanos < Nanos.ofMillis(20) ? 2 : 1))
         .isBetween(
-            RateController.MIN_BYTES_PER_SECOND * 3 / 4, 3 * RateController.MIN_BYTES_PER_SECOND / 2);
+            RateController.MIN_BYTES_PER_SECOND * 3 / 4,
+            3 * RateController.MIN_BYTES_PER_SECOND / 2);
   }
 
   /** Returns the bytes per second of a recovery during which searches take {@code slowdown}. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Leases;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
@@ -20,6 +21,7 @@ import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
+import wulan.state.admin.CapacityReport;
 
 /** One process's connection to the {@link ScriptedMaster}, polled every few milliseconds. */
 final class ScriptedMasterLink implements ClusterView, MasterClient {
@@ -38,6 +40,11 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   boolean sendsRequests = true;
 
   boolean receivesStates = true;
+
+  /** The latest report, which stays unanswered unless a test calls its reply. */
+  @Nullable CapacityReport lastCapacityReport;
+
+  @Nullable Callback<CapacityReport.Response> capacityReply;
 
   ScriptedMasterLink(ScriptedMaster master, NodeRuntime runtime) {
     this.master = master;
@@ -132,9 +139,14 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
   }
 
   @Override
+  @SuppressWarnings("unchecked")
   public <R extends Message> void queryMaster(
       Request<R> request, long timeoutNanos, Callback<R> callback) {
-    throw new AssertionError("unexpected query " + request);
+    if (!(request instanceof CapacityReport report)) {
+      throw new AssertionError("unexpected query " + request);
+    }
+    lastCapacityReport = report;
+    capacityReply = (Callback<CapacityReport.Response>) callback;
   }
 
   private void pollMaster() {

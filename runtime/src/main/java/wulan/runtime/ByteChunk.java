@@ -1,8 +1,6 @@
 package wulan.runtime;
 
 import java.nio.ByteBuffer;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -14,13 +12,11 @@ import wulan.runtime.codec.TypeId;
  */
 @TypeId(6481)
 public record ByteChunk(ByteBuffer bytes) implements Message {
-  /** Smaller chunks cost more CPU time for each byte. */
-  public static final int MAX_BYTES = 4 << 20;
+  /** Smaller chunks cost more CPU time for each byte; see journal/file-transfer.md. */
+  public static final int MAX_BYTES = 8 << 20;
 
   /** The alignment of addresses, offsets and lengths that direct I/O needs. */
   public static final int ALIGNMENT = 4096;
-
-  private static final BlockingQueue<ByteBuffer> FREE_BUFFERS = new ArrayBlockingQueue<>(8);
 
   /** Returns {@code length} undefined bytes at an aligned address outside the heap. Thread-safe. */
   public static ByteChunk allocateChunk(int length) {
@@ -28,14 +24,7 @@ public record ByteChunk(ByteBuffer bytes) implements Message {
       throw new IllegalArgumentException(
           "length must be from 0 to %d, but was %d".formatted(MAX_BYTES, length));
     }
-    ByteBuffer buffer = FREE_BUFFERS.poll();
-    if (buffer == null) {
-      buffer =
-          ByteBuffer.allocateDirect(MAX_BYTES + ALIGNMENT)
-              .alignedSlice(ALIGNMENT)
-              .slice(0, MAX_BYTES);
-    }
-    return new ByteChunk(buffer.clear().limit(length));
+    return new ByteChunk(ChunkBuffers.acquireBuffer().clear().limit(length));
   }
 
   public int getLength() {
@@ -44,8 +33,6 @@ public record ByteChunk(ByteBuffer bytes) implements Message {
 
   /** Lets a later chunk reuse the memory. Call it at most once. Thread-safe. */
   public void releaseBuffer() {
-    if (bytes.isDirect() && bytes.capacity() == MAX_BYTES) {
-      FREE_BUFFERS.offer(bytes);
-    }
+    ChunkBuffers.releaseBuffer(bytes);
   }
 }

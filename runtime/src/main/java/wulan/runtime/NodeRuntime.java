@@ -31,6 +31,9 @@ public interface NodeRuntime {
   /** Returns how many times this data directory has been started, including this run. */
   long getBootCount();
 
+  /** Returns the number of processors that this node may use. */
+  int getProcessorCount();
+
   /** Returns the format version in which this node may write and send records. */
   NodeFormat getFormat();
 

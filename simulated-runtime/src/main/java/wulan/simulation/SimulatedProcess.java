@@ -72,6 +72,11 @@ final class SimulatedProcess implements NodeRuntime {
   }
 
   @Override
+  public int getProcessorCount() {
+    return 1;
+  }
+
+  @Override
   public long getBootCount() {
     return format.getBootRecord().bootCount();
   }

@@ -66,10 +66,18 @@ public final class ClusterSettings {
           DiskWatermark.defineSetting(
               "cluster.routing.allocation.disk.watermark.flood_stage", "95%"));
 
-  /** How many recoveries a node can be the source of, and how many the target of. */
+  /**
+   * How many recoveries a node can be the source of, and how many the target of. The master counts
+   * that of a large copy as two.
+   */
   public static final Setting<Integer> NODE_CONCURRENT_RECOVERIES =
       REGISTRY.registerSetting(
           ofInt("cluster.routing.allocation.node_concurrent_recoveries", 4, 1));
+
+  /** Rebalancing starts no move while this many copies of the cluster relocate; -1 is no limit. */
+  public static final Setting<Integer> CLUSTER_CONCURRENT_REBALANCE =
+      REGISTRY.registerSetting(
+          ofInt("cluster.routing.allocation.cluster_concurrent_rebalance", -1, -1));
 
   // Failure detection.
   /**
@@ -94,8 +102,9 @@ public final class ClusterSettings {
       REGISTRY.registerSetting(ofBytes("indices.recovery.max_bytes_per_sec", "0b"));
 
   /**
-   * {@code feedback} follows search latency up to the ceiling. {@code fixed} (the ceiling) and
-   * {@code none} recover faster but slow searches down; see journal/recovery-throttle.md.
+   * {@code feedback} follows search and write latency up to the ceiling. {@code fixed} (the
+   * ceiling) and {@code none} recover faster but slow searches down; see
+   * journal/recovery-throttle.md.
    */
   public static final Setting<String> RECOVERY_THROTTLE =
       REGISTRY.registerSetting(

@@ -1,6 +1,7 @@
 package wulan.master.allocation;
 
 import java.util.List;
+import java.util.Map;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.master.shard.ShardSupervisor;
@@ -14,6 +15,8 @@ import wulan.state.MasterRequest;
 import wulan.state.ShardCopy;
 import wulan.state.StateBuilder;
 import wulan.state.admin.AllocationExplanation;
+import wulan.state.admin.CancelCopyRequest;
+import wulan.state.admin.CapacityReport;
 import wulan.state.admin.ExplainAllocationRequest;
 import wulan.state.admin.MoveCopyRequest;
 import wulan.state.admin.SearchLoadReport;
@@ -28,12 +31,18 @@ public final class Allocator implements MasterComponent {
   /** Loads, disk usage and backoffs change without a new state version. */
   private static final long MAX_PLAN_INTERVAL_NANOS = Nanos.ofSeconds(10);
 
+  /** How long a shard stays where it is after an operator has cancelled its move. */
+  private static final long CANCELLATION_HOLD_NANOS = Nanos.ofSeconds(600);
+
   private final Scheduler scheduler;
   private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final CopyScheduler copyScheduler;
   private final SearchLoads searchLoads;
   private final Rebalancer rebalancer;
+  private final ClusterCondition condition;
+  private final Vacancies vacancies;
+  private final PrimaryBalancer primaryBalancer;
   private long nextPeriodicCheckNanos;
   private long plannedVersion = -1;
   private long nextUnconditionalPlanNanos;
@@ -47,7 +56,13 @@ public final class Allocator implements MasterComponent {
     DemandAssessor assessor = new DemandAssessor(tracker, rules, scheduler);
     TargetSelector selector = new TargetSelector(rules, scheduler.getRandom());
     copyScheduler = new CopyScheduler(tracker, rules, assessor, selector, scheduler);
-    rebalancer = new Rebalancer(tracker, rules, searchLoads, selector);
+    condition = new ClusterCondition(context, tracker, rules);
+    vacancies = new Vacancies(tracker);
+    rebalancer = new Rebalancer(tracker, rules, searchLoads, selector, condition, vacancies);
+    primaryBalancer = new PrimaryBalancer(tracker, scheduler);
+    context.registerQueryHandler(
+        CapacityReport.class,
+        (sender, report, reply) -> reply.onSuccess(handleCapacityReport(sender, report)));
     context.registerQueryHandler(
         SearchLoadReport.class,
         (_, report, reply) -> {
@@ -62,11 +77,19 @@ public final class Allocator implements MasterComponent {
 
   @Override
   public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
-    if (!(request instanceof MoveCopyRequest move)) {
-      return false;
+    switch (request) {
+      case MoveCopyRequest move -> {
+        synchronizeState(builder, false);
+        moveCopy(move);
+      }
+      case CancelCopyRequest cancel -> {
+        synchronizeState(builder, false);
+        cancelCopy(cancel);
+      }
+      default -> {
+        return false;
+      }
     }
-    synchronizeState(builder, false);
-    moveCopy(move);
     return true;
   }
 
@@ -90,6 +113,7 @@ public final class Allocator implements MasterComponent {
   private void runPeriodicChecks() {
     ClusterState state = tracker.getState();
     long nowNanos = scheduler.getNanos();
+    condition.updateCondition();
     rebalancer.drainFullDisks();
     searchLoads.advanceWindow(state, rules.getAvailableNodes().size(), nowNanos);
     if (!copyScheduler.hasQueuedRecoveries()
@@ -97,13 +121,56 @@ public final class Allocator implements MasterComponent {
         && (state.version() != plannedVersion || nowNanos >= nextUnconditionalPlanNanos)) {
       plannedVersion = state.version();
       nextUnconditionalPlanNanos = nowNanos + MAX_PLAN_INTERVAL_NANOS;
-      rebalancer.planMoves();
+      rebalancer.planMoves(nowNanos);
     }
   }
 
   private void synchronizeState(StateBuilder builder, boolean checkDisks) {
     tracker.synchronizeState(builder);
-    nodesChanged |= rules.refreshRules(checkDisks);
+    if (rules.refreshRules(checkDisks)) {
+      nodesChanged = true;
+      vacancies.recordNodeChanges(scheduler.getNanos());
+    }
+  }
+
+  private CapacityReport.Response handleCapacityReport(NodeIdentity sender, CapacityReport report) {
+    TrackedNode node = tracker.findNode(sender.id());
+    if (node == null || !node.info.identity().equals(sender)) {
+      return new CapacityReport.Response(Map.of());
+    }
+    node.processorCount = report.processorCount();
+    condition.recordReport(node, report);
+    report
+        .bytesByShard()
+        .forEach(
+            (shardId, bytes) -> {
+              TrackedShard shard = tracker.findShard(shardId);
+              if (shard != null) {
+                tracker.setShardSize(shard, bytes);
+              }
+            });
+    return new CapacityReport.Response(
+        rebalancer.isEnabled() && !condition.isRed()
+            ? primaryBalancer.planHandOvers(node)
+            : Map.of());
+  }
+
+  private void cancelCopy(CancelCopyRequest request) {
+    TrackedShard shard = tracker.findShard(request.shardId());
+    TrackedShard.Copy copy =
+        shard == null
+            ? null
+            : shard.findCopy(other -> other.routing().allocationId() == request.allocationId());
+    if (shard == null || copy == null) {
+      return; // An earlier attempt has removed it.
+    }
+    if (copy.routing().isInSync() || !tracker.retireCopy(shard, copy)) {
+      throw WulanException.createIllegalArgument(
+          "[cancel] the copy on node [%s] is in sync, so it has no recovery to cancel"
+              .formatted(copy.node().info.name()));
+    }
+    shard.lastFailedNode = copy.node().getId();
+    shard.nextMoveNanos = scheduler.getNanos() + CANCELLATION_HOLD_NANOS;
   }
 
   private void moveCopy(MoveCopyRequest request) {

@@ -15,6 +15,9 @@ final class DemandAssessor {
   /** Evictions rank behind the rebuild of any missing copy. */
   private static final int EVICTION_PRIORITY = Integer.MAX_VALUE;
 
+  /** A smaller copy starts again on another node instead of waiting for its target to return. */
+  private static final long MIN_RESUMED_BYTES = 16 << 20;
+
   private final PlacementTracker tracker;
   private final PlacementRules rules;
   private final Scheduler scheduler;
@@ -26,7 +29,7 @@ final class DemandAssessor {
   }
 
   ShardDemand assessShard(TrackedShard shard) {
-    if (!shard.isNew() && shard.findActivePrimary() == null) {
+    if (shard.isUnavailable()) {
       return new ShardDemand.Blocked(
           "no_valid_shard_copy",
           ShardDescriptions.explainMissingPrimary(tracker.getState(), shard.id));
@@ -47,7 +50,7 @@ final class DemandAssessor {
     }
     ShardDemand demand = new ShardDemand.Satisfied();
     for (TrackedShard.Copy copy : copies) {
-      if (!copy.node().info.online()) {
+      if (copy.node().hasFailed()) {
         long dueNanos = computeRebuildNanos(copy.node(), index);
         if (dueNanos <= scheduler.getNanos()) {
           return demandCopy(shard, copy, activeCount);
@@ -85,14 +88,23 @@ final class DemandAssessor {
     return new ShardDemand.AddCopy(replacedCopy, priority);
   }
 
-  /** Returns whether {@code copy} has never been complete, and its node cannot complete it. */
-  private static boolean isUseless(TrackedShard shard, TrackedShard.Copy copy) {
+  /**
+   * Returns whether {@code copy} has never been complete, and its node cannot or must not complete
+   * it. A failed node is waited for as usual, because it resumes from what it has received.
+   */
+  private boolean isUseless(TrackedShard shard, TrackedShard.Copy copy) {
     long replacedId = copy.routing().replacedAllocationId();
     boolean replacesCopy =
         shard.findCopy(other -> other.routing().allocationId() == replacedId) != null;
-    return !copy.routing().isInSync()
-        && (!copy.node().info.online() || !copy.node().info.dataNode())
-        && (shard.isNew() || replacesCopy);
+    if (copy.routing().isInSync() || !(shard.isNew() || replacesCopy)) {
+      return false;
+    }
+    TrackedNode node = copy.node();
+    return node.hasFailed()
+        ? shard.sizeBytes < MIN_RESUMED_BYTES
+            || computeRebuildNanos(node, tracker.getMetadata(shard.id.index()))
+                <= scheduler.getNanos()
+        : !node.info.dataNode() || node.excluded;
   }
 
   /**
@@ -121,9 +133,9 @@ final class DemandAssessor {
   }
 
   /** A node whose address now has another node ID has lost its disk, and is not waited for. */
-  private long computeRebuildNanos(TrackedNode offlineNode, IndexMetadata index) {
-    boolean replaced = rules.hasAvailableNodeAt(offlineNode.info.getAddress());
-    return offlineNode.offlineSinceNanos
+  private long computeRebuildNanos(TrackedNode failedNode, IndexMetadata index) {
+    boolean replaced = rules.hasAvailableNodeAt(failedNode.info.getAddress());
+    return failedNode.failedSinceNanos
         + (replaced ? 0 : IndexSettings.NODE_LEFT_DELAY.getValue(index.settings()));
   }
 }

@@ -26,7 +26,28 @@ final class GroupPlanner {
    * be missing afterwards.
    */
   void allocateIndex(IndexMetadata index, Layout layout) {
-    List<TrackedNode> nodes = selectNodes(index, layout);
+    List<TrackedNode> candidates = listCandidates(index);
+    int nodeCount = layout.countInitialNodes(index, candidates.size());
+    List<List<TrackedNode>> targetsByShard = null;
+    if (rules.keepsPartnersDistinct() && 2 * nodeCount <= candidates.size()) {
+      targetsByShard =
+          new DistinctGridPlanner(index, rules.getZoneLimit(index.uuid()), candidates)
+              .planGrid(nodeCount / (1 + index.replicaCount()));
+    }
+    if (targetsByShard == null) {
+      targetsByShard = fillNodes(index, layout, selectNodes(index, candidates, nodeCount));
+    }
+    for (TrackedShard shard : tracker.getShards(index.uuid())) {
+      List<TrackedNode> targets = targetsByShard.get(shard.id.number());
+      if (!targets.isEmpty()) {
+        tracker.addCopies(shard, targets, null);
+      }
+    }
+  }
+
+  /** Returns the nodes of each shard. It is even for any number of nodes and zones. */
+  private List<List<TrackedNode>> fillNodes(
+      IndexMetadata index, Layout layout, List<TrackedNode> nodes) {
     int shardCount = index.shardCount();
     int copySetCount = Math.min(1 + index.replicaCount(), nodes.size());
     int zoneLimit = rules.getZoneLimit(index.uuid());
@@ -57,25 +78,25 @@ final class GroupPlanner {
         }
       }
     }
-    for (TrackedShard shard : tracker.getShards(index.uuid())) {
-      List<TrackedNode> targets = targetsByShard.get(shard.id.number());
-
-      if (!targets.isEmpty()) {
-        tracker.addCopies(shard, targets, null);
-      }
-    }
+    return targetsByShard;
   }
 
-  /** Returns the emptiest nodes, emptiest first. Random ties keep node pairs from repeating. */
-  private List<TrackedNode> selectNodes(IndexMetadata index, Layout layout) {
+  /** Returns the nodes with disk space, emptiest first. Random ties keep pairs from repeating. */
+  private List<TrackedNode> listCandidates(IndexMetadata index) {
     List<TrackedNode> candidates = new ArrayList<>(rules.getAvailableNodes());
     int copySetCount = 1 + index.replicaCount();
-    if (candidates.stream().filter(node -> !node.aboveLowWatermark).count() >= copySetCount) {
-      candidates.removeIf(node -> node.aboveLowWatermark);
+    if (candidates.stream().filter(node -> !node.disk.isAboveLowWatermark()).count()
+        >= copySetCount) {
+      candidates.removeIf(node -> node.disk.isAboveLowWatermark());
     }
     Collections.shuffle(candidates, random);
-    candidates.sort(Comparator.comparingInt(node -> node.copyCount));
-    int nodeCount = layout.countInitialNodes(index, candidates.size());
+    candidates.sort(Comparator.comparingDouble(TrackedNode::getFill));
+    return candidates;
+  }
+
+  private List<TrackedNode> selectNodes(
+      IndexMetadata index, List<TrackedNode> candidates, int nodeCount) {
+    int copySetCount = 1 + index.replicaCount();
     int nodesPerZone = Math.ceilDiv(nodeCount * rules.getZoneLimit(index.uuid()), copySetCount);
     List<TrackedNode> selected = new ArrayList<>();
     for (TrackedNode node : candidates) {
@@ -86,7 +107,7 @@ final class GroupPlanner {
     return selected;
   }
 
-  private static long countInZone(List<TrackedNode> nodes, TrackedNode member) {
+  static long countInZone(List<TrackedNode> nodes, TrackedNode member) {
     return nodes.stream().filter(node -> node.info.zone().equals(member.info.zone())).count();
   }
 }

@@ -73,7 +73,7 @@ final class GroupResizer {
                 .filter(shard -> !movedShards.contains(shard.id))
                 .limit(movedCount)
                 .toList();
-        if (piece.size() == movedCount) {
+        if (piece.size() == movedCount && !plan.repeatsPair(piece, source, target)) {
           piece.forEach(shard -> movedShards.add(shard.id));
           plan.moveShards(piece, source, target);
         }

@@ -3,6 +3,7 @@ package wulan.master.allocation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,17 +22,21 @@ import wulan.runtime.ShardId;
  * One round of voluntary moves, over the routing as it was when the round began. Each node takes
  * part in one operation a round, so the counts and loads of the remaining nodes stay exact.
  *
- * <p>Nodes with the same host share its cores, so the load of each includes the host's excess.
+ * <p>Nodes with the same host share its cores, so the load of each includes the host's excess. A
+ * node's load is lowered by as much as its share exceeds the mean, so all loads compare directly.
  */
 final class MovePlan {
   /** Relocates one copy. */
   record Move(ShardId shardId, TrackedNode source, TrackedNode target) {}
 
-  /** No move takes a node above this multiple of the mean copy count. */
+  /** No move takes a node above this multiple of its share of the copies. */
   private static final double MAX_RELATIVE_COPY_COUNT = 1.25;
 
   /** A move that is not made for the sake of load keeps its target below this relative load. */
   private static final double MAX_RELATIVE_TARGET_LOAD = 1.1;
+
+  /** A node that is still warming up takes at most this much of the mean load. */
+  private static final double MAX_RELATIVE_COLD_LOAD = 0.5;
 
   private final PlacementTracker tracker;
   private final PlacementRules rules;
@@ -42,18 +47,29 @@ final class MovePlan {
   private final Map<String, Double> excessByHost = new HashMap<>();
 
   private final Set<TrackedNode> idleNodes = new LinkedHashSet<>();
-  private final Set<ShardId> movingShards = new HashSet<>();
+  private final Map<ShardId, List<Move>> movesByShard = new HashMap<>();
+
+  /** The pairs of nodes that will share a shard once the planned moves have started. */
+  private final Set<Set<TrackedNode>> plannedPairs = new HashSet<>();
+
   private final Set<IndexUuid> movingIndices = new HashSet<>();
   private final List<Move> moves = new ArrayList<>();
   private final double meanCopyCount;
   private final double meanLoad;
   private final double maxLoad;
+  private final boolean distinctPartners;
+  private final long nowNanos;
 
+  /** Groups are sized as if the {@code vacancyCount} lost nodes had been replaced. */
   MovePlan(
       PlacementTracker tracker,
       PlacementRules rules,
       SearchLoads searchLoads,
-      List<Move> pendingMoves) {
+      List<Move> pendingMoves,
+      int vacancyCount,
+      long nowNanos) {
+    this.nowNanos = nowNanos;
+    this.distinctPartners = rules.keepsPartnersDistinct();
     this.tracker = tracker;
     this.rules = rules;
     List<TrackedNode> nodes = rules.getAvailableNodes();
@@ -66,7 +82,10 @@ final class MovePlan {
                 sizings.put(
                     uuid,
                     GroupSizing.computeSizing(
-                        index.metadata(), layout, nodes.size(), searchLoads.findLoad(uuid))));
+                        index.metadata(),
+                        layout,
+                        nodes.size() + vacancyCount,
+                        searchLoads.findLoad(uuid))));
     for (TrackedNode node : nodes) {
       loads.put(
           node.getId(),
@@ -77,7 +96,11 @@ final class MovePlan {
     }
 
     meanCopyCount = nodes.stream().mapToInt(node -> node.copyCount).average().orElse(0);
-    meanLoad = nodes.stream().mapToDouble(this::getLoad).average().orElse(0);
+    meanLoad = nodes.stream().mapToDouble(this::getOwnLoad).average().orElse(0);
+    for (TrackedNode node : nodes) {
+      node.busy = getOwnLoad(node) > MAX_RELATIVE_TARGET_LOAD * meanLoad * node.loadWeight;
+      node.filled |= node.copyCount > 0 && node.getFill() >= meanCopyCount / 2;
+    }
     maxLoad = nodes.stream().mapToDouble(this::getLoad).max().orElse(0);
     nodes.stream()
         .collect(Collectors.groupingBy(TrackedNode::getHost))
@@ -113,7 +136,14 @@ final class MovePlan {
   }
 
   double getLoad(TrackedNode node) {
-    return loads.getOrDefault(node.getId(), 0.0) + excessByHost.getOrDefault(node.getHost(), 0.0);
+    return getOwnLoad(node)
+        + meanLoad * (1 - node.loadWeight)
+        + excessByHost.getOrDefault(node.getHost(), 0.0);
+  }
+
+  /** Returns by how many copies {@code node} is above its share, which is negative below it. */
+  double getCopySurplus(TrackedNode node) {
+    return node.copyCount - meanCopyCount * node.copyWeight;
   }
 
   /**
@@ -141,13 +171,40 @@ final class MovePlan {
     return idleNodes.contains(node);
   }
 
+  /** Ties are broken the same way by every master, so that an election moves nothing. */
   List<TrackedNode> listIdleNodes(Comparator<TrackedNode> order) {
-    return idleNodes.stream().sorted(order).toList();
+    return idleNodes.stream().sorted(order.thenComparing(TrackedNode::getId)).toList();
   }
 
   boolean hasCapacityForCopies(TrackedNode target, int copyCount) {
-    return target.copyCount + copyCount
-        <= Math.max(meanCopyCount + 1, MAX_RELATIVE_COPY_COUNT * meanCopyCount);
+    double share = meanCopyCount * target.copyWeight;
+    return target.copyCount + copyCount <= Math.max(share + 1, MAX_RELATIVE_COPY_COUNT * share);
+  }
+
+  boolean isTooColdForLoad(TrackedNode target, double load) {
+    return load > 0
+        && target.isCold(nowNanos)
+        && getOwnLoad(target) + load > MAX_RELATIVE_COLD_LOAD * meanLoad * target.loadWeight;
+  }
+
+  /** Returns whether two nodes would share a second shard, on a cluster that can avoid it. */
+  boolean repeatsPair(List<TrackedShard> shards, TrackedNode source, TrackedNode target) {
+    return distinctPartners
+        && shards.stream()
+            .flatMap(shard -> listFuturePartners(shard, source).stream())
+            .anyMatch(
+                partner ->
+                    partner != target
+                        && (target.hasPartner(partner)
+                            || plannedPairs.contains(Set.of(partner, target))));
+  }
+
+  boolean mayMove(TrackedShard shard, TrackedNode source, TrackedNode target) {
+    List<Move> shardMoves = movesByShard.getOrDefault(shard.id, List.of());
+    // Two copies of a shard that both change zones could choose the same one.
+    return (shardMoves.isEmpty() || source.info.zone().equals(target.info.zone()))
+        && shardMoves.stream().noneMatch(move -> move.source == source || move.target == target)
+        && rules.findMovableCopy(shard, source, target) != null;
   }
 
   boolean hasCapacityForLoad(TrackedNode target, double load) {
@@ -161,12 +218,22 @@ final class MovePlan {
 
   /** Returns the shards of {@code index} that can move from {@code source} to {@code target}. */
   List<TrackedShard> listMovableShards(IndexUuid index, TrackedNode source, TrackedNode target) {
-    // Two copies of a shard that both change zones could choose the same one.
-    boolean sameZone = source.info.zone().equals(target.info.zone());
-    return requireNonNull(source.groups.get(index)).stream()
+    List<TrackedShard> shards = new ArrayList<>();
+    long bytes = 0;
+    for (TrackedShard shard : listGroup(index, source)) {
+      if (mayMove(shard, source, target)
+          && target.disk.hasSpaceForMove(bytes + shard.sizeBytes)
+          && !isTooColdForLoad(target, getSizing(index).computeLoad(shards.size() + 1))) {
+        shards.add(shard);
+        bytes += shard.sizeBytes;
+      }
+    }
+    return shards;
+  }
+
+  List<TrackedShard> listGroup(IndexUuid index, TrackedNode node) {
+    return requireNonNull(node.groups.get(index)).stream()
         .mapToObj(tracker.getShards(index)::get)
-        .filter(shard -> sameZone || !movingShards.contains(shard.id))
-        .filter(shard -> rules.findMovableCopy(shard, source, target) != null)
         .toList();
   }
 
@@ -184,6 +251,21 @@ final class MovePlan {
     shards.forEach(shard -> addMove(new Move(shard.id, source, target)));
   }
 
+  private double getOwnLoad(TrackedNode node) {
+    return loads.getOrDefault(node.getId(), 0.0);
+  }
+
+  /** Returns where the copies of {@code shard} that are not on {@code source} will be. */
+  private List<TrackedNode> listFuturePartners(TrackedShard shard, TrackedNode source) {
+    List<TrackedNode> partners = new ArrayList<>();
+    shard.listStayingCopies().forEach(copy -> partners.add(copy.node()));
+    partners.remove(source);
+    for (Move move : movesByShard.getOrDefault(shard.id, List.of())) {
+      Collections.replaceAll(partners, move.source, move.target);
+    }
+    return partners;
+  }
+
   private void addMove(Move move) {
     moves.add(move);
     IndexUuid index = move.shardId().index();
@@ -191,7 +273,13 @@ final class MovePlan {
     double load = groupSize == 0 ? 0 : getGroupLoad(move.source(), index) / groupSize;
     excessByHost.computeIfPresent(move.source().getHost(), (_, excess) -> excess - load);
     excessByHost.computeIfPresent(move.target().getHost(), (_, excess) -> excess + load);
-    movingShards.add(move.shardId());
+    TrackedShard shard = tracker.findShard(move.shardId());
+    if (distinctPartners && shard != null) {
+      listFuturePartners(shard, move.source()).stream()
+          .filter(partner -> partner != move.target())
+          .forEach(partner -> plannedPairs.add(Set.of(partner, move.target())));
+    }
+    movesByShard.computeIfAbsent(move.shardId(), _ -> new ArrayList<>()).add(move);
     movingIndices.add(index);
     idleNodes.remove(move.source());
     idleNodes.remove(move.target());

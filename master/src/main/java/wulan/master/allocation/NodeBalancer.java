@@ -38,9 +38,15 @@ final class NodeBalancer {
   void planCountMoves() {
     double tolerance = Math.max(1, COPY_COUNT_TOLERANCE * plan.getMeanCopyCount());
     pairNodes(
-        Comparator.comparingInt(node -> node.copyCount),
-        (source, target) -> source.copyCount - target.copyCount > tolerance,
+        Comparator.comparingDouble(plan::getCopySurplus),
+        (source, target) -> computeCountGap(source, target) > tolerance,
         (source, target) -> moveWholeGroup(source, target) || movePartOfGroup(source, target));
+  }
+
+  /** The copy counts are subtracted first, so that the gap between equal nodes is exact. */
+  private double computeCountGap(TrackedNode source, TrackedNode target) {
+    return (source.copyCount - target.copyCount)
+        - plan.getMeanCopyCount() * (source.copyWeight - target.copyWeight);
   }
 
   /** Offers the highest nodes in {@code order} to the lowest, until {@code tryMove} succeeds. */
@@ -56,7 +62,7 @@ final class NodeBalancer {
           break;
         }
         if (plan.isIdle(target)
-            && !target.aboveLowWatermark
+            && !target.disk.isAboveLowWatermark()
             && (tryMove.test(source, target) || ++attemptCount == MAX_TARGETS_PER_SOURCE)) {
           break;
         }
@@ -80,7 +86,7 @@ final class NodeBalancer {
   }
 
   private boolean moveWholeGroup(TrackedNode source, TrackedNode target) {
-    int countGap = source.copyCount - target.copyCount;
+    double countGap = computeCountGap(source, target);
     return moveBestGroup(
         source,
         target,
@@ -101,7 +107,8 @@ final class NodeBalancer {
                 candidate -> !target.groups.containsKey(candidate) && isSuitable.test(candidate))
             .sorted(Comparator.comparingDouble(cost))
             .toList()) {
-      if (plan.moveGroup(index, source, target)) {
+      if (!plan.repeatsPair(plan.listGroup(index, source), source, target)
+          && plan.moveGroup(index, source, target)) {
         return true;
       }
     }
@@ -109,20 +116,24 @@ final class NodeBalancer {
   }
 
   private boolean movePartOfGroup(TrackedNode source, TrackedNode target) {
-    double meanCount = plan.getMeanCopyCount();
     long neededCount =
         Math.max(
-            1, Math.round(Math.min(source.copyCount - meanCount, meanCount - target.copyCount)));
-    ToIntFunction<IndexUuid> sizeGap =
-        index -> source.getGroupSize(index) - target.getGroupSize(index);
+            1, Math.round(Math.min(plan.getCopySurplus(source), -plan.getCopySurplus(target))));
+    ToIntFunction<IndexUuid> groupSurplus =
+        index ->
+            source.getGroupSize(index)
+                - (int)
+                    Math.ceil(
+                        (source.getGroupSize(index) + target.getGroupSize(index))
+                            * (source.copyWeight / (source.copyWeight + target.copyWeight)));
     for (IndexUuid index :
         source.groups.keySet().stream()
-            .sorted(Comparator.comparingInt(sizeGap).reversed())
+            .sorted(Comparator.comparingInt(groupSurplus).reversed())
             .toList()) {
       GroupSizing sizing = plan.getSizing(index);
-      int count = (int) Math.min(neededCount, sizeGap.applyAsInt(index) / 2);
+      int count = (int) Math.min(neededCount, groupSurplus.applyAsInt(index));
       if (count > 0
-          && source.getGroupSize(index) > sizing.keepWholeUpTo()
+          && source.getGroupSize(index) > sizing.keepWholeUpTo() * Math.min(1, source.copyWeight)
           && plan.hasCapacityForLoad(target, sizing.computeLoad(count))) {
         List<TrackedShard> shards =
             plan.listMovableShards(index, source, target).stream().limit(count).toList();

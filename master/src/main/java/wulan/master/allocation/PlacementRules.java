@@ -24,13 +24,23 @@ final class PlacementRules {
       new Rejection(
           "retained_files", "the node keeps operations of this shard that the primary lacks");
   private static final Rejection UNAVAILABLE =
-      new Rejection("node_unavailable", "the node is offline, shutting down or not a data node");
+      new Rejection(
+          "node_unavailable", "the node is offline, slow, shutting down or not a data node");
   private static final Rejection EXCLUDED =
       new Rejection("filter", "the node matches [cluster.routing.allocation.exclude.*]");
   private static final Rejection ZONE_FULL =
       new Rejection("awareness", "the node's zone has its share of this shard's copies");
   private static final Rejection DISK_FULL =
-      new Rejection("disk_threshold", "the node's disk usage is above the low watermark");
+      new Rejection(
+          "disk_threshold",
+          "with its incoming copies, the node's disk is above the low watermark, or this copy would"
+              + " take it above the high watermark");
+
+  /** Four times the nodes of one grid. */
+  private static final int MIN_NODES_FOR_DISTINCT_PARTNERS = 8 * Layout.GRID_SIDE;
+
+  /** With fewer nodes for each partner of a node, a whole group rarely finds a suitable target. */
+  private static final int NODES_PER_PARTNER = 5;
 
   private final MasterContext context;
   private final PlacementTracker tracker;
@@ -59,8 +69,8 @@ final class PlacementRules {
     seenSettings = settings;
     seenNodeChangeCount = tracker.getNodeChangeCount();
     refreshExclusions(state);
-    refreshWatermarks(state);
     availableNodes = tracker.getNodes().stream().filter(TrackedNode::isAvailable).toList();
+    refreshWatermarks(state);
     availableAddresses =
         availableNodes.stream().map(node -> node.info.getAddress()).collect(Collectors.toSet());
     int previousZoneCount = zoneCount;
@@ -77,6 +87,17 @@ final class PlacementRules {
 
   List<TrackedNode> getAvailableNodes() {
     return availableNodes;
+  }
+
+  /**
+   * Returns whether the cluster has enough nodes that no two need to share more than one shard.
+   * Only the grid aims at that.
+   */
+  boolean keepsPartnersDistinct() {
+    long nodeCount = availableNodes.size();
+    return Layout.readLayout(tracker.getState()) == Layout.GRID
+        && nodeCount >= MIN_NODES_FOR_DISTINCT_PARTNERS
+        && NODES_PER_PARTNER * tracker.getPartnerCount() <= nodeCount * nodeCount;
   }
 
   /** Returns how many copies of one shard of {@code index} a zone can hold. */
@@ -106,15 +127,20 @@ final class PlacementRules {
       if (zoneCount > 1 && countZoneCopies(shard, node, replacedCopy) >= zoneLimit) {
         return ZONE_FULL;
       }
-      return node.aboveLowWatermark && !shard.isNew() ? DISK_FULL : null;
+      if (shard.isNew() || node.disk.hasSpaceForRebuild(shard.sizeBytes)) {
+        return null;
+      }
+      node.disk.recordRefusal();
+      return DISK_FULL;
     };
   }
 
   /** Returns the copy on {@code source} if a voluntary move of it to {@code target} can start. */
   TrackedShard.@Nullable Copy findMovableCopy(
       TrackedShard shard, TrackedNode source, TrackedNode target) {
-    if (shard.findCopy(copy -> !copy.active() || copy.leaving()) != null
-        || shard.retryNanos > context.getScheduler().getNanos()) {
+    if (!shard.isSettled()
+        || Math.max(shard.retryNanos, shard.nextMoveNanos) > context.getScheduler().getNanos()
+        || !target.disk.hasSpaceForMove(shard.sizeBytes)) {
       return null;
     }
     TrackedShard.Copy copy = shard.findCopy(candidate -> candidate.node() == source);
@@ -165,13 +191,14 @@ final class PlacementRules {
     boolean spaceFreed = false;
     for (TrackedNode node : tracker.getNodes()) {
       NodeReport report = enabled ? context.getNodeReport(node.getId()) : null;
-      boolean wasAboveLowWatermark = node.aboveLowWatermark;
-      node.aboveHighWatermark = report != null && highWatermark.isExceededBy(report.diskUsage());
-      node.aboveLowWatermark =
-          node.aboveHighWatermark
-              || (report != null && lowWatermark.isExceededBy(report.diskUsage()));
-      spaceFreed |= wasAboveLowWatermark && !node.aboveLowWatermark;
+      spaceFreed |=
+          node.disk.updateUsage(
+              report == null ? null : report.diskUsage(),
+              lowWatermark,
+              highWatermark,
+              context.getScheduler().getNanos());
     }
+    NodeWeights.updateWeights(availableNodes);
     return spaceFreed;
   }
 }

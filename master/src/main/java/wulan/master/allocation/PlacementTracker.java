@@ -48,6 +48,9 @@ final class PlacementTracker {
   private ClusterState state = ClusterState.EMPTY;
   private boolean initialized;
   private long nodeChangeCount;
+  private int unavailableShardCount;
+  private int relocationCount;
+  private long partnerCount;
 
   PlacementTracker(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -61,7 +64,6 @@ final class PlacementTracker {
     Set<IndexUuid> changedIndices = new LinkedHashSet<>();
     Set<ShardId> changedShards = new LinkedHashSet<>();
     if (!initialized) {
-      initialized = true;
       changedNodes.addAll(state.nodes().keySet());
       changedIndices.addAll(state.indices().keySet());
     }
@@ -86,6 +88,7 @@ final class PlacementTracker {
         dirtyShards.add(shardId);
       }
     }
+    initialized = true;
   }
 
   ClusterState getState() {
@@ -95,6 +98,29 @@ final class PlacementTracker {
   /** Returns a number that grows whenever a node joins, leaves or changes. */
   long getNodeChangeCount() {
     return nodeChangeCount;
+  }
+
+  int getUnavailableShardCount() {
+    return unavailableShardCount;
+  }
+
+  /** Returns how many active copies are being replaced. */
+  int getRelocationCount() {
+    return relocationCount;
+  }
+
+  /** Returns the sum, over all copies, of the number of other copies of their shard. */
+  long getPartnerCount() {
+    return partnerCount;
+  }
+
+  void setShardSize(TrackedShard shard, long sizeBytes) {
+    if (sizeBytes < shard.sizeBytes && !shard.isRelocating()) {
+      markDirty(shard.id); // It might fit where it did not.
+    }
+    countRecoveries(shard, -1);
+    shard.sizeBytes = sizeBytes;
+    countRecoveries(shard, 1);
   }
 
   Collection<TrackedNode> getNodes() {
@@ -182,14 +208,28 @@ final class PlacementTracker {
       changedShards.addAll(node.shards);
     }
     if (info == null) {
+      if (node != null) {
+        node.info = node.info.withStatus(false, state.version());
+      }
       nodes.remove(nodeId);
       return;
     }
-    boolean wasOnline = node == null || node.info.online();
-    node = nodes.computeIfAbsent(nodeId, _ -> new TrackedNode(info));
+    long nowNanos = scheduler.getNanos();
+    boolean hadFailed = node != null && node.hasFailed();
+    // A new master does not know when the nodes started, and takes them as warm.
+    boolean started =
+        initialized && (node == null || !node.info.identity().equals(info.identity()));
+    if (node == null) {
+      node = new TrackedNode(info);
+      node.firstSeenVersion = initialized ? state.version() : -1;
+      nodes.put(nodeId, node);
+    }
     node.info = info;
-    if (wasOnline && !info.online()) {
-      node.offlineSinceNanos = scheduler.getNanos();
+    if (started) {
+      node.coldUntilNanos = nowNanos + TrackedNode.WARM_UP_NANOS;
+    }
+    if (!hadFailed && node.hasFailed()) {
+      node.failedSinceNanos = nowNanos;
     }
     for (TrackedNode other : nodes.values()) {
       if (!other.info.online() && other.info.getAddress().equals(info.getAddress())) {
@@ -230,7 +270,7 @@ final class PlacementTracker {
   }
 
   private void updateShard(TrackedShard shard, ShardRouting routing) {
-    shard.copies.forEach(copy -> countCopy(shard.id, copy, -1));
+    countShard(shard, -1);
     if (shard.lastChangeMillis == 0 || !routing.equals(shard.routing)) {
       shard.lastChangeMillis = scheduler.getWallMillis();
     }
@@ -247,6 +287,10 @@ final class PlacementTracker {
             routing.copies().stream().anyMatch(other -> other.replacedAllocationId() == id);
         boolean wasRebuilt =
             shard.findCopy(old -> old.rebuilt() && old.routing().allocationId() == id) != null;
+        if (active
+            && shard.findCopy(old -> old.node() == node && old.recoverySource() != null) != null) {
+          node.disk.recordArrival(shard.sizeBytes, scheduler.getNanos());
+        }
         copies.add(
             new TrackedShard.Copy(
                 copy,
@@ -254,12 +298,44 @@ final class PlacementTracker {
                 shard.isNew() ? copies.isEmpty() : id == routing.primaryAllocationId(),
                 active,
                 leaving,
-                leaving && (wasRebuilt || !node.info.online()),
-                !active && node.info.online() ? primaryNode : null));
+                leaving && (wasRebuilt || node.hasFailed()),
+                !active && !node.hasFailed() ? primaryNode : null));
       }
     }
     shard.copies = copies;
-    copies.forEach(copy -> countCopy(shard.id, copy, 1));
+    countShard(shard, 1);
+  }
+
+  /** Adds the shard to all sums, or subtracts it if {@code sign} is -1. */
+  private void countShard(TrackedShard shard, int sign) {
+    unavailableShardCount += shard.isUnavailable() ? sign : 0;
+    for (TrackedShard.Copy copy : shard.copies) {
+      countCopy(shard.id, copy, sign);
+      relocationCount += copy.active() && copy.leaving() ? sign : 0;
+    }
+    countRecoveries(shard, sign);
+    List<TrackedShard.Copy> stayingCopies = shard.listStayingCopies();
+    for (TrackedShard.Copy copy : stayingCopies) {
+      TrackedNode node = copy.node();
+      node.expectedPrimaryCount += (double) sign / stayingCopies.size();
+      for (TrackedShard.Copy other : stayingCopies) {
+        if (other.node() != node) {
+          partnerCount += sign;
+          node.sharedShardCounts.merge(
+              other.node(), sign, (count, change) -> count + change == 0 ? null : count + change);
+        }
+      }
+    }
+  }
+
+  private static void countRecoveries(TrackedShard shard, int sign) {
+    for (TrackedShard.Copy copy : shard.copies) {
+      if (copy.recoverySource() != null) {
+        copy.node().disk.addIncomingBytes(sign * shard.sizeBytes);
+        copy.node().incomingRecoveryCount += sign * shard.getRecoveryWeight();
+        copy.recoverySource().outgoingRecoveryCount += sign * shard.getRecoveryWeight();
+      }
+    }
   }
 
   private static void countCopy(ShardId shardId, TrackedShard.Copy copy, int sign) {
@@ -268,10 +344,6 @@ final class PlacementTracker {
       node.shards.add(shardId);
     } else {
       node.shards.remove(shardId);
-    }
-    if (copy.recoverySource() != null) {
-      node.incomingRecoveryCount += sign;
-      copy.recoverySource().outgoingRecoveryCount += sign;
     }
     if (!copy.leaving()) {
       node.copyCount += sign;

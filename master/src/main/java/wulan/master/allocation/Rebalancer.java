@@ -18,13 +18,22 @@ final class Rebalancer {
   private final PlacementRules rules;
   private final SearchLoads searchLoads;
   private final TargetSelector selector;
+  private final ClusterCondition condition;
+  private final Vacancies vacancies;
   private final List<MovePlan.Move> pendingMoves = new ArrayList<>();
+
+  /** Whether some of the pending moves are made for the sake of load. */
+  private boolean regrouping;
 
   Rebalancer(
       PlacementTracker tracker,
       PlacementRules rules,
       SearchLoads searchLoads,
-      TargetSelector selector) {
+      TargetSelector selector,
+      ClusterCondition condition,
+      Vacancies vacancies) {
+    this.condition = condition;
+    this.vacancies = vacancies;
     this.tracker = tracker;
     this.rules = rules;
     this.searchLoads = searchLoads;
@@ -39,7 +48,7 @@ final class Rebalancer {
       return;
     }
     for (TrackedNode node : rules.getAvailableNodes()) {
-      if (node.aboveHighWatermark && node.shards.size() == node.copyCount) {
+      if (node.disk.isAboveHighWatermark() && node.shards.size() == node.copyCount) {
         moveAnyCopy(node);
       }
     }
@@ -48,18 +57,30 @@ final class Rebalancer {
   /**
    * Plans a round for the nodes that have no move pending. Takes time linear in the group count.
    */
-  void planMoves() {
-    if (!isEnabled() || rules.getAvailableNodes().size() < 2) {
+  void planMoves(long nowNanos) {
+    if (!isEnabled() || condition.isRed() || rules.getAvailableNodes().size() < 2) {
       return;
     }
-    MovePlan plan = new MovePlan(tracker, rules, searchLoads, pendingMoves);
+    MovePlan plan =
+        new MovePlan(tracker, rules, searchLoads, pendingMoves, vacancies.getCount(), nowNanos);
     GroupResizer resizer = new GroupResizer(tracker, plan);
     NodeBalancer balancer = new NodeBalancer(plan);
-    resizer.planSplits();
-
-    resizer.planMerges();
-    balancer.planLoadMoves();
-    balancer.planCountMoves();
+    vacancies.planRefills(plan, nowNanos);
+    // Evening out what a rebuild has scattered would be undone when the node is replaced.
+    boolean complete = vacancies.getCount() == 0;
+    regrouping &= !pendingMoves.isEmpty();
+    if (condition.allowsRegrouping()) {
+      int earlierMoveCount = plan.getMoves().size();
+      resizer.planSplits();
+      if (complete) {
+        resizer.planMerges();
+        balancer.planLoadMoves();
+      }
+      regrouping |= plan.getMoves().size() > earlierMoveCount;
+    }
+    if (complete) {
+      balancer.planCountMoves();
+    }
     int newMoveCount = plan.getMoves().size() - pendingMoves.size();
     if (newMoveCount > 0) {
       LOG.info("rebalancing {} shard copies to even out load and copy counts", newMoveCount);
@@ -76,6 +97,9 @@ final class Rebalancer {
     if (!isEnabled()) {
       pendingMoves.clear();
     }
+    if (regrouping ? !condition.allowsRegrouping() : condition.isRed()) {
+      return;
+    }
     int limit =
         Math.ceilDiv(ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState()), 2);
     pendingMoves.removeIf(move -> !keepOrStartMove(move, limit));
@@ -88,7 +112,9 @@ final class Rebalancer {
     if (shard == null || primary == null || !move.target().isAvailable()) {
       return false;
     }
+    int clusterLimit = ClusterSettings.CLUSTER_CONCURRENT_REBALANCE.getValue(tracker.getState());
     if (shard.isRelocating()
+        || (clusterLimit >= 0 && tracker.getRelocationCount() >= clusterLimit)
         || move.target().incomingRecoveryCount >= limit
         || primary.node().outgoingRecoveryCount >= limit) {
       return true;
@@ -102,7 +128,7 @@ final class Rebalancer {
 
   private void moveAnyCopy(TrackedNode source) {
     int limit = ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState());
-    if (rules.getAvailableNodes().stream().allMatch(node -> node.aboveLowWatermark)) {
+    if (rules.getAvailableNodes().stream().allMatch(node -> node.disk.isAboveLowWatermark())) {
       return;
     }
     for (ShardId shardId : source.shards) {
@@ -117,7 +143,7 @@ final class Rebalancer {
     }
   }
 
-  private boolean isEnabled() {
+  boolean isEnabled() {
     ClusterState state = tracker.getState();
     return ClusterSettings.REBALANCE_ENABLE.getValue(state).equals("all")
         && ClusterSettings.ALLOCATION_ENABLE.getValue(state).equals("all");

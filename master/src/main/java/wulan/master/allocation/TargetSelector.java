@@ -36,14 +36,17 @@ final class TargetSelector {
       TrackedShard shard, List<TrackedNode> allowedNodes, int recoveryLimit) {
     List<TrackedNode> candidates =
         narrowNodes(allowedNodes, node -> !node.getId().equals(shard.lastFailedNode), 1);
-    candidates = narrowNodes(candidates, node -> !node.aboveLowWatermark, 1);
+    candidates = narrowNodes(candidates, node -> !node.disk.isAboveLowWatermark(), 1);
     if (!shard.isNew()) {
       // When many of the nodes are underfull, waiting for them costs less than moving copies twice.
-      double meanCount = candidates.stream().mapToInt(node -> node.copyCount).average().orElse(0);
+      double meanFill = candidates.stream().mapToDouble(TrackedNode::getFill).average().orElse(0);
       candidates =
           narrowNodes(
-              candidates, node -> node.copyCount < meanCount, Math.ceilDiv(candidates.size(), 4));
+              candidates,
+              node -> node.getFill() < meanFill && !node.busy,
+              Math.ceilDiv(candidates.size(), 4));
     }
+    boolean distinctPartners = rules.keepsPartnersDistinct();
     TrackedNode bestNode = null;
     long bestCost = Long.MAX_VALUE;
     int offset = random.nextInt(Math.max(1, candidates.size()));
@@ -52,14 +55,25 @@ final class TargetSelector {
       long recoveryCount = shard.isNew() ? 0 : node.incomingRecoveryCount;
       long cost =
           (recoveryCount << 48)
+              + (distinctPartners && isSourceOrPartner(node, shard) ? 1L << 47 : 0)
               + ((long) node.getGroupSize(shard.id.index()) << 32)
-              + node.copyCount;
+              + (!shard.isNew() && node.busy ? 1L << 31 : 0)
+              + Math.round(node.getFill());
       if (recoveryCount < recoveryLimit && cost < bestCost) {
         bestNode = node;
         bestCost = cost;
       }
     }
     return bestNode;
+  }
+
+  /**
+   * Returns whether {@code node} is a source, or shares a shard with a holder of {@code shard}. It
+   * would then repeat a pair or, if that holder is lost, soon become a source.
+   */
+  private static boolean isSourceOrPartner(TrackedNode node, TrackedShard shard) {
+    return (node.outgoingRecoveryCount > 0 && !shard.isNew())
+        || shard.findCopy(copy -> node.hasPartner(copy.node())) != null;
   }
 
   /** Returns the {@code preferred} nodes if there are {@code minCount} of them, or else all. */

@@ -1,36 +1,66 @@
 package wulan.master.allocation;
 
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.state.NodeInfo;
 
 /** What the allocator knows about one data node. {@link PlacementTracker} keeps it current. */
 final class TrackedNode {
+  /** How long after its start a process is still compiling and filling its caches. */
+  static final long WARM_UP_NANOS = Nanos.ofSeconds(90);
+
+  final NodeDisk disk = new NodeDisk();
   NodeInfo info;
 
-  /** When this master first saw the node offline; meaningless while it is online. */
-  long offlineSinceNanos;
+  /** The state version after which this master saw the node join for the first time, or -1. */
+  long firstSeenVersion = -1;
 
+  /** When this master first saw the node offline or slow; meaningless while it is neither. */
+  long failedSinceNanos;
+
+  long coldUntilNanos = Long.MIN_VALUE;
+  long overloadedUntilNanos = Long.MIN_VALUE;
   boolean excluded;
-  boolean aboveLowWatermark;
-  boolean aboveHighWatermark;
+
+  /** 0 until the node has reported it. */
+  int processorCount;
+
+  // See NodeWeights.
+  double copyWeight = 1;
+  double loadWeight = 1;
+
+  /** Whether its search load was above the mean in the last round of rebalancing. */
+  boolean busy;
+
+  /** Whether a round of rebalancing has seen it with at least half of its share of the copies. */
+  boolean filled;
+
+  /** How many shards this node shares with each other node, once their relocations finish. */
+  final Map<TrackedNode, Integer> sharedShardCounts = new HashMap<>();
 
   /** Every shard that has a copy here. */
   final Set<ShardId> shards = new LinkedHashSet<>();
 
   /** The shard numbers of each index whose copies are here and not being replaced. */
-  final Map<IndexUuid, BitSet> groups = new LinkedHashMap<>();
+  final Map<IndexUuid, BitSet> groups = new TreeMap<>();
 
   /** The total size of {@link #groups}. */
   int copyCount;
 
   int primaryCount;
+
+  /** The primaries that it would have if each shard's copies took turns. */
+  double expectedPrimaryCount;
+
+  // In units of TrackedShard.getRecoveryWeight.
   int incomingRecoveryCount;
   int outgoingRecoveryCount;
 
@@ -48,7 +78,29 @@ final class TrackedNode {
 
   /** Returns whether the node can be given copies, disk space aside. */
   boolean isAvailable() {
-    return info.online() && info.dataNode() && !info.shuttingDown() && !excluded;
+    return !hasFailed() && info.dataNode() && !info.shuttingDown() && !excluded;
+  }
+
+  /** Returns whether its copies are rebuilt elsewhere, unless it recovers in time. */
+  boolean hasFailed() {
+    return !info.online() || info.slow();
+  }
+
+  boolean isCold(long nowNanos) {
+    return nowNanos < coldUntilNanos || info.replaying();
+  }
+
+  /** Returns the copy count of a node of mean size that is as full as this one. */
+  double getFill() {
+    return copyCount / copyWeight;
+  }
+
+  double getPrimarySurplus() {
+    return primaryCount - expectedPrimaryCount;
+  }
+
+  boolean hasPartner(TrackedNode other) {
+    return sharedShardCounts.containsKey(other);
   }
 
   int getGroupSize(IndexUuid index) {

@@ -14,7 +14,7 @@ final class TrackedShard {
    * A copy with its node.
    *
    * @param leaving whether another copy of the shard replaces this one
-   * @param rebuilt whether it is leaving, and its node has been offline since it began to
+   * @param rebuilt whether it is leaving, and its node has failed since it began to
    * @param recoverySource the primary's node while this copy recovers from it, or null
    */
   record Copy(
@@ -26,10 +26,18 @@ final class TrackedShard {
       boolean rebuilt,
       @Nullable TrackedNode recoverySource) {}
 
+  private static final long LARGE_COPY_BYTES = 64 << 20;
+
   final ShardId id;
   ShardRouting routing = ShardRouting.UNASSIGNED;
   List<Copy> copies = List.of();
   long lastChangeMillis;
+
+  /** The size of its primary, or 0 until that is reported. */
+  long sizeBytes;
+
+  /** The earliest time of a voluntary move, after an operator has cancelled one. */
+  long nextMoveNanos = Long.MIN_VALUE;
 
   /** Copies that failed since the shard was last complete, and the earliest time of a retry. */
   int failureCount;
@@ -47,6 +55,23 @@ final class TrackedShard {
 
   boolean isRelocating() {
     return copies.stream().anyMatch(Copy::leaving);
+  }
+
+  /**
+   * Returns as how many recoveries one of this shard counts. Small copies mostly wait for messages,
+   * so many can run at once. Large ones share the bandwidth, so few at a time finish earlier.
+   */
+  int getRecoveryWeight() {
+    return sizeBytes >= LARGE_COPY_BYTES ? 2 : 1;
+  }
+
+  /** Returns whether all its copies are active, and none is relocating. */
+  boolean isSettled() {
+    return findCopy(copy -> !copy.active() || copy.leaving()) == null;
+  }
+
+  boolean isUnavailable() {
+    return !isNew() && findActivePrimary() == null;
   }
 
   /** Returns the copies that the shard will have once its relocations finish. */

@@ -19,6 +19,7 @@ import wulan.state.MasterRequest;
 import wulan.state.PutCredentialRequest;
 import wulan.state.PutMappingRequest;
 import wulan.state.RecordShutdownRequest;
+import wulan.state.admin.CancelCopyRequest;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.admin.MoveCopyRequest;
 import wulan.state.backup.BackupRequest;
@@ -42,6 +43,7 @@ public final class MasterCalls {
           MarkShuttingDownRequest.class,
           MetadataRequest.class,
           MoveCopyRequest.class,
+          CancelCopyRequest.class,
           PutCredentialRequest.class,
           PutMappingRequest.class,
           RecordShutdownRequest.class,

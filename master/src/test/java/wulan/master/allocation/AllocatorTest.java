@@ -60,9 +60,7 @@ class AllocatorTest {
     assertThat(isComplete(state)).isTrue();
     var copyCounts = summarizeCopyCounts(state);
     assertThat(copyCounts.getMax() - copyCounts.getMin()).isLessThanOrEqualTo(1);
-    var primaryCounts =
-        Placements.summarizeByNode(
-            state, streamShards(state).map(routing -> routing.findActivePrimary(state)));
+    var primaryCounts = Placements.summarizePrimaryCounts(state);
     assertThat((double) primaryCounts.getMax())
         .isLessThanOrEqualTo(1.15 * primaryCounts.getAverage() + 1);
     assertThat(streamShards(state))
@@ -295,6 +293,7 @@ class AllocatorTest {
             Settings.EMPTY.withSetting("index.number_of_shards", 20).withSetting(key, 5),
             "{}");
     assertThat(Placements.coverIndex(master.getState(), index, new SplittableRandom(1))).hasSize(4);
+    master.advanceClock(TrackedNode.WARM_UP_NANOS);
     master.putIndexSetting(index, key, 1);
     master.runSeconds(60);
     assertThat(Placements.coverIndex(master.getState(), index, new SplittableRandom(1)).size())

@@ -45,6 +45,7 @@ class FullScalePlacementTest {
   void rebuildsALostNodeFromManySourcesOntoManyTargets() {
     Cluster cluster = createCluster("grid");
     ModelMaster master = cluster.master();
+    assertThat(Placements.countRepeatedPairs(master.getState())).isZero();
     NodeInfo lost = master.getState().nodes().values().iterator().next();
     master.setOnline(List.of(lost), false);
     master.advanceClock(Nanos.ofSeconds(60));
@@ -62,8 +63,14 @@ class FullScalePlacementTest {
         "node loss: %d copies at once, %d sources, %d targets%n",
         rebuilding.size(), sourceCount, targetCount);
     assertThat(rebuilding).hasSize(60);
-    assertThat(sourceCount).isGreaterThan(30);
+    assertThat(sourceCount).isEqualTo(60);
     assertThat(targetCount).isEqualTo(60);
+    assertThat(rebuilding.stream().map(routing -> routing.copies().getLast().nodeId()))
+        .as("no node is both a source and a target")
+        .doesNotContainAnyElementsOf(
+            rebuilding.stream()
+                .map(routing -> requireNonNull(routing.findActivePrimary(state)).nodeId())
+                .toList());
     master.runSeconds(1);
     assertThat(Placements.isComplete(master.getState())).isTrue();
   }
@@ -143,6 +150,9 @@ class FullScalePlacementTest {
       cluster.traffic().runSeconds(master, 60);
       assertThat(master.getState().version()).isEqualTo(settledVersion);
     }
+    if (layout.equals("grid")) {
+      assertThat(Placements.countRepeatedPairs(master.getState())).isZero();
+    }
     ZipfTraffic.Outcome steady = cluster.traffic().measureLoad(master.getState());
     var copyCounts = Placements.summarizeCopyCounts(master.getState());
     double maxLoadAfterLoss = 0;
@@ -155,7 +165,7 @@ class FullScalePlacementTest {
           Math.max(maxLoadAfterLoss, cluster.traffic().measureLoad(loss.getState()).maxLoad());
     }
     System.out.printf(
-        "%s, load-sized %s: fan-out %.1f, load mean %.1f max %.1f, hottest host %.1f, after losing one of the 5 hottest nodes %.1f, %d moves, %d to %d copies a node%n",
+        "%s, load-sized %s: fan-out %.1f, load mean %.1f max %.1f, hottest host %.1f, after losing one of the 5 hottest nodes %.1f, %d moves, %d to %d copies a node, %d repeated pairs%n",
         layout,
         withLoadReports,
         steady.meanFanOut(),
@@ -165,7 +175,8 @@ class FullScalePlacementTest {
         maxLoadAfterLoss,
         master.recoveryCount,
         copyCounts.getMin(),
-        copyCounts.getMax());
+        copyCounts.getMax(),
+        Placements.countRepeatedPairs(master.getState()));
     return new LayoutResult(steady, maxLoadAfterLoss);
   }
 

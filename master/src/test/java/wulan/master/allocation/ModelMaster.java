@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -43,6 +44,7 @@ import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
+import wulan.state.admin.CapacityReport;
 import wulan.state.admin.MetadataRequest;
 
 /**
@@ -60,6 +62,14 @@ public final class ModelMaster implements MasterContext, Scheduler {
   private ClusterState state = ClusterState.EMPTY;
   private long nowNanos = 1;
   private int nodeSequence;
+  private final Map<NodeId, Machine> machines = new HashMap<>();
+  private long shardBytes;
+  private int elapsedSeconds;
+
+  private record Machine(int processorCount, long diskBytes) {}
+
+  /** What every node reports. */
+  long medianSearchNanos;
 
   /** How many copies were added to shards that already had a primary. */
   int recoveryCount;
@@ -113,6 +123,42 @@ public final class ModelMaster implements MasterContext, Scheduler {
                         new StateChange.PutNode(node.withStatus(online, state.version() + 1)))));
   }
 
+  /** Starts empty nodes at the addresses of {@code lostNodes}. */
+  List<NodeInfo> replaceNodes(List<NodeInfo> lostNodes) {
+    List<NodeInfo> nodes =
+        lostNodes.stream()
+            .map(lost -> createProcess(lost, new NodeId(Ids.generateId(random))))
+            .toList();
+    setOnline(nodes, true);
+    return nodes;
+  }
+
+  /** Fails the primaries of {@code node} over, and starts a process whose copies must catch up. */
+  void restartNode(NodeInfo node) {
+    setOnline(List.of(node), false);
+    setOnline(List.of(createProcess(node, node.getId())), true);
+    commitBatch(
+        builder -> {
+          for (ShardId shardId : state.listShardIds()) {
+            ShardRouting routing = requireNonNull(state.getShard(shardId));
+            List<ShardCopy> copies =
+                routing.copies().stream()
+                    .map(copy -> copy.isActive(state) ? copy : copy.markOutOfSync())
+                    .toList();
+            builder.applyChange(new StateChange.PutShard(shardId, routing.withCopies(copies)));
+          }
+        });
+  }
+
+  /** From now on, the node's disk usage is the size of its copies. */
+  void setMachine(NodeInfo node, int processorCount, long diskBytes) {
+    machines.put(node.getId(), new Machine(processorCount, diskBytes));
+  }
+
+  void setShardBytes(long bytes) {
+    shardBytes = bytes;
+  }
+
   public void setDiskUsage(NodeInfo node, int usedPercent) {
     reports.put(node.getId(), new NodeReport(0, 0, new Disk.Usage(100, 100 - usedPercent)));
   }
@@ -154,12 +200,16 @@ public final class ModelMaster implements MasterContext, Scheduler {
                 .isTrue());
   }
 
-  @SuppressWarnings("unchecked")
   public <R extends Message> R queryMaster(Request<R> request) {
+    return queryMaster(CLIENT, request);
+  }
+
+  @SuppressWarnings("unchecked")
+  private <R extends Message> R queryMaster(NodeIdentity sender, Request<R> request) {
     List<R> results = new ArrayList<>();
     ((Rpc.Handler<Request<R>, R>) requireNonNull(queryHandlers.get(request.getClass())))
         .handleRequest(
-            CLIENT,
+            sender,
             request,
             Callback.createCallback(
                 results::add,
@@ -182,7 +232,67 @@ public final class ModelMaster implements MasterContext, Scheduler {
       List<ShardId> shardIds = List.copyOf(recoveringShards);
       recoveringShards.clear();
       commitBatch(builder -> shardIds.forEach(shardId -> finishRecoveries(builder, shardId)));
+      machines.forEach(this::reportDiskUsage);
+      if (Nanos.ofSeconds(++elapsedSeconds) % CapacityReport.INTERVAL_NANOS == 0) {
+        reportCapacities();
+      }
     }
+  }
+
+  private NodeInfo createProcess(NodeInfo node, NodeId nodeId) {
+    return new NodeInfo(
+        new NodeIdentity(nodeId, Ids.generateId(random), node.getAddress()),
+        node.name(),
+        node.httpAddress(),
+        node.zone(),
+        false,
+        true,
+        true,
+        false);
+  }
+
+  private void reportDiskUsage(NodeId nodeId, Machine machine) {
+    long copyCount =
+        Placements.streamCopies(state)
+            .filter(copy -> copy.isInSync() && copy.nodeId().equals(nodeId))
+            .count();
+    long freeBytes = machine.diskBytes - copyCount * shardBytes;
+    assertThat(freeBytes).as("free bytes of %s", nodeId).isNotNegative();
+    reports.put(nodeId, new NodeReport(0, 0, new Disk.Usage(machine.diskBytes, freeBytes)));
+  }
+
+  /** Sends the report of each node, and executes the hand-overs that the responses ask for. */
+  private void reportCapacities() {
+    Map<NodeId, Map<ShardId, Long>> sizesByNode = new HashMap<>();
+    for (ShardId shardId : shardBytes == 0 ? List.<ShardId>of() : state.listShardIds()) {
+      ShardCopy primary = requireNonNull(state.getShard(shardId)).findActivePrimary(state);
+      if (primary != null) {
+        sizesByNode
+            .computeIfAbsent(primary.nodeId(), _ -> new HashMap<>())
+            .put(shardId, shardBytes);
+      }
+    }
+    Map<ShardId, Long> successors = new TreeMap<>();
+    for (NodeInfo node : state.nodes().values()) {
+      Machine machine = machines.get(node.getId());
+      if (node.online()) {
+        CapacityReport report =
+            new CapacityReport(
+                machine == null ? 1 : machine.processorCount,
+                medianSearchNanos,
+                sizesByNode.getOrDefault(node.getId(), Map.of()));
+        successors.putAll(queryMaster(node.identity(), report).successorsByShard());
+      }
+    }
+    commitBatch(
+        builder ->
+            successors.forEach(
+                (shardId, allocationId) -> {
+                  ShardRouting routing = requireNonNull(state.getShard(shardId));
+                  builder.applyChange(
+                      new StateChange.PutShard(
+                          shardId, routing.withPrimary(routing.primaryTerm() + 1, allocationId)));
+                }));
   }
 
   /** Commits one batch as the leader loop does. A refusal is thrown after the commit. */

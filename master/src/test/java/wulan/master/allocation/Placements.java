@@ -33,6 +33,43 @@ final class Placements {
     return streamCopies(state).filter(copy -> copy.nodeId().equals(node.getId())).count();
   }
 
+  static long countCopies(ClusterState state, NodeInfo node, IndexUuid index) {
+    return requireNonNull(state.getIndex(index)).shards().stream()
+        .filter(routing -> routing.findCopy(node.getId()) != null)
+        .count();
+  }
+
+  static LongSummaryStatistics summarizePrimaryCounts(ClusterState state) {
+    return summarizeByNode(
+        state, streamShards(state).map(routing -> routing.findActivePrimary(state)));
+  }
+
+  /** Returns the standard deviation of the number of primaries over the online nodes. */
+  static double computePrimarySpread(ClusterState state) {
+    Map<NodeId, Long> counts =
+        streamShards(state)
+            .map(routing -> requireNonNull(routing.findActivePrimary(state)).nodeId())
+            .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()));
+    double mean = summarizePrimaryCounts(state).getAverage();
+    return Math.sqrt(
+        state.nodes().values().stream()
+            .filter(NodeInfo::online)
+            .mapToDouble(node -> Math.pow(counts.getOrDefault(node.getId(), 0L) - mean, 2))
+            .average()
+            .orElseThrow());
+  }
+
+  /** Returns the number of pairs of nodes that share several shards of two copies. */
+  static long countRepeatedPairs(ClusterState state) {
+    return streamShards(state)
+        .map(routing -> routing.copies().stream().map(ShardCopy::nodeId).sorted().toList())
+        .collect(Collectors.groupingBy(pair -> pair, Collectors.counting()))
+        .values()
+        .stream()
+        .filter(count -> count > 1)
+        .count();
+  }
+
   /** Returns the range of the number of {@code copies} over the online nodes. */
   static LongSummaryStatistics summarizeByNode(ClusterState state, Stream<ShardCopy> copies) {
     Map<NodeId, Long> counts =

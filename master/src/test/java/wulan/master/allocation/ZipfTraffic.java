@@ -53,6 +53,18 @@ record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
     }
   }
 
+  /** Runs until the state has not changed for longer than a node's warm-up. */
+  void runUntilSettled(ModelMaster master) {
+    for (int round = 0; round < 20; round++) {
+      long version = master.getState().version();
+      runSeconds(master, 100);
+      if (master.getState().version() == version) {
+        return;
+      }
+    }
+    throw new AssertionError("the placement still changes after 2,000 s");
+  }
+
   Outcome measureLoad(ClusterState state) {
     RandomGenerator random = new SplittableRandom(1);
     Map<NodeId, Double> loads = new TreeMap<>();

@@ -12,8 +12,7 @@ import wulan.runtime.codec.TypeId;
  * @param allocationId 0 for files that are not assigned
  * @param lastTerm the primary term of the operation {@code lastSeqNo}, or 0
  * @param store without document counts while the store is not open
- * @param recovery the transfers of the running or latest recovery of this copy,
- *     or null
+ * @param recovery the transfers of the running or latest recovery of this copy, or null
  */
 public record CopyStats(
     ShardId shardId,

@@ -1,6 +1,5 @@
 package wulan.rest.cat;
 
-import wulan.state.ShardCopy;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,12 +14,10 @@ import wulan.rest.indices.IndexParameters;
 import wulan.state.ClusterState;
 import wulan.state.IndexOptions;
 import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 
-/**
- * {@code _cat/recovery}: the running or latest recovery of each shard copy that had
- * one.
- */
+/** {@code _cat/recovery}: the running or latest recovery of each shard copy that had one. */
 record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row> {
   record Row(
       String indexName,
@@ -109,7 +106,8 @@ record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row
       }
       if (recovery != null) {
         rows.add(
-            new Row(view.index().name(), stats, recovery, state.getNode(recovery.source()), target));
+            new Row(
+                view.index().name(), stats, recovery, state.getNode(recovery.source()), target));
       }
     }
     return rows;

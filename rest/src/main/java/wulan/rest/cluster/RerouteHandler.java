@@ -27,6 +27,7 @@ import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.admin.CancelCopyRequest;
 import wulan.state.admin.MoveCopyRequest;
 import wulan.state.shard.AcceptDataLossRequest;
 
@@ -173,6 +174,23 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
             new MoveCopyRequest(shardId, source.allocationId(), resolveNode.apply("to_node")),
             false);
       }
+      case "cancel" -> {
+        JsonFields.checkKeys(fields, type, List.of("index", "shard", "node", "allow_primary"));
+        // Only an unfinished copy is removed, so cancelling the move of a primary is always safe.
+        Boolean _ = JsonFields.findBoolean(fields, "allow_primary");
+        ShardRouting routing = index.shards().get(shardId.number());
+        ShardCopy copy = routing.findCopy(resolveNode.apply("node"));
+        if (copy == null) {
+          throw WulanException.createIllegalArgument(
+              "[cancel] found no copy of the shard on [node]");
+        }
+        ShardCopy recovering =
+            routing.copies().stream()
+                .filter(other -> other.replacedAllocationId() == copy.allocationId())
+                .findAny()
+                .orElse(copy);
+        return new Command(new CancelCopyRequest(shardId, recovering.allocationId()), false);
+      }
       case "allocate_stale_primary", "allocate_empty_primary" -> {
         JsonFields.checkKeys(fields, type, List.of("index", "shard", "node", "accept_data_loss"));
         if (!Boolean.TRUE.equals(JsonFields.findBoolean(fields, "accept_data_loss"))) {
@@ -188,7 +206,7 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
       }
       default ->
           throw WulanException.createIllegalArgument(
-              "command must be move, allocate_stale_primary or allocate_empty_primary, but was ["
+              "command must be move, cancel, allocate_stale_primary or allocate_empty_primary, but was ["
                   + type
                   + "]");
     }

@@ -126,6 +126,11 @@ public final class ProcessRuntime implements NodeRuntime {
   }
 
   @Override
+  public int getProcessorCount() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
   public long getBootCount() {
     return dataDirectory.format().getBootRecord().bootCount();
   }

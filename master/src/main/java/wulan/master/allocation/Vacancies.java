@@ -1,0 +1,161 @@
+package wulan.master.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+
+/**
+ * Remembers which copies each lost or drained node had. A rebuild scatters them, because many
+ * targets are fast. Moving exactly those copies to the node's replacement restores the former
+ * groups, partners and loads, so no other copy has to move.
+ */
+final class Vacancies {
+  /** After this time without a replacement, the remaining nodes are rebalanced among themselves. */
+  static final long LIFETIME_NANOS = Nanos.ofSeconds(3600);
+
+  private static final class Vacancy {
+    final TrackedNode formerNode;
+    final long openedNanos;
+    final long openedVersion;
+
+    /** For each shard that has yet to return, the nodes that had its other copies. */
+    final Map<ShardId, Set<TrackedNode>> partnersByShard = new TreeMap<>();
+
+    @Nullable TrackedNode replacement;
+
+    Vacancy(TrackedNode formerNode, long openedNanos, long openedVersion) {
+      this.openedVersion = openedVersion;
+      this.formerNode = formerNode;
+      this.openedNanos = openedNanos;
+    }
+  }
+
+  private final PlacementTracker tracker;
+  private final Map<TrackedNode, Vacancy> vacancies = new LinkedHashMap<>();
+  private final Set<TrackedNode> unavailableNodes = new HashSet<>();
+
+  Vacancies(PlacementTracker tracker) {
+    this.tracker = tracker;
+  }
+
+  int getCount() {
+    return vacancies.size();
+  }
+
+  /** Opens a vacancy for each node that has become unavailable, before its copies are replaced. */
+  void recordNodeChanges(long nowNanos) {
+    unavailableNodes.removeIf(node -> tracker.findNode(node.getId()) != node);
+    for (TrackedNode node : tracker.getNodes()) {
+      if (node.isAvailable()) {
+        unavailableNodes.remove(node);
+      } else if (unavailableNodes.add(node) && !node.shards.isEmpty()) {
+        Vacancy vacancy = new Vacancy(node, nowNanos, tracker.getState().version());
+        for (ShardId shardId : node.shards) {
+          vacancy.partnersByShard.put(
+              shardId,
+              requireNonNull(tracker.findShard(shardId)).listStayingCopies().stream()
+                  .map(TrackedShard.Copy::node)
+                  .filter(other -> other != node)
+                  .collect(Collectors.toSet()));
+        }
+        Vacancy earlier = vacancies.put(node, vacancy);
+        if (earlier != null) {
+          earlier.partnersByShard.forEach(vacancy.partnersByShard::putIfAbsent);
+        }
+      }
+    }
+  }
+
+  /** Plans the moves to the replacements, and closes the vacancies that need no more. */
+  void planRefills(MovePlan plan, long nowNanos) {
+    vacancies.values().removeIf(vacancy -> nowNanos - vacancy.openedNanos >= LIFETIME_NANOS);
+    for (Vacancy vacancy : vacancies.values()) {
+      vacancy.partnersByShard.keySet().removeIf(shardId -> tracker.findShard(shardId) == null);
+      if (vacancy.replacement == null || !vacancy.replacement.isAvailable()) {
+        vacancy.replacement = selectReplacement(vacancy, plan);
+      }
+      if (vacancy.replacement != null && plan.isIdle(vacancy.replacement)) {
+        refillNode(vacancy, vacancy.replacement, plan);
+      }
+    }
+    vacancies
+        .values()
+        .removeIf(
+            vacancy ->
+                vacancy.partnersByShard.isEmpty()
+                    && (vacancy.replacement == null || plan.isIdle(vacancy.replacement)));
+  }
+
+  /**
+   * Returns the node itself if it is back, or else a node that is new or not yet filled, or null.
+   */
+  private @Nullable TrackedNode selectReplacement(Vacancy vacancy, MovePlan plan) {
+    TrackedNode former = vacancy.formerNode;
+    if (former.isAvailable()) {
+      return former;
+    }
+    if (former.copyCount > 0 && tracker.findNode(former.getId()) == former) {
+      return null; // Its copies have not all been replaced, and it may still return.
+    }
+    return plan
+        .listIdleNodes(
+            Comparator.<TrackedNode, Boolean>comparing(
+                    node -> !node.info.getAddress().equals(former.info.getAddress()))
+                .thenComparing(node -> !node.info.zone().equals(former.info.zone()))
+                .thenComparingDouble(TrackedNode::getFill))
+        .stream()
+        .filter(node -> node.firstSeenVersion >= vacancy.openedVersion || !node.filled)
+        .filter(node -> !vacancies.containsKey(node))
+        .filter(node -> vacancies.values().stream().noneMatch(other -> other.replacement == node))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Takes the least busy copies first, because a cold node accepts only part of its load. */
+  private void refillNode(Vacancy vacancy, TrackedNode target, MovePlan plan) {
+    Map<IndexUuid, Integer> addedCounts = new TreeMap<>();
+    int addedCount = 0;
+    long addedBytes = 0;
+    double addedLoad = 0;
+    for (ShardId shardId :
+        vacancy.partnersByShard.keySet().stream()
+            .sorted(Comparator.comparingDouble(id -> plan.getSizing(id.index()).copyLoad()))
+            .toList()) {
+      TrackedShard shard = requireNonNull(tracker.findShard(shardId));
+      if (!shard.isSettled() && !target.shards.contains(shardId)) {
+        continue;
+      }
+      Set<TrackedNode> partners = requireNonNull(vacancy.partnersByShard.get(shardId));
+      TrackedShard.Copy substitute =
+          shard.findCopy(
+              copy -> !partners.contains(copy.node()) && plan.mayMove(shard, copy.node(), target));
+      if (substitute != null
+          && plan.hasCapacityForCopies(target, addedCount + 1)
+          && target.disk.hasSpaceForMove(addedBytes + shard.sizeBytes)) {
+        GroupSizing sizing = plan.getSizing(shardId.index());
+        int groupSize =
+            target.getGroupSize(shardId.index())
+                + addedCounts.merge(shardId.index(), 1, Integer::sum);
+        addedLoad += sizing.computeLoad(groupSize) - sizing.computeLoad(groupSize - 1);
+        if (plan.isTooColdForLoad(target, addedLoad)) {
+          return;
+        }
+        addedCount++;
+        addedBytes += shard.sizeBytes;
+        plan.moveShards(List.of(shard), substitute.node(), target);
+      }
+      vacancy.partnersByShard.remove(shardId);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package wulan.state.admin;
+
+import java.util.Map;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.Request;
+import wulan.runtime.ShardId;
+import wulan.runtime.codec.TypeId;
+
+/**
+ * What placement needs to know about one data node beyond its heartbeats.
+ *
+ * @param medianSearchNanos the median latency of its recent searches, or 0 if it had few
+ * @param bytesByShard the size on disk of each of its primaries
+ */
+@TypeId(6483)
+public record CapacityReport(
+    int processorCount, long medianSearchNanos, Map<ShardId, Long> bytesByShard)
+    implements Request<CapacityReport.Response> {
+  public static final long INTERVAL_NANOS = Nanos.ofSeconds(5);
+
+  /** The primaries that the node should hand over, each with its successor's allocation ID. */
+  @TypeId(6484)
+  public record Response(Map<ShardId, Long> successorsByShard) implements Message {}
+}
