@@ -20,6 +20,7 @@
     <module>coordinator</module>
     <module>engine</module>
     <module>transport</module>
+    <module>repository</module>
     <module>rest</module>
     <module>bench</module>
     <module>server</module>
@@ -66,6 +67,18 @@
         <version>1.10.0</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.cronutils</groupId>
+        <artifactId>cron-utils</artifactId>
+        <version>9.2.1</version>
       </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>

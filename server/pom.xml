@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>wulan</groupId>
+      <artifactId>wulan-repository</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>wulan</groupId>
       <artifactId>wulan-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,5 +1,9 @@
 package wulan.replication;
 
+import wulan.replication.backup.BackupAccess;
+import wulan.runtime.Cancellable;
+import java.nio.file.Files;
+
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -80,6 +84,11 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
 
   @Nullable Primary getPrimary() {
     return primary;
+  }
+
+  /** See {@link BackupAccess#holdClosedStore}. */
+  @Nullable Cancellable holdClosedStore() {
+    return !removed && lifecycle.getState() instanceof Closed ? lifecycle.holdFiles() : null;
   }
 
   /** Takes the next step toward what the applied cluster state asks for. */
@@ -321,7 +330,9 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
   private void reconcileClosedStore(
       ClusterState state, @Nullable IndexMetadata index, StoreLifecycle.@Nullable Files files) {
     ShardCopy copy = assignment;
-    if (index == null && state.isIndexDeleted(shardId.index())) {
+    if (copy != null && index != null && state.backups().findAwaitedRestore(shardId, routing) != null) {
+      return; // The restore supplies the first store, here or on the node that becomes the primary.
+    } else if (index == null && state.isIndexDeleted(shardId.index())) {
       lifecycle.deleteStore(true, this::removeIfUnassigned);
     } else if (index != null && copy != null && !failures.needsReplacement(copy)) {
       if (failures.isAbandonedByOperator(routing, copy, hasCorruptCommit())) {

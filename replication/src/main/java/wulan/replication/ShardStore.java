@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.replication.backup.StoreExport;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -171,6 +173,9 @@ public interface ShardStore extends Closeable {
 
   /** First rewrites the files that are known to fail their checksums. */
   PinnedCommit pinLastCommit() throws IOException;
+
+  /** Like {@link #pinLastCommit}, in the form that a snapshot stores. */
+  StoreExport exportLastCommit() throws IOException;
 
   /** Reads a file of the last commit. Corruption is repaired, or becomes a {@link Fault}. */
   void verifyFile(String name) throws IOException;

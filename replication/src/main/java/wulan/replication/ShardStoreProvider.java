@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.replication.backup.StoreImport;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,6 +50,9 @@ public interface ShardStoreProvider {
   @Nullable StoreSummary describeStore(ShardId shardId) throws IOException;
 
   FileReceiver openFileReceiver(ShardId shardId) throws IOException;
+
+  /** Starts to replace a closed store by one from a snapshot. */
+  StoreImport openImport(ShardId shardId) throws IOException;
 
   /**
    * Deletes what file receivers have stored but not installed, except for {@code retainedFiles}.

@@ -21,7 +21,7 @@ class ArchitectureTest {
           List.of("consensus", "wal"),
           List.of("master", "replication"),
           List.of("coordinator"),
-          List.of("rest", "transport", "engine", "bench"),
+          List.of("rest", "transport", "repository", "engine", "bench"),
           List.of("server"));
 
   private static final String[] DETERMINISTIC_PACKAGES =

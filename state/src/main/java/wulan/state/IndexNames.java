@@ -44,7 +44,8 @@ public final class IndexNames {
         400, "invalid_alias_name_exception", "Invalid alias name [" + name + "], " + reason);
   }
 
-  private static @Nullable String findViolation(String name) {
+  /** Returns the rule that {@code name} breaks, or null. Upper case is not among the rules. */
+  public static @Nullable String findViolation(String name) {
     if (name.isEmpty()) {
       return "must not be empty";
     } else if (name.chars().anyMatch(c -> FORBIDDEN_CHARACTERS.indexOf(c) >= 0)) {

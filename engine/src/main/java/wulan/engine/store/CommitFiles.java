@@ -195,7 +195,7 @@ final class CommitFiles {
         .orElse(0);
   }
 
-  private static Manifest readManifest(StoreDirectory directory, String name) throws IOException {
+  static Manifest readManifest(StoreDirectory directory, String name) throws IOException {
     try (ReadableFile file = new ReadableFile(directory, name)) {
       byte[] bytes = file.readBytes(0, Math.toIntExact(file.readLength()));
       int endOffset = bytes.length - CodecUtil.footerLength();

@@ -1,5 +1,8 @@
 package wulan.engine.store;
 
+import wulan.simulator.fault.Fault;
+import wulan.replication.backup.StoreExport;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -259,6 +262,17 @@ final class LuceneShardStore implements ShardStore {
     health.ensureOpen();
     verifier.rewriteDamagedFiles();
     return commits.pinLastCommit();
+  }
+
+  @Override
+  public StoreExport exportLastCommit() throws IOException {
+    PinnedCommit pin = pinLastCommit();
+    try {
+      return new CommitExport(files, pin, verifier);
+    } catch (IOException | RuntimeException exception) {
+      pin.close();
+      throw exception;
+    }
   }
 
   @Override

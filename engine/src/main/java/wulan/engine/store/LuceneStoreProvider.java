@@ -1,5 +1,7 @@
 package wulan.engine.store;
 
+import wulan.replication.backup.StoreImport;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -212,6 +214,14 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   public FileReceiver openFileReceiver(ShardId shardId) throws IOException {
     corruptShards.remove(shardId);
     return new CommitReceiver(resolveClosedShard(shardId));
+  }
+
+  @Override
+  public StoreImport openImport(ShardId shardId) throws IOException {
+    ShardDirectory shardDirectory = resolveClosedShard(shardId);
+    shardDirectory.prepareIndex();
+    StoreDirectory staging = directoryFactory.apply(shardDirectory.createStaging());
+    return new CommitImport(shardDirectory, new StoreFiles(staging, cache, maintenance::executeCleanup));
   }
 
   @Override

@@ -72,6 +72,12 @@ record Manifest(
         .toList();
   }
 
+  /** Returns this commit with its values in {@code newValueFiles}, which hold no garbage. */
+  Manifest withLiveValues(List<ValueFileEntry> newValueFiles) {
+    return new Manifest(
+        seqNo, 0, metadata, segments, elapsedMillis, computeDroppedSeqNo(), newValueFiles, nextOrigin, 0);
+  }
+
   /** Returns a commit of the same operations in other files. */
   Manifest withFiles(
       List<SegmentEntry> newSegments, List<ValueFileEntry> newValueFiles, int newNextOrigin) {

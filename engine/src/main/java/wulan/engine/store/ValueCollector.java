@@ -213,20 +213,12 @@ final class ValueCollector {
 
   private void visitLiveValues(Checkpoint checkpoint, ValueVisitor visitor) throws IOException {
     for (SegmentView view : checkpoint.views()) {
-      Segment.RecordReader scanner = view.segment().openScanner();
-      for (int record = 0; record < view.content().recordCount() && !view.isLayout2(); record++) {
-        state.getHealth().ensureOpen();
-        if (view.isLiveWrite(record)) {
-          StoredRecord stored = scanner.readRecord(record, false);
-          String id = stored.getHeader().id();
-          for (StoredValue value : stored.getValues()) {
-            visitor.visitValue(
-                checkpoint.segments().getValues().getFile(value.reference(), id),
-                value.reference(),
-                id);
-          }
-        }
-      }
+      view.visitLiveValues(
+          (value, id) -> {
+            state.getHealth().ensureOpen();
+            ValueReference reference = value.reference();
+            visitor.visitValue(checkpoint.segments().getValues().getFile(reference, id), reference, id);
+          });
     }
   }
 

@@ -1,5 +1,8 @@
 package wulan.master.shard;
 
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.ShardOutcome;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -25,7 +28,15 @@ public final class ShardDescriptions {
    */
   public static String explainMissingPrimary(ClusterState state, ShardId shardId) {
     ShardRouting routing = state.getShard(shardId);
-    if (routing == null || routing.primaryTerm() == 0) {
+    BackupRun restore = routing == null ? null : state.backups().findAwaitedRestore(shardId, routing);
+    if (restore != null) {
+      ShardOutcome outcome = state.backups().getOutcomes(restore.id()).get(shardId);
+      String source = "snapshot [" + restore.repository() + ":" + restore.snapshotName() + "]";
+      return outcome == null
+          ? "the shard is being restored from " + source + "; `wulan admin snapshots` shows the progress"
+          : "the restore from %s failed: %s. Delete the index, and restore it again or from another snapshot"
+              .formatted(source, outcome.failure());
+    } else if (routing == null || routing.primaryTerm() == 0) {
       return "the shard is new and waits for a data node to be allocated";
     }
     InSyncCandidates candidates =

@@ -1,5 +1,8 @@
 package wulan.replication.testing;
 
+import wulan.simulator.fault.Fault;
+import wulan.replication.backup.StoreExport;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -337,6 +340,11 @@ public final class MemoryStore implements ShardStore {
         files.clear();
       }
     };
+  }
+
+  @Override
+  public StoreExport exportLastCommit() throws IOException {
+    return new MemoryExport(committed.commit, pinLastCommit());
   }
 
   /** Files are encoded from memory when they are pinned, so they cannot be corrupt. */

@@ -1,5 +1,7 @@
 package wulan.replication.testing;
 
+import wulan.replication.backup.StoreImport;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -119,6 +121,12 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   public FileReceiver openFileReceiver(ShardId shardId) {
     checkClosed(shardId);
     return new MemoryFileReceiver(this, shardId, incoming);
+  }
+
+  @Override
+  public StoreImport openImport(ShardId shardId) throws IOException {
+    deleteReceivedFiles(shardId, List.of());
+    return new MemoryImport(openFileReceiver(shardId));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package wulan.rest.cat;
 
+import wulan.coordinator.snapshot.RepositoryClient;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,7 @@ public final class CatRoutes {
   private CatRoutes() {}
 
   public static void registerRoutes(
-      RestRouter router, AdminContext context, SearchCoordinator searches) {
+      RestRouter router, AdminContext context, SearchCoordinator searches, RepositoryClient repositories) {
     Map<List<String>, CatTable<?>> tables = new LinkedHashMap<>();
     tables.put(List.of("/_cat/aliases", "/_cat/aliases/{name}"), new AliasesTable());
     tables.put(List.of("/_cat/allocation"), new AllocationTable(context));
@@ -25,6 +27,8 @@ public final class CatRoutes {
     tables.put(List.of("/_cat/indices", "/_cat/indices/{index}"), new IndicesTable(context));
     tables.put(List.of("/_cat/nodes"), new NodesTable(context));
     tables.put(List.of("/_cat/recovery", "/_cat/recovery/{index}"), new RecoveryTable(context));
+    tables.put(List.of("/_cat/repositories"), new RepositoriesTable());
+    tables.put(List.of("/_cat/snapshots/{repository}"), new SnapshotsTable(context, repositories));
     tables.put(List.of("/_cat/shards", "/_cat/shards/{index}"), new ShardsTable(context));
     tables.forEach(
         (paths, table) ->

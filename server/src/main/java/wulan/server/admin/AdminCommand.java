@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       CreateKeyCommand.class,
       DeleteKeyCommand.class,
       DrainCommand.class,
+      SnapshotsCommand.class,
       ForgetCommand.class,
       FinalizeUpgradeCommand.class,
       ForceMasterCommand.class,

@@ -61,6 +61,24 @@ public record SegmentView(
     return doc != Segment.NONE && isLive(doc);
   }
 
+  /** Receives a large value and the ID of its document. */
+  public interface ValueVisitor {
+    void visitValue(StoredValue value, String documentId) throws IOException;
+  }
+
+  /** Visits the large values that the live documents refer to. Layout 2 has none. */
+  public void visitLiveValues(ValueVisitor visitor) throws IOException {
+    Segment.RecordReader scanner = segment.openScanner();
+    for (int record = 0; record < content.recordCount() && !isLayout2(); record++) {
+      if (isLiveWrite(record)) {
+        StoredRecord stored = scanner.readRecord(record, false);
+        for (StoredValue value : stored.getValues()) {
+          visitor.visitValue(value, stored.getHeader().id());
+        }
+      }
+    }
+  }
+
   /** Returns the total length of the segment files among {@code views}. */
   public static long sumFileBytes(List<SegmentView> views) {
     return views.stream()

@@ -24,7 +24,6 @@ import wulan.replication.StoreFile;
  * Partial files survive a restart. Different files can be received concurrently.
  */
 public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
-  private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
   private static final MemoryGauge MEMORY = new MemoryGauge();
 
@@ -66,19 +65,14 @@ public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
 
   @Override
   public void installCommit(List<StoreFile> files) throws IOException {
-    Path staging = directory.getStagingPath();
-    IOUtils.rm(staging);
-    Files.createDirectory(staging);
+    Path staging = directory.createStaging();
     for (StoreFile file : files) {
       if (getReceivedLength(file) != file.length()) {
         throw new IOException("cannot install a commit with the incomplete file " + file);
       }
       Files.createLink(staging.resolve(file.name()), resolveIncoming(file));
     }
-    StoreDirectory.syncDirectory(staging);
-    Files.move(staging, directory.getInstalledPath(), StandardCopyOption.ATOMIC_MOVE);
-    StoreDirectory.syncDirectory(directory.root());
-    directory.prepareIndex();
+    directory.installStaging();
     receivedLengths.clear();
     IOUtils.rm(directory.getIncomingPath());
     Files.createDirectory(directory.getIncomingPath());
@@ -132,10 +126,7 @@ public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
   }
 
   private Path resolveIncoming(StoreFile file) throws IOException {
-    if (!FILE_NAME.matcher(file.name()).matches()) {
-      throw new IOException("invalid store file name [" + file.name() + "]");
-    }
-    return directory.getIncomingPath().resolve(file.name());
+    return directory.getIncomingPath().resolve(ShardDirectory.checkFileName(file.name()));
   }
 
   /** Deletes the incoming files of {@code directory}, except for {@code retainedFiles}. */

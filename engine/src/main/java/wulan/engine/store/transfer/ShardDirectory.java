@@ -1,5 +1,7 @@
 package wulan.engine.store.transfer;
 
+import java.util.regex.Pattern;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -15,6 +17,7 @@ import wulan.engine.store.file.StoreDirectory;
  * step that replaces the store.
  */
 public record ShardDirectory(Path root) {
+  private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
   private static final String DELETED_SUFFIX = ".deleted";
 
   public Path getIndexPath() {
@@ -44,6 +47,28 @@ public record ShardDirectory(Path root) {
       StoreDirectory.syncDirectory(root);
       StoreDirectory.syncDirectory(requireNonNull(root.getParent()));
     }
+  }
+
+  /** Returns the staging directory, which is then empty. */
+  public Path createStaging() throws IOException {
+    IOUtils.rm(getStagingPath());
+    return Files.createDirectory(getStagingPath());
+  }
+
+  /** Atomically and durably makes the staging directory, whose files are synced, the store. */
+  public void installStaging() throws IOException {
+    StoreDirectory.syncDirectory(getStagingPath());
+    Files.move(getStagingPath(), getInstalledPath(), StandardCopyOption.ATOMIC_MOVE);
+    StoreDirectory.syncDirectory(root);
+    prepareIndex();
+  }
+
+  /** Returns {@code name}, which comes from another node or a repository, if it is not a path. */
+  public static String checkFileName(String name) throws IOException {
+    if (!FILE_NAME.matcher(name).matches()) {
+      throw new IOException("invalid store file name [" + name + "]");
+    }
+    return name;
   }
 
   /** Deletes the shard atomically: a crash leaves all of it, or a directory that is ignored. */

@@ -46,31 +46,12 @@ public final class ValueCompaction {
     files.checkFreeSpace(
         2 * valuesById.values().stream().mapToLong(value -> value.reference().frameLength()).sum(),
         "a garbage collection");
-    String name = StoreFiles.createFileName(ValueFile.NAME_PREFIX);
-    try (BlockFileWriter writer =
-        new BlockFileWriter(files.getDirectory(), name, ValueFile.FORMAT)) {
-      IndexOutput frames = writer.getFrameOutput();
-      long offset = frames.getFilePointer();
+    try (ValueFileWriter writer = new ValueFileWriter(files)) {
       for (LiveValue value : valuesById.values()) {
         abortCheck.run();
-        byte[] frame = value.file().readFrame(value.reference(), value.documentId());
-        frames.writeBytes(frame, frame.length);
+        writer.addFrame(value.reference(), value.file().readFrame(value.reference(), value.documentId()));
       }
-      try (IndexOutput table = writer.createSection(ValueFile.TABLE_SECTION)) {
-        for (LiveValue value : valuesById.values()) {
-          table.writeLong(value.reference().id());
-          table.writeLong(offset);
-          offset += value.reference().frameLength();
-        }
-      }
-      List<Integer> origins =
-          valuesById.values().stream()
-              .map(value -> value.reference().getOrigin())
-              .distinct()
-              .toList();
-      return writer.finishFile(
-          new byte[0],
-          length -> new ValueFile(files, new ValueFileEntry(name, length, origins, true)));
+      return writer.finishFile();
     }
   }
 }

@@ -68,6 +68,13 @@ public final class ValueFileSet implements AutoCloseable {
     return Compression.decompressBytes(frame, ValueFile.CHECKSUM_LENGTH, length, null);
   }
 
+  /** Copies the verified bytes of a value, as they are stored, to {@code target}. */
+  public void copyCompressedBytes(ValueReference reference, byte[] target, int offset) throws IOException {
+    String documentId = "unknown";
+    byte[] frame = getFile(reference, documentId).readFrame(reference, documentId);
+    System.arraycopy(frame, ValueFile.CHECKSUM_LENGTH, target, offset, reference.getCompressedLength());
+  }
+
   /** Adds a reference; the caller already holds one. */
   public ValueFileSet retainFiles() {
     references.retainReference();

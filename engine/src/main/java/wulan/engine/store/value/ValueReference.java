@@ -12,6 +12,15 @@ public record ValueReference(long id, int frameLength) {
     return new ValueReference((long) origin << Integer.SIZE | offset, frameLength);
   }
 
+  public static ValueReference fromCompressedLength(long id, int compressedLength) {
+    return new ValueReference(id, ValueFile.CHECKSUM_LENGTH + compressedLength);
+  }
+
+  /** Returns the length of the frame without its checksum, which depends on the ID. */
+  public int getCompressedLength() {
+    return frameLength - ValueFile.CHECKSUM_LENGTH;
+  }
+
   public int getOrigin() {
     return (int) (id >>> Integer.SIZE);
   }

@@ -1,0 +1,234 @@
+package wulan.coordinator.repository;
+
+import java.util.ArrayList;
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRun;
+import java.util.function.BiFunction;
+import wulan.state.ClusterState;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.CorruptDataException;
+import java.util.function.Function;
+import java.io.IOException;
+import wulan.state.IndexState;
+import wulan.runtime.IndexUuid;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import wulan.state.backup.RepositoryDefinition;
+import java.util.Set;
+import wulan.runtime.ShardId;
+import wulan.state.backup.ShardOutcome;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import wulan.runtime.WulanException;
+import static java.util.Objects.requireNonNull;
+
+import wulan.coordinator.repository.RepositoryFormat.GlobalContent;
+import wulan.coordinator.repository.RepositoryFormat.IndexContent;
+/**
+ * The snapshots in one {@link BlobStore}. Any number of nodes and clusters can use it at once,
+ * because every decision is a conditional write of the root, and each can be repeated. Every method
+ * blocks, and is thread-safe.
+ *
+ * @param formatVersion the version in which it writes records
+ */
+public record Repository(RepositoryDefinition definition, BlobStore store, int formatVersion) {
+  /** Each conflict means that another writer has succeeded. */
+  private static final int MAX_ROOT_ATTEMPTS = 100;
+
+  /** A registered snapshot; see {@link BackupRun.Snapshot}. */
+  public record Registration(long sequence, SortedMap<IndexUuid, String> parents) {}
+
+  public RepositoryRoot readRoot() throws IOException {
+    return decodeRoot(store.readRegister(RepositoryFormat.ROOT_NAME));
+  }
+
+  /** Registers {@code run}, and chooses the latest whole snapshot of each index as its parent. */
+  public Registration registerSnapshot(BackupRun.Snapshot run, long clusterUuid) throws IOException {
+    RepositoryRoot root =
+        updateRoot(
+            current ->
+                current.findRun(run.id()) != null
+                    ? current.entries()
+                    : Stream.concat(current.entries().stream(), Stream.of(createEntry(current, run, clusterUuid)))
+                        .toList());
+    SnapshotEntry entry = requireNonNull(root.findRun(run.id()));
+    if (!entry.isRunning()) {
+      throw createNotRegistered(run);
+    }
+    String marker = RepositoryFormat.formatMarkerName(entry.sequence(), run.id());
+    store.writeBlob(marker, new byte[0], 0);
+    SortedMap<IndexUuid, String> parents = new TreeMap<>();
+    for (SnapshotEntry.Index index : entry.indices()) {
+      root.entries().stream()
+          .filter(parent -> parent.sequence() == index.parentSequence())
+          .forEach(parent -> parents.put(index.uuid(), requireNonNull(parent.findContentName())));
+    }
+    return new Registration(entry.sequence(), parents);
+  }
+
+  /**
+   * Stores the metadata of a run whose shards all have outcomes in {@code state}, and commits it if
+   * it is still registered. The mappings of {@code state} cover every uploaded document.
+   */
+  public void commitSnapshot(BackupRun.Snapshot run, ClusterState state, long attemptId, long endMillis)
+      throws IOException {
+    String contentName = RepositoryFormat.formatAttemptName(run.sequence(), attemptId);
+    Map<ShardId, ShardOutcome> outcomes = state.backups().getOutcomes(run.id());
+    List<SnapshotEntry.ShardFailure> failures = new ArrayList<>();
+    for (Map.Entry<IndexUuid, BackupRun.SourceIndex> member : run.indices().entrySet()) {
+      List<ShardId> shardIds = run.listShardIds(member.getKey());
+      List<ShardOutcome> shards = shardIds.stream().map(id -> requireNonNull(outcomes.get(id))).toList();
+      shardIds.stream()
+          .filter(id -> shards.get(id.number()).isFailed())
+          .limit(1)
+          .forEach(
+              id -> failures.add(new SnapshotEntry.ShardFailure(id, requireNonNull(shards.get(id.number()).failure()))));
+      IndexState index = state.getIndex(member.getKey());
+      writeRecord(
+          RepositoryFormat.formatIndexName(contentName, member.getKey()),
+          RepositoryFormat.INDEX,
+          new IndexContent(index == null ? null : index.metadata().withAliases(member.getValue().aliases()), shards));
+    }
+    if (run.spec().includeGlobalState()) {
+      writeRecord(
+          RepositoryFormat.formatGlobalName(contentName),
+          RepositoryFormat.GLOBAL,
+          new GlobalContent(state.persistentSettings(), List.copyOf(state.templates().values())));
+    }
+    int failedCount = (int) outcomes.values().stream().filter(ShardOutcome::isFailed).count();
+    SnapshotEntry.Result result =
+        failedCount > 0 && failedCount == outcomes.size()
+            ? new SnapshotEntry.Result(endMillis, null, "every shard failed", failedCount, failures)
+            : new SnapshotEntry.Result(endMillis, contentName, null, failedCount, failures);
+    SnapshotEntry entry =
+        replaceEntries(
+                (_, current) ->
+                    current.sequence() == run.sequence() && current.runId() == run.id() && current.isRunning()
+                        ? current.withEnd(result, 0)
+                        : current)
+            .findRun(run.id());
+    if (entry == null || entry.sequence() != run.sequence() || entry.isDeleted()) {
+      throw createNotRegistered(run);
+    }
+  }
+
+  /** Marks as failed each snapshot that the cluster of {@code state} has ended without a commit. */
+  public void failAbandonedSnapshots(ClusterState state, long endMillis) throws IOException {
+    replaceEntries(
+        (_, entry) -> {
+          if (!entry.isRunning()
+              || entry.clusterUuid() != state.clusterUuid()
+              || entry.startVersion() > state.version()
+              || state.backups().runs().containsKey(entry.runId())) {
+            return entry;
+          }
+          BackupChange.EndRun end = state.backups().findEnd(entry.runId());
+          String reason =
+              end == null || end.failure() == null ? "it ended without a commit" : end.failure().reason();
+          return entry.withEnd(new SnapshotEntry.Result(endMillis, null, reason, entry.countShards(), List.of()), 0);
+        });
+  }
+
+  /** Drops snapshots, running or not. {@link RepositorySweep} then deletes their blobs. */
+  public void dropSnapshots(Set<Long> runIds) throws IOException {
+    replaceEntries(
+        (root, entry) ->
+            runIds.contains(entry.runId()) && !entry.isDeleted()
+                ? entry.withEnd(entry.result(), root.generation() + 1)
+                : entry);
+  }
+
+  public IndexContent readIndex(String contentName, IndexUuid index) throws IOException {
+    return readRecord(RepositoryFormat.formatIndexName(contentName, index), RepositoryFormat.INDEX);
+  }
+
+  public GlobalContent readGlobalState(String contentName) throws IOException {
+    return readRecord(RepositoryFormat.formatGlobalName(contentName), RepositoryFormat.GLOBAL);
+  }
+
+  <T> T readRecord(String name, Codec<T> codec) throws IOException {
+    return RepositoryFormat.decodeRecord(name, codec, store.readBlob(name));
+  }
+
+  /** Returns the size of the new blob. */
+  <T> int writeRecord(String name, Codec<T> codec, T value) throws IOException {
+    byte[] bytes = RepositoryFormat.encodeRecord(name, codec, value, formatVersion);
+    store.writeBlob(name, bytes, bytes.length);
+    return bytes.length;
+  }
+
+  /** Gives the root the entries that {@code change} returns, which it calls for each attempt. */
+  RepositoryRoot updateRoot(Function<RepositoryRoot, List<SnapshotEntry>> change) throws IOException {
+    definition.checkWritable();
+    for (int attempt = 0; attempt < MAX_ROOT_ATTEMPTS; attempt++) {
+      BlobStore.Register register = store.readRegister(RepositoryFormat.ROOT_NAME);
+      RepositoryRoot current = decodeRoot(register);
+      RepositoryRoot next = new RepositoryRoot(current.generation() + 1, change.apply(current));
+      if (next.entries().equals(current.entries())) {
+        return current;
+      } else if (register == null && !store.listBlobs(RepositoryFormat.SNAPSHOT_DIRECTORY).isEmpty()) {
+        // A new root would reuse their sequence numbers, unless another writer has just created it.
+        if (store.readRegister(RepositoryFormat.ROOT_NAME) == null) {
+          throw new CorruptDataException("the repository has snapshots, but its root is missing");
+        }
+      } else if (store.replaceRegister(
+          RepositoryFormat.ROOT_NAME,
+          register == null ? null : register.tag(),
+          RepositoryFormat.encodeRecord(RepositoryFormat.ROOT_NAME, RepositoryFormat.ROOT, next, formatVersion))) {
+        return next;
+      }
+    }
+    throw new IOException("the root changed during each of " + MAX_ROOT_ATTEMPTS + " attempts to write it");
+  }
+
+  private RepositoryRoot replaceEntries(BiFunction<RepositoryRoot, SnapshotEntry, SnapshotEntry> change)
+      throws IOException {
+    return updateRoot(root -> root.entries().stream().map(entry -> change.apply(root, entry)).toList());
+  }
+
+  private SnapshotEntry createEntry(RepositoryRoot root, BackupRun.Snapshot run, long clusterUuid) {
+    List<SnapshotEntry> latestFirst = root.listSnapshots().reversed();
+    if (latestFirst.stream().anyMatch(other -> other.name().equals(run.snapshotName()))) {
+      throw BackupFailures.createDuplicateName(definition.name(), run.snapshotName());
+    }
+    List<SnapshotEntry.Index> indices = new ArrayList<>();
+    run.indices()
+        .forEach(
+            (uuid, index) -> {
+              long parentSequence =
+                  latestFirst.stream()
+                      .filter(other -> other.hasWholeIndex(uuid))
+                      .mapToLong(SnapshotEntry::sequence)
+                      .findFirst()
+                      .orElse(0);
+              indices.add(new SnapshotEntry.Index(uuid, index.name(), index.shardCount(), parentSequence));
+            });
+    return new SnapshotEntry(
+        root.generation() + 1,
+        run.id(),
+        run.snapshotName(),
+        clusterUuid,
+        run.startVersion(),
+        run.startMillis(),
+        run.policyName(),
+        run.spec().includeGlobalState(),
+        run.spec().metadata(),
+        indices,
+        null,
+        0);
+  }
+
+  private WulanException createNotRegistered(BackupRun.Snapshot run) {
+    return BackupFailures.createSnapshotFailure(definition.name(), run.snapshotName(), "was deleted while it ran");
+  }
+
+  private static RepositoryRoot decodeRoot(BlobStore.@Nullable Register register) throws IOException {
+    return register == null
+        ? RepositoryRoot.EMPTY
+        : RepositoryFormat.decodeRecord(RepositoryFormat.ROOT_NAME, RepositoryFormat.ROOT, register.bytes());
+  }
+}

@@ -1,0 +1,132 @@
+package wulan.coordinator.repository;
+
+import org.jspecify.annotations.Nullable;
+
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.CorruptDataException;
+import java.util.function.Function;
+import java.io.IOException;
+import wulan.runtime.Ids;
+import wulan.state.IndexMetadata;
+import wulan.runtime.IndexUuid;
+import java.util.List;
+import wulan.runtime.codec.RecordCodec;
+import wulan.state.Settings;
+import wulan.runtime.ShardId;
+import wulan.state.backup.ShardOutcome;
+import wulan.replication.backup.StoreExport;
+import java.util.stream.Stream;
+import wulan.state.Template;
+
+/**
+ * The names and the records of a repository; docs/snapshots.md describes the layout. A name starts
+ * with the sequence number of the snapshot that wrote it, and has a random part for each attempt,
+ * so it is never used twice.
+ */
+public final class RepositoryFormat {
+  static final String ROOT_NAME = "root";
+  static final String SNAPSHOT_DIRECTORY = "snapshots";
+
+  /** The size of a part of a file, and about that of a pack of values. */
+  static final int BLOB_BYTES = 16 << 20;
+
+  static final Codec<RepositoryRoot> ROOT = RecordCodec.getCodec(RepositoryRoot.class);
+  static final Codec<IndexContent> INDEX = RecordCodec.getCodec(IndexContent.class);
+  static final Codec<GlobalContent> GLOBAL = RecordCodec.getCodec(GlobalContent.class);
+  static final Codec<ShardManifest> MANIFEST = RecordCodec.getCodec(ShardManifest.class);
+  static final Codec<ValueTable> VALUE_TABLE = RecordCodec.getCodec(ValueTable.class);
+
+  /**
+   * An index of a snapshot, and the outcome of each of its shards.
+   *
+   * @param metadata null if the index was deleted while the snapshot ran
+   */
+  public record IndexContent(@Nullable IndexMetadata metadata, List<ShardOutcome> shards) {}
+
+  /** The persistent cluster settings and the templates of a snapshot. */
+  public record GlobalContent(Settings settings, List<Template> templates) {}
+
+  /** A blob in the directory of a shard. */
+  record Blob(String name, long length) {}
+
+  /** A store file, and the blobs that hold its bytes in order. */
+  record StoredFile(StoreFile file, List<Blob> parts) {}
+
+  /**
+   * The snapshot of one shard.
+   *
+   * @param valueTables each holds a {@link ValueTable}; together they ascend by value ID
+   * @param packs each holds large values, back to back
+   */
+  record ShardManifest(List<StoredFile> files, List<Blob> valueTables, List<Blob> packs) {
+    List<Blob> listBlobs() {
+      return Stream.of(files.stream().flatMap(file -> file.parts.stream()), valueTables.stream(), packs.stream())
+          .flatMap(Function.identity())
+          .toList();
+    }
+  }
+
+  record ValueTable(List<PackedValue> values) {}
+
+  /** The position of a value in {@link ShardManifest#packs}, and its CRC32C. */
+  record PackedValue(StoreExport.Value value, int packIndex, int offset, int checksum) {}
+
+  private RepositoryFormat() {}
+
+  static String formatAttemptName(long sequence, long attemptId) {
+    return sequence + "-" + Ids.formatId(attemptId);
+  }
+
+  /** Returns the sequence number that starts {@code name}, or -1 if no snapshot has written it. */
+  static long parseSequence(String name) {
+    return name.matches("\\d{1,18}-.*") ? Long.parseLong(name.substring(0, name.indexOf('-'))) : -1;
+  }
+
+  /** Every node that can write to the snapshot's repository sees this blob while it runs. */
+  static String formatMarkerName(long sequence, long runId) {
+    return SNAPSHOT_DIRECTORY + "/" + formatAttemptName(sequence, runId) + "-started";
+  }
+
+  static String formatIndexName(String contentName, IndexUuid index) {
+    return SNAPSHOT_DIRECTORY + "/" + contentName + "-index-" + index;
+  }
+
+  static String formatGlobalName(String contentName) {
+    return SNAPSHOT_DIRECTORY + "/" + contentName + "-global";
+  }
+
+  static String formatShardDirectory(ShardId shardId) {
+    return "shards/" + shardId.index() + "/" + shardId.number();
+  }
+
+  /** Returns the format version, the value, and a checksum that also covers {@code name}. */
+  static <T> byte[] encodeRecord(String name, Codec<T> codec, T value, int formatVersion) {
+    byte[] bytes = codec.encodeVersioned(value, formatVersion);
+    return ByteBuffer.allocate(bytes.length + Integer.BYTES)
+        .put(bytes)
+        .putInt(computeRecordChecksum(name, bytes))
+        .array();
+  }
+
+  static <T> T decodeRecord(String name, Codec<T> codec, byte[] stored) throws IOException {
+    byte[] bytes = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
+    if (bytes.length == 0
+        || ByteBuffer.wrap(stored).getInt(bytes.length) != computeRecordChecksum(name, bytes)) {
+      throw new CorruptDataException("blob [" + name + "] fails its checksum");
+    }
+    return codec.decodeVersioned(bytes, "blob [" + name + "]");
+  }
+
+  static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  private static int computeRecordChecksum(String name, byte[] bytes) {
+    return computeChecksum(bytes, 0, bytes.length) ^ name.hashCode();
+  }
+}

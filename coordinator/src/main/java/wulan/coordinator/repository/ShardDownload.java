@@ -1,0 +1,125 @@
+package wulan.coordinator.repository;
+
+import wulan.replication.StoreFile;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import wulan.runtime.CorruptDataException;
+import java.io.IOException;
+import java.util.List;
+import wulan.runtime.ShardId;
+import wulan.state.backup.ShardOutcome;
+import wulan.replication.backup.StoreImport;
+
+import wulan.coordinator.repository.RepositoryFormat.Blob;
+import wulan.coordinator.repository.RepositoryFormat.PackedValue;
+import wulan.coordinator.repository.RepositoryFormat.ShardManifest;
+import wulan.coordinator.repository.RepositoryFormat.StoredFile;
+/** Builds a store from the snapshot of a shard. It verifies every byte before it stores it. */
+public final class ShardDownload extends ShardTransfer {
+  /** One request reads past this many unused bytes of a pack, which is faster than two requests. */
+  private static final int MAX_GAP_BYTES = 1 << 20;
+
+  private static final Comparator<PackedValue> READ_ORDER =
+      Comparator.<PackedValue>comparingInt(packed -> packed.value().getGroup())
+          .thenComparingInt(PackedValue::packIndex)
+          .thenComparingInt(PackedValue::offset);
+
+  private final ShardOutcome stored;
+  private final StoreImport target;
+  private List<Blob> packs = List.of();
+
+  /** Takes ownership of {@code target}. {@code stored} is the outcome of the shard's upload. */
+  public ShardDownload(Repository repository, ShardId storedShard, ShardOutcome stored, StoreImport target) {
+    super(repository, storedShard);
+    this.stored = stored;
+    this.target = target;
+    plannedBytes.set(stored.total().bytes());
+    steps.add(this::planDownload);
+  }
+
+  @Override
+  public void close() throws IOException {
+    target.close();
+  }
+
+  private long planDownload() throws IOException {
+    ShardManifest manifest = repository.readRecord(resolveBlob(stored.manifestName()), RepositoryFormat.MANIFEST);
+    packs = manifest.packs();
+    for (StoredFile file : manifest.files()) {
+      long offset = 0;
+      for (Blob part : file.parts()) {
+        long partOffset = offset;
+        steps.add(() -> readPart(file.file(), partOffset, part));
+        offset += part.length();
+      }
+    }
+    manifest.valueTables().forEach(table -> steps.add(() -> planValues(table)));
+    steps.add(this::installStore);
+    return 0;
+  }
+
+  private long readPart(StoreFile file, long fileOffset, Blob part) throws IOException {
+    int length = (int) part.length();
+    byte[] buffer = getBuffer(length);
+    repository.store().readRange(resolveBlob(part.name()), 0, buffer, length);
+    if (file.countIntactBytes(fileOffset, ByteBuffer.wrap(buffer, 0, length)) < length) {
+      throw createCorruption(part);
+    }
+    target.writeFile(file, buffer, length);
+    return length;
+  }
+
+  /** Puts the reads of one table's values before the next table, so that one is in memory. */
+  private long planValues(Blob table) throws IOException {
+    List<PackedValue> values =
+        repository.readRecord(resolveBlob(table.name()), RepositoryFormat.VALUE_TABLE).values().stream()
+            .sorted(READ_ORDER)
+            .toList();
+    List<Step> reads = new ArrayList<>();
+    for (int from = 0, to = 1; from < values.size(); from = to++) {
+      while (to < values.size() && continuesRange(values.get(to - 1), values.get(to))) {
+        to++;
+      }
+      List<PackedValue> range = values.subList(from, to);
+      reads.add(() -> readValues(range));
+    }
+    reads.reversed().forEach(steps::addFirst);
+    return table.length();
+  }
+
+  private static boolean continuesRange(PackedValue previous, PackedValue next) {
+    return next.packIndex() == previous.packIndex()
+        && next.offset() >= previous.offset()
+        && next.offset() - previous.offset() - previous.value().length() <= MAX_GAP_BYTES;
+  }
+
+  private long readValues(List<PackedValue> range) throws IOException {
+    Blob pack = packs.get(range.getFirst().packIndex());
+    int startOffset = range.getFirst().offset();
+    int length = range.getLast().offset() + range.getLast().value().length() - startOffset;
+    byte[] buffer = getBuffer(length);
+    repository.store().readRange(resolveBlob(pack.name()), startOffset, buffer, length);
+    long valueBytes = 0;
+    for (PackedValue packed : range) {
+      int offset = packed.offset() - startOffset;
+      if (RepositoryFormat.computeChecksum(buffer, offset, packed.value().length()) != packed.checksum()) {
+        throw createCorruption(pack);
+      }
+      target.writeValue(packed.value(), buffer, offset);
+      valueBytes += packed.value().length();
+    }
+    return valueBytes;
+  }
+
+  private long installStore() throws IOException {
+    target.installStore();
+    setOutcome(new ShardOutcome("", stored.lastTerm(), stored.total(), stored.total(), 0, 0, null));
+    return 0;
+  }
+
+  private CorruptDataException createCorruption(Blob blob) {
+    return new CorruptDataException("blob [" + resolveBlob(blob.name()) + "] fails its checksum");
+  }
+}

@@ -1,0 +1,79 @@
+package wulan.coordinator.repository;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.Closeable;
+import java.util.Deque;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.ShardId;
+import wulan.state.backup.ShardOutcome;
+
+/**
+ * One attempt to move a shard to or from a repository, in steps of about one blob. The steps block,
+ * and one thread at a time runs them. The counters can be read on any thread.
+ */
+public abstract class ShardTransfer implements Closeable {
+  /** Returns the bytes that it has moved. */
+  interface Step {
+    long runStep() throws IOException;
+  }
+
+  /** The remaining steps. A step can add others. */
+  final Deque<Step> steps = new ArrayDeque<>();
+
+  final Repository repository;
+
+  /** The bytes that the whole attempt moves, or 0 until that is known. */
+  final AtomicLong plannedBytes = new AtomicLong();
+
+  final AtomicLong movedBytes = new AtomicLong();
+  private final String directory;
+  private byte[] buffer = new byte[0];
+  private @Nullable ShardOutcome outcome;
+
+  ShardTransfer(Repository repository, ShardId storedShard) {
+    this.repository = repository;
+    directory = RepositoryFormat.formatShardDirectory(storedShard);
+  }
+
+  /** Runs the next step, and returns the bytes that it has moved. */
+  public final long runStep() throws IOException {
+    long bytes = steps.removeFirst().runStep();
+    movedBytes.addAndGet(bytes);
+    return bytes;
+  }
+
+  /** Returns null while steps remain. */
+  public final @Nullable ShardOutcome findOutcome() {
+    return outcome;
+  }
+
+  public final long getPlannedBytes() {
+    return plannedBytes.get();
+  }
+
+  public final long getMovedBytes() {
+    return movedBytes.get();
+  }
+
+  final void setOutcome(ShardOutcome finalOutcome) {
+    outcome = finalOutcome;
+  }
+
+  final String getDirectory() {
+    return directory;
+  }
+
+  final String resolveBlob(String name) {
+    return directory + "/" + name;
+  }
+
+  /** Returns at least {@code length} bytes, which the next call can return again. */
+  final byte[] getBuffer(int length) {
+    if (buffer.length < length) {
+      buffer = new byte[length];
+    }
+    return buffer;
+  }
+}

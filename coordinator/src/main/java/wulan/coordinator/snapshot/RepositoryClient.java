@@ -1,0 +1,140 @@
+package wulan.coordinator.snapshot;
+
+import wulan.state.backup.BackupFailures;
+import wulan.coordinator.repository.BlobStore;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import java.io.Closeable;
+import java.nio.file.FileSystemException;
+import java.io.IOException;
+import wulan.runtime.Lane;
+import java.util.List;
+import java.nio.file.NoSuchFileException;
+import wulan.runtime.NodeRuntime;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.repository.Repository;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.coordinator.repository.RepositorySweep;
+import wulan.coordinator.repository.SnapshotEntry;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+
+/** Runs the blocking work on repositories in a pool. Data loop only. */
+public final class RepositoryClient {
+  /** The indices that one sweep lists and deletes at a time. */
+  private static final int SWEEP_TASK_COUNT = 3;
+
+  /** Blocking work on a repository. */
+  public interface Task<T> {
+    T runTask(Repository repository) throws IOException;
+  }
+
+  private final NodeRuntime runtime;
+  private final BlobStore.Factory stores;
+  private final BlockingExecutor executor;
+
+  public RepositoryClient(NodeRuntime runtime, BlobStore.Factory stores) {
+    this.runtime = runtime;
+    this.stores = stores;
+    executor = runtime.getExecutor(NodeRuntime.Pool.REPOSITORY, runtime.getLane(Lane.Kind.DATA).scheduler());
+  }
+
+  /** Runs {@code task}. An {@link IOException} becomes a failure that names the repository. */
+  public <T> void runTask(RepositoryDefinition definition, Task<T> task, Callback<T> callback) {
+    int formatVersion = runtime.getFormat().getVersion();
+    executor.submitTask(
+        () -> {
+          try {
+            return task.runTask(new Repository(definition, stores.openStore(definition), formatVersion));
+          } catch (IOException exception) {
+            throw new WulanException(
+                500,
+                BackupFailures.REPOSITORY,
+                "[" + definition.name() + "] " + describeException(exception));
+          }
+        },
+        callback);
+  }
+
+  /** Runs {@code task} for its effect. */
+  void runAction(RepositoryDefinition definition, Action action, Callback<Unit> callback) {
+    runTask(
+        definition,
+        repository -> {
+          action.runAction(repository);
+          return Unit.INSTANCE;
+        },
+        callback);
+  }
+
+  /** A {@link Task} without a result. */
+  interface Action {
+    void runAction(Repository repository) throws IOException;
+  }
+
+  /** Closes {@code resource} in the pool. */
+  void closeResource(Closeable resource, Runnable onClosed) {
+    executor.submitTask(
+        () -> {
+          resource.close();
+          return Unit.INSTANCE;
+        },
+        Callback.createCallback(_ -> onClosed.run(), _ -> onClosed.run()));
+  }
+
+  /**
+   * Deletes the blobs of the dropped snapshots, and with {@code all} also those of failed ones. An
+   * index that cannot be swept does not stop the others.
+   */
+  public void sweepRepository(RepositoryDefinition definition, boolean all, Callback<RepositorySweep> callback) {
+    runTask(
+        definition,
+        RepositorySweep::new,
+        callback.onResult(
+            sweep -> {
+              List<SnapshotEntry.Index> indices = sweep.listIndices(all);
+              List<Action> actions =
+                  indices.stream().<Action>map(index -> _ -> sweep.sweepIndex(index)).toList();
+              runActions(
+                  definition,
+                  actions,
+                  SWEEP_TASK_COUNT,
+                  callback.onResult(
+                      _ -> runAction(definition, _ -> sweep.finishSweep(), callback.onResult(_ -> callback.onSuccess(sweep)))));
+            }));
+  }
+
+  /** Runs all of {@code actions}, {@code concurrency} at a time, and passes on the first failure. */
+  void runActions(RepositoryDefinition definition, List<Action> actions, int concurrency, Callback<Unit> callback) {
+    new Object() {
+      int startedCount;
+      int endedCount;
+      @Nullable WulanException firstFailure;
+
+      void advanceActions() {
+        while (startedCount < actions.size() && startedCount - endedCount < concurrency) {
+          runAction(definition, actions.get(startedCount++), Callback.createCallback(_ -> endAction(null), this::endAction));
+        }
+        if (endedCount == actions.size() && firstFailure != null) {
+          callback.onFailure(firstFailure);
+        } else if (endedCount == actions.size()) {
+          callback.onSuccess(Unit.INSTANCE);
+        }
+      }
+
+      void endAction(@Nullable WulanException failure) {
+        firstFailure = firstFailure != null ? firstFailure : failure;
+        endedCount++;
+        advanceActions();
+      }
+    }.advanceActions();
+  }
+
+  private static String describeException(IOException exception) {
+    return switch (exception) {
+      case NoSuchFileException missing -> "[" + missing.getFile() + "] is missing";
+      case FileSystemException _ -> exception.toString();
+      default -> String.valueOf(exception.getMessage());
+    };
+  }
+}

@@ -1,0 +1,291 @@
+package wulan.coordinator.snapshot;
+
+import java.util.ArrayList;
+import wulan.replication.backup.BackupAccess;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import java.util.function.Consumer;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import wulan.state.MasterClient;
+import wulan.runtime.Message;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
+import wulan.state.NodeInfo;
+import wulan.runtime.NodeRuntime;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.runtime.Request;
+import wulan.runtime.Scheduler;
+import wulan.state.ShardCopy;
+import wulan.coordinator.repository.ShardDownload;
+import wulan.runtime.ShardId;
+import wulan.state.backup.ShardOutcome;
+import wulan.state.ShardRouting;
+import wulan.coordinator.repository.ShardTransfer;
+import wulan.coordinator.repository.ShardUpload;
+import wulan.runtime.codec.TypeId;
+import wulan.runtime.WulanException;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Uploads the primaries of this node that a snapshot lacks, and downloads the shards that a restore
+ * has placed here. It follows the cluster state, so another node continues with the remaining
+ * shards after a failure. Data loop only.
+ */
+public final class ShardTransfers {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardTransfers.class);
+
+  /** A second transfer uses the disk while the first waits for the repository. */
+  public static final int MAX_RUNNING_COUNT = 2;
+
+  private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final long FIRST_RETRY_NANOS = Nanos.ofSeconds(1);
+  private static final long POLL_NANOS = Nanos.ofMillis(100);
+  private static final long REPORT_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+
+  /** Asks a data node for its running transfers. */
+  @TypeId(28811)
+  public record ProgressRequest() implements Request<ProgressResponse> {}
+
+  @TypeId(28812)
+  public record ProgressResponse(List<Progress> transfers) implements Message {}
+
+  /** A running transfer. {@code plannedBytes} is 0 until it is known. */
+  public record Progress(long runId, ShardId shardId, long plannedBytes, long movedBytes) {}
+
+  /** One shard of a run, for one copy in one primary term. */
+  private record Assignment(long runId, ShardId shardId, long allocationId, long primaryTerm) {}
+
+  private final NodeIdentity identity;
+  private final Scheduler scheduler;
+  private final ClusterView view;
+  private final MasterClient masterClient;
+  private final BackupAccess copies;
+  private final RepositoryClient client;
+  private final long maxHeapBytes;
+  private final Map<Assignment, Job> jobs = new LinkedHashMap<>();
+  private int runningCount;
+
+  /** {@code maxHeapBytes} bounds what one upload keeps of its shard's large values. */
+  public ShardTransfers(
+      NodeRuntime runtime, ClusterView view, MasterClient masterClient, BackupAccess copies, RepositoryClient client, long maxHeapBytes) {
+    Lane lane = runtime.getLane(Lane.Kind.DATA);
+    identity = runtime.getIdentity();
+    scheduler = lane.scheduler();
+    this.view = view;
+    this.masterClient = masterClient;
+    this.copies = copies;
+    this.client = client;
+    this.maxHeapBytes = maxHeapBytes;
+    view.addListener((_, state, _) -> applyState(state));
+    lane.rpc().registerHandler(ProgressRequest.class, (_, _, reply) -> reply.onSuccess(describeProgress()));
+  }
+
+  private void applyState(ClusterState state) {
+    Map<Assignment, BackupRun> assignments = new LinkedHashMap<>();
+    for (BackupRun run : state.backups().runs().values()) {
+      for (ShardId shardId : copies.listShards()) {
+        ShardRouting routing = state.getShard(shardId);
+        ShardCopy copy = routing == null ? null : findResponsibleCopy(state, run, shardId, routing);
+        if (routing != null && copy != null && copy.nodeId().equals(identity.id()) && state.findProcess(identity) != null) {
+          assignments.put(new Assignment(run.id(), shardId, copy.allocationId(), routing.primaryTerm()), run);
+        }
+      }
+    }
+    jobs.keySet().retainAll(assignments.keySet());
+    assignments.forEach(
+        (assignment, run) ->
+            jobs.computeIfAbsent(assignment, _ -> new Job(assignment, run, state.backups().getRepository(run.repository()))));
+    startJobs();
+  }
+
+  /** Returns the copy that must transfer a shard of {@code run} now, or null. */
+  static @Nullable ShardCopy findResponsibleCopy(ClusterState state, BackupRun run, ShardId shardId, ShardRouting routing) {
+    if (!run.indices().containsKey(shardId.index()) || state.backups().getOutcomes(run.id()).containsKey(shardId)) {
+      return null;
+    } else if (run instanceof BackupRun.Snapshot snapshot) {
+      return snapshot.sequence() == 0 ? null : routing.findActivePrimary(state);
+    }
+    return routing.copies().stream()
+        .filter(copy -> Optional.ofNullable(state.getNode(copy.nodeId())).filter(NodeInfo::online).isPresent())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void startJobs() {
+    for (Job job : List.copyOf(jobs.values())) {
+      if (job.ready && runningCount < MAX_RUNNING_COUNT) {
+        job.startAttempt();
+      }
+    }
+  }
+
+  private ProgressResponse describeProgress() {
+    List<Progress> transfers = new ArrayList<>();
+    jobs.forEach(
+        (assignment, job) -> {
+          if (job.transfer != null) {
+            transfers.add(new Progress(assignment.runId, assignment.shardId, job.transfer.getPlannedBytes(), job.transfer.getMovedBytes()));
+          }
+        });
+    return new ProgressResponse(transfers);
+  }
+
+  /** The attempts at one assignment. Once it has left {@link #jobs}, it ends after its step. */
+  private final class Job {
+    final Assignment assignment;
+    final BackupRun run;
+    final RepositoryDefinition definition;
+    boolean ready = true;
+    @Nullable ShardTransfer transfer;
+
+    /** Releases what the running attempt holds, and then runs its argument. */
+    private Consumer<Runnable> releaseResources = Runnable::run;
+
+    private int failureCount;
+    private long startMillis;
+
+    Job(Assignment assignment, BackupRun run, RepositoryDefinition definition) {
+      this.assignment = assignment;
+      this.run = run;
+      this.definition = definition;
+    }
+
+    void startAttempt() {
+      ready = false;
+      startMillis = scheduler.getWallMillis();
+      switch (run) {
+        case BackupRun.Snapshot snapshot -> startUpload(snapshot);
+        case BackupRun.Restore restore -> startDownload(restore);
+      }
+    }
+
+    private void startUpload(BackupRun.Snapshot snapshot) {
+      runningCount++;
+      long attemptId = Ids.generateId(scheduler.getRandom());
+      copies.exportPrimary(
+          assignment.shardId,
+          Callback.createCallback(
+              export -> {
+                releaseResources = next -> client.closeResource(export, next);
+                openTransfer(
+                    repository -> new ShardUpload(repository, snapshot, assignment.shardId, export, attemptId, maxHeapBytes));
+              },
+              this::failAttempt));
+    }
+
+    private void startDownload(BackupRun.Restore restore) {
+      ShardId shardId = assignment.shardId;
+      Cancellable hold = copies.holdClosedStore(shardId);
+      if (hold == null) {
+        retryAfter(POLL_NANOS);
+        return;
+      }
+      runningCount++;
+      BackupRun.RestoredIndex index = requireNonNull(restore.indices().get(shardId.index()));
+      ShardOutcome stored = index.shards().get(shardId.number());
+      releaseResources =
+          next ->
+              client.closeResource(
+                  transfer == null ? () -> {} : transfer,
+                  () -> {
+                    hold.cancelTask();
+                    next.run();
+                  });
+      openTransfer(
+          repository ->
+              new ShardDownload(repository, new ShardId(index.source(), shardId.number()), stored, copies.openImport(shardId, stored.total().bytes())));
+    }
+
+    private void openTransfer(RepositoryClient.Task<ShardTransfer> open) {
+      client.runTask(
+          definition,
+          open,
+          Callback.createCallback(
+              opened -> {
+                transfer = opened;
+                runStep(opened);
+              },
+              this::failAttempt));
+    }
+
+    private void runStep(ShardTransfer current) {
+      ShardOutcome outcome = current.findOutcome();
+      if (outcome != null || !isAssigned()) {
+        long elapsedMillis = Math.max(0, scheduler.getWallMillis() - startMillis);
+        endAttempt(() -> reportOutcome(outcome == null ? null : outcome.withTimes(startMillis, elapsedMillis)));
+        return;
+      }
+      client.runTask(
+          definition,
+          _ -> current.runStep(),
+          Callback.createCallback(
+              bytes -> copies.awaitPermit(Math.toIntExact(bytes), () -> runStep(current)), this::failAttempt));
+    }
+
+    private void failAttempt(WulanException failure) {
+      String reason = failure.getFailure().reason();
+      if (isAssigned()) {
+        LOG.warn(
+            "shard {}: attempt {} of {} for snapshot [{}:{}] failed: {}",
+            assignment.shardId, failureCount + 1, MAX_ATTEMPT_COUNT, run.repository(), run.snapshotName(), reason);
+      }
+      endAttempt(
+          () -> {
+            if (++failureCount < MAX_ATTEMPT_COUNT) {
+              retryAfter(FIRST_RETRY_NANOS << (failureCount - 1));
+            } else {
+              reportOutcome(ShardOutcome.createFailure(reason));
+            }
+          });
+    }
+
+    private void endAttempt(Runnable next) {
+      releaseResources.accept(
+          () -> {
+            releaseResources = Runnable::run;
+            transfer = null;
+            runningCount--;
+            next.run();
+            startJobs();
+          });
+    }
+
+    private void retryAfter(long delayNanos) {
+      scheduler.scheduleTask(
+          delayNanos,
+          () -> {
+            ready = true;
+            startJobs();
+          });
+    }
+
+    /** Repeats until the state shows an outcome, or gives the shard to another copy. */
+    private void reportOutcome(@Nullable ShardOutcome outcome) {
+      if (outcome == null || !isAssigned()) {
+        return;
+      }
+      Runnable repeat = () -> scheduler.scheduleTask(FIRST_RETRY_NANOS, () -> reportOutcome(outcome));
+      masterClient.submitRequest(
+          new BackupRequest.ReportOutcome(run.id(), List.of(assignment.shardId), assignment.allocationId, outcome),
+          MasterClient.Completion.APPLIED_LOCALLY,
+          REPORT_TIMEOUT_NANOS,
+          Callback.createCallback(_ -> repeat.run(), _ -> repeat.run()));
+    }
+
+    private boolean isAssigned() {
+      return jobs.get(assignment) == this;
+    }
+  }
+}

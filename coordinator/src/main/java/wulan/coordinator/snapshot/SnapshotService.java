@@ -1,0 +1,116 @@
+package wulan.coordinator.snapshot;
+
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
+import wulan.coordinator.repository.BlobStore;
+import wulan.runtime.Callback;
+import wulan.state.ClusterState;
+import wulan.runtime.Failure;
+import java.io.IOException;
+import wulan.runtime.Ids;
+import java.util.Iterator;
+import wulan.runtime.Lane;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.state.MasterClient;
+import wulan.runtime.NodeRuntime;
+import wulan.coordinator.repository.Repository;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.coordinator.repository.RepositorySweep;
+import wulan.runtime.Scheduler;
+import java.util.Set;
+import wulan.coordinator.repository.SnapshotEntry;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import wulan.runtime.Unit;
+
+/** The snapshot operations that clients ask any node for. Data loop only. */
+public final class SnapshotService {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotService.class);
+
+  private final Scheduler scheduler;
+  private final MasterClient masterClient;
+  private final RepositoryClient client;
+  private final RepositoryVerifier verifier;
+
+  public SnapshotService(NodeRuntime runtime, MasterClient masterClient, BlobStore.Factory stores) {
+    Lane lane = runtime.getLane(Lane.Kind.DATA);
+    scheduler = lane.scheduler();
+    this.masterClient = masterClient;
+    client = new RepositoryClient(runtime, stores);
+    verifier = new RepositoryVerifier(lane, client);
+  }
+
+  public RepositoryClient getClient() {
+    return client;
+  }
+
+  public RepositoryVerifier getVerifier() {
+    return verifier;
+  }
+
+  /** Creates the indices of a restore, and calls back with its run once that is acknowledged. */
+  public void startRestore(ClusterState state, String repositoryName, RestoreSpec spec, long timeoutNanos, Callback<BackupRun.Restore> callback) {
+    long runId = Ids.generateId(scheduler.getRandom());
+    long nowMillis = scheduler.getWallMillis();
+    client.runTask(
+        state.backups().getRepository(repositoryName),
+        repository -> spec.createRequest(repository, state, runId, nowMillis),
+        callback.onResult(
+            request ->
+                masterClient.submitRequest(
+                    request, MasterClient.Completion.ACKNOWLEDGED, timeoutNanos, callback.onResult(_ -> callback.onSuccess(request.run())))));
+  }
+
+  /**
+   * Deletes the snapshots that {@code select} returns, aborts those of them that run in this
+   * cluster, and then deletes the blobs that no other snapshot needs.
+   */
+  public void deleteSnapshots(
+      ClusterState state, String repositoryName, UnaryOperator<List<SnapshotEntry>> select, long timeoutNanos, Callback<Unit> callback) {
+    RepositoryDefinition definition = state.backups().getRepository(repositoryName);
+    Callback<RepositorySweep> swept =
+        Callback.createCallback(
+            _ -> callback.onSuccess(Unit.INSTANCE),
+            failure -> {
+              LOG.warn("the blobs of a deleted snapshot remain until the next cleanup: {}", failure.getMessage());
+              callback.onSuccess(Unit.INSTANCE);
+            });
+    client.runTask(
+        definition,
+        repository -> dropSnapshots(repository, state, select),
+        callback.onResult(
+            runIds -> {
+              Iterator<Long> running = runIds.stream().filter(state.backups().runs()::containsKey).iterator();
+              abortRuns(running, timeoutNanos, callback.onResult(_ -> client.sweepRepository(definition, false, swept)));
+            }));
+  }
+
+  private static Set<Long> dropSnapshots(Repository repository, ClusterState state, UnaryOperator<List<SnapshotEntry>> select)
+      throws IOException {
+    String repositoryName = repository.definition().name();
+    Set<Long> runIds = new TreeSet<>();
+    for (SnapshotEntry entry : select.apply(repository.readRoot().listSnapshots())) {
+      if (SnapshotSchedules.isBeingRestored(state, repositoryName, entry)) {
+        throw BackupFailures.createConflict(repositoryName, entry.name(), "cannot be deleted while it is restored");
+      }
+      runIds.add(entry.runId());
+    }
+    repository.dropSnapshots(runIds);
+    return runIds;
+  }
+
+  private void abortRuns(Iterator<Long> runIds, long timeoutNanos, Callback<Unit> callback) {
+    if (!runIds.hasNext()) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    masterClient.submitRequest(
+        new BackupRequest.EndSnapshot(runIds.next(), new Failure(500, "snapshot_exception", "the snapshot was deleted while it ran")),
+        MasterClient.Completion.APPLIED_LOCALLY,
+        timeoutNanos,
+        callback.onResult(_ -> abortRuns(runIds, timeoutNanos, callback)));
+  }
+}

@@ -1,0 +1,246 @@
+package wulan.coordinator.snapshot;
+
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.BackupState;
+import wulan.runtime.Callback;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import java.io.IOException;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import wulan.state.MasterClient;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeRuntime;
+import wulan.coordinator.repository.Repository;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.coordinator.repository.RepositorySweep;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+import wulan.state.backup.ShardOutcome;
+import wulan.state.ShardRouting;
+import wulan.state.backup.SnapshotPolicy;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * On the elected master's node, registers and commits the running snapshots in their repositories,
+ * starts the scheduled ones, and cleans up after them. Each step can be repeated by the next
+ * master, also while a deposed one still runs it. Data loop only.
+ */
+public final class SnapshotSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSupervisor.class);
+  private static final long TICK_NANOS = Nanos.ofSeconds(1);
+  private static final long SCAN_NANOS = Nanos.ofSeconds(5);
+  private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+
+  /** Long enough for the restart of a node that has the only copy. */
+  private static final long MAX_MISSING_PRIMARY_NANOS = Nanos.ofSeconds(180);
+
+  /** A client waits for the registration, and nothing is lost if it fails. */
+  private static final int MAX_REGISTRATION_ATTEMPTS = 3;
+
+  /** Giving up a commit discards every upload. */
+  private static final int MAX_COMMIT_ATTEMPTS = 120;
+
+  /** What this master knows of a running snapshot. */
+  private static final class RunState {
+    final String repository;
+    boolean busy;
+    int failureCount;
+
+    /** When each unfinished shard without a primary was first seen so. */
+    Map<ShardId, Long> missingSinceNanos = Map.of();
+
+    RunState(String repository) {
+      this.repository = repository;
+    }
+  }
+
+  private final NodeId nodeId;
+  private final Scheduler scheduler;
+  private final ClusterView view;
+  private final MasterClient masterClient;
+  private final RepositoryClient client;
+  private final Map<Long, RunState> runStates = new TreeMap<>();
+  private final SortedSet<String> dirtyRepositories = new TreeSet<>();
+  private boolean elected;
+  private boolean cleaning;
+  private boolean scheduling;
+
+  public SnapshotSupervisor(NodeRuntime runtime, ClusterView view, MasterClient masterClient, RepositoryClient client) {
+    nodeId = runtime.getIdentity().id();
+    scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    this.view = view;
+    this.masterClient = masterClient;
+    this.client = client;
+    view.addListener((_, _, _) -> advanceRuns());
+    scheduler.executeTask(
+        () -> {
+          scheduler.scheduleRepeating(TICK_NANOS, this::startScheduledSnapshot);
+          scheduler.scheduleRepeating(SCAN_NANOS, this::failMissingPrimaries);
+        });
+  }
+
+  private void advanceRuns() {
+    ClusterState state = view.getState();
+    BackupState backups = state.backups();
+    boolean wasElected = elected;
+    elected = nodeId.equals(state.masterId());
+    if (!elected) {
+      runStates.clear();
+      return;
+    } else if (!wasElected) {
+      dirtyRepositories.addAll(backups.repositories().keySet());
+    }
+    for (Long runId : List.copyOf(runStates.keySet())) {
+      if (!backups.runs().containsKey(runId)) {
+        dirtyRepositories.add(requireNonNull(runStates.remove(runId)).repository);
+      }
+    }
+    for (BackupRun.Snapshot run : backups.listRuns(BackupRun.Snapshot.class)) {
+      RunState runState = runStates.computeIfAbsent(run.id(), _ -> new RunState(run.repository()));
+      if (!runState.busy && run.sequence() == 0) {
+        runStep(run, runState, MAX_REGISTRATION_ATTEMPTS, repository -> registerSnapshot(repository, run, state));
+      } else if (!runState.busy && backups.isFinished(run)) {
+        long attemptId = Ids.generateId(scheduler.getRandom());
+        long endMillis = scheduler.getWallMillis();
+        runStep(
+            run,
+            runState,
+            MAX_COMMIT_ATTEMPTS,
+            repository -> {
+              repository.commitSnapshot(run, state, attemptId, endMillis);
+              return new BackupRequest.EndSnapshot(run.id(), null);
+            });
+      }
+    }
+    cleanNextRepository(state);
+  }
+
+  private static BackupRequest registerSnapshot(Repository repository, BackupRun.Snapshot run, ClusterState state)
+      throws IOException {
+    Repository.Registration registration = repository.registerSnapshot(run, state.clusterUuid());
+    return new BackupRequest.RecordRegistration(run.id(), registration.sequence(), registration.parents());
+  }
+
+  /** Runs {@code step} on the repository, and submits the request that it returns. */
+  private void runStep(BackupRun.Snapshot run, RunState runState, int maxAttempts, RepositoryClient.Task<BackupRequest> step) {
+    runState.busy = true;
+    Runnable resume =
+        () -> {
+          runState.busy = false;
+          if (!view.getState().backups().runs().containsKey(run.id())) {
+            // The step can have registered the snapshot after the cleanup that followed its end.
+            dirtyRepositories.add(run.repository());
+          }
+          advanceRuns();
+        };
+    client.runTask(
+        view.getState().backups().getRepository(run.repository()),
+        step,
+        Callback.createCallback(
+            request -> submitRequest(request, resume),
+            failure -> {
+              LOG.warn("snapshot [{}:{}]: {}", run.repository(), run.snapshotName(), failure.getMessage());
+              if (failure.hasType(BackupFailures.REPOSITORY) && ++runState.failureCount < maxAttempts) {
+                scheduler.scheduleTask(TICK_NANOS, resume);
+              } else {
+                submitRequest(new BackupRequest.EndSnapshot(run.id(), failure.getFailure()), resume);
+              }
+            }));
+  }
+
+  private void cleanNextRepository(ClusterState state) {
+    while (!cleaning && !dirtyRepositories.isEmpty()) {
+      RepositoryDefinition definition = state.backups().repositories().get(dirtyRepositories.removeFirst());
+      if (definition != null && !definition.isReadOnly()) {
+        cleanRepository(definition, state);
+      }
+    }
+  }
+
+  private void cleanRepository(RepositoryDefinition definition, ClusterState state) {
+    cleaning = true;
+    long nowMillis = scheduler.getWallMillis();
+    Runnable resume =
+        () -> {
+          cleaning = false;
+          advanceRuns();
+        };
+    Callback<RepositorySweep> end =
+        Callback.createCallback(
+            _ -> resume.run(),
+            failure -> {
+              LOG.warn("cannot delete the unused blobs of a repository: {}", failure.getMessage());
+              resume.run();
+            });
+    client.runAction(
+        definition,
+        repository -> {
+          repository.failAbandonedSnapshots(state, nowMillis);
+          repository.dropSnapshots(SnapshotSchedules.listExpiredRuns(state, definition.name(), repository.readRoot()));
+        },
+        end.onResult(_ -> client.sweepRepository(definition, false, end)));
+  }
+
+  private void startScheduledSnapshot() {
+    BackupState backups = view.getState().backups();
+    long nowMillis = scheduler.getWallMillis();
+    for (SnapshotPolicy policy : backups.policies().values()) {
+      if (elected
+          && !scheduling
+          && SnapshotSchedules.isDue(policy, nowMillis)
+          && backups.listRuns(BackupRun.Snapshot.class).stream().noneMatch(run -> policy.name().equals(run.policyName()))) {
+        scheduling = true;
+        long runId = Ids.generateId(scheduler.getRandom());
+        submitRequest(
+            new BackupRequest.StartScheduledSnapshot(
+                runId, SnapshotSchedules.formatSnapshotName(policy, nowMillis, runId), policy.name(), policy.lastStartMillis()),
+            () -> scheduling = false);
+      }
+    }
+  }
+
+  private void failMissingPrimaries() {
+    ClusterState state = view.getState();
+    long nowNanos = scheduler.getNanos();
+    runStates.forEach(
+        (runId, runState) -> {
+          Map<ShardId, Long> missing = new TreeMap<>();
+          for (ShardId shardId : requireNonNull(state.backups().runs().get(runId)).listShardIds()) {
+            ShardRouting routing = state.getShard(shardId);
+            if (routing != null && routing.findActivePrimary(state) == null && !state.backups().getOutcomes(runId).containsKey(shardId)) {
+              missing.put(shardId, runState.missingSinceNanos.getOrDefault(shardId, nowNanos));
+            }
+          }
+          runState.missingSinceNanos = missing;
+          List<ShardId> expired =
+              missing.entrySet().stream()
+                  .filter(entry -> nowNanos - entry.getValue() > MAX_MISSING_PRIMARY_NANOS)
+                  .map(Map.Entry::getKey)
+                  .toList();
+          if (!expired.isEmpty()) {
+            ShardOutcome outcome = ShardOutcome.createFailure("the shard had no primary for 3 minutes");
+            submitRequest(new BackupRequest.ReportOutcome(runId, expired, 0, outcome), () -> {});
+          }
+        });
+  }
+
+  /** The caller finds the outcome in the applied state, and repeats a request that had no effect. */
+  private void submitRequest(BackupRequest request, Runnable onEnd) {
+    masterClient.submitRequest(
+        request,
+        MasterClient.Completion.APPLIED_LOCALLY,
+        REQUEST_TIMEOUT_NANOS,
+        Callback.createCallback(_ -> onEnd.run(), _ -> scheduler.scheduleTask(TICK_NANOS, onEnd)));
+  }
+}

@@ -1,0 +1,141 @@
+package wulan.engine.store;
+
+import java.util.ArrayList;
+import wulan.runtime.ByteChunk;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import wulan.engine.store.segment.DiskSegment;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import wulan.replication.ShardStore;
+import wulan.replication.backup.StoreExport;
+import wulan.replication.StoreFile;
+import wulan.engine.store.file.StoreFiles;
+import wulan.replication.StoreRefusedException;
+import wulan.runtime.Unit;
+import wulan.engine.store.value.ValueFile;
+import wulan.engine.store.value.ValueFileEntry;
+import wulan.engine.store.value.ValueFileSet;
+import wulan.engine.store.value.ValueReference;
+
+import org.apache.lucene.util.IOSupplier;
+import wulan.engine.store.Manifest.SegmentEntry;
+import wulan.replication.ShardStore.PinnedCommit;
+/** Reads a pinned commit for a snapshot. It opens the files anew, apart from the live store. */
+final class CommitExport implements StoreExport {
+  private final StoreFiles files;
+  private final PinnedCommit pin;
+  private final StoreVerifier verifier;
+  private final Manifest manifest;
+  private @Nullable ValueFileSet values;
+
+  /** Takes ownership of {@code pin}, unless it throws. */
+  CommitExport(StoreFiles files, PinnedCommit pin, StoreVerifier verifier) throws IOException {
+    this.files = files;
+    this.pin = pin;
+    this.verifier = verifier;
+    String commitName = pin.listFiles().getFirst().name();
+    manifest = readVerified(commitName, () -> CommitFiles.readManifest(files.getDirectory(), commitName));
+  }
+
+  @Override
+  public ShardStore.Commit getCommit() {
+    return new ShardStore.Commit(manifest.seqNo(), manifest.metadata());
+  }
+
+  @Override
+  public List<StoreFile> listFiles() {
+    Set<String> valueNames = manifest.valueFiles().stream().map(ValueFileEntry::name).collect(Collectors.toSet());
+    return pin.listFiles().stream().filter(file -> !valueNames.contains(file.name())).toList();
+  }
+
+  @Override
+  public ByteChunk readFile(String name, long offset, int maxLength) throws IOException {
+    return readVerified(name, () -> pin.readFile(name, offset, maxLength));
+  }
+
+  @Override
+  public List<Value> listValues(int maxCount) throws IOException {
+    List<Value> listed = new ArrayList<>();
+    for (SegmentEntry entry : manifest.valueFiles().isEmpty() ? List.<SegmentEntry>of() : manifest.segments()) {
+      readVerified(entry.name(), () -> addValues(entry, listed, maxCount));
+    }
+    listed.sort(Comparator.comparingLong(Value::id));
+    // Two members of a document can share one stored value.
+    return IntStream.range(0, listed.size())
+        .filter(index -> index == 0 || listed.get(index).id() != listed.get(index - 1).id())
+        .mapToObj(listed::get)
+        .toList();
+  }
+
+  @Override
+  public void readValue(Value value, byte[] target, int offset) throws IOException {
+    ValueFileSet opened = openValues();
+    ValueReference reference = ValueReference.fromCompressedLength(value.id(), value.length());
+    readVerified(
+        opened.getFile(reference, "").getEntry().name(),
+        () -> {
+          opened.copyCompressedBytes(reference, target, offset);
+          return Unit.INSTANCE;
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (pin;
+        ValueFileSet _ = values) {
+      values = null;
+    }
+  }
+
+  private Unit addValues(SegmentEntry entry, List<Value> listed, int maxCount) throws IOException {
+    DiskSegment segment = new DiskSegment(files, entry.name(), false);
+    try {
+      entry.applyDeletions(segment);
+      segment
+          .createView()
+          .visitLiveValues(
+              (value, _) -> {
+                if (listed.size() == maxCount) {
+                  throw new StoreRefusedException(
+                      "the shard has over %d large values, whose list needs a larger heap".formatted(maxCount));
+                }
+                ValueReference reference = value.reference();
+                listed.add(new Value(reference.id(), reference.getCompressedLength(), value.omitted().digest()));
+              });
+      return Unit.INSTANCE;
+    } finally {
+      segment.releaseReference();
+    }
+  }
+
+  private ValueFileSet openValues() throws IOException {
+    if (values == null) {
+      List<ValueFile> opened = new ArrayList<>();
+      try {
+        for (ValueFileEntry entry : manifest.valueFiles()) {
+          opened.add(new ValueFile(files, entry));
+        }
+        values = new ValueFileSet(opened);
+      } finally {
+        opened.forEach(ValueFile::releaseReference);
+      }
+    }
+    return values;
+  }
+
+  /** Lets the live store repair a file that cannot be read, or fail so that another copy serves. */
+  private <T> T readVerified(String name, IOSupplier<T> read) throws IOException {
+    try {
+      return read.get();
+    } catch (StoreRefusedException refusal) {
+      throw refusal;
+    } catch (IOException exception) {
+      verifier.verifyFile(name, _ -> {});
+      throw exception;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package wulan.engine.store.value;
+
+import wulan.engine.store.file.BlockFileWriter;
+import java.nio.ByteBuffer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import wulan.engine.store.file.StoreFiles;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+import org.apache.lucene.store.IndexOutput;
+/**
+ * Writes a compacted {@link ValueFile}, in which values keep the IDs that they had elsewhere.
+ * Closing it before {@link #finishFile} deletes the file. One thread.
+ */
+public final class ValueFileWriter implements Closeable {
+  private final StoreFiles files;
+  private final String name = StoreFiles.createFileName(ValueFile.NAME_PREFIX);
+  private final BlockFileWriter writer;
+  private final SortedMap<Long, Long> offsetsById = new TreeMap<>();
+  private final SortedSet<Integer> origins = new TreeSet<>();
+
+  public ValueFileWriter(StoreFiles files) throws IOException {
+    this.files = files;
+    writer = new BlockFileWriter(files.getDirectory(), name, ValueFile.FORMAT);
+  }
+
+  /** Adds the compressed bytes that {@link ValueFileSet#copyCompressedBytes} has returned. */
+  public void addCompressedBytes(long id, byte[] bytes, int offset, int length) throws IOException {
+    byte[] frame = new byte[ValueFile.CHECKSUM_LENGTH + length];
+    System.arraycopy(bytes, offset, frame, ValueFile.CHECKSUM_LENGTH, length);
+    ByteBuffer.wrap(frame).putInt(ValueFile.computeChecksum(id, frame));
+    addFrame(new ValueReference(id, frame.length), frame);
+  }
+
+  void addFrame(ValueReference reference, byte[] frame) throws IOException {
+    offsetsById.put(reference.id(), getLength());
+    origins.add(reference.getOrigin());
+    writer.getFrameOutput().writeBytes(frame, frame.length);
+  }
+
+  public long getLength() {
+    return writer.getFrameOutput().getFilePointer();
+  }
+
+  /** Returns the open file, which is not yet durable. */
+  public ValueFile finishFile() throws IOException {
+    try (IndexOutput table = writer.createSection(ValueFile.TABLE_SECTION)) {
+      for (Map.Entry<Long, Long> entry : offsetsById.entrySet()) {
+        table.writeLong(entry.getKey());
+        table.writeLong(entry.getValue());
+      }
+    }
+    return writer.finishFile(
+        new byte[0], length -> new ValueFile(files, new ValueFileEntry(name, length, List.copyOf(origins), true)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    writer.close();
+  }
+}

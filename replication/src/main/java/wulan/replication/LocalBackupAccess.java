@@ -1,0 +1,67 @@
+package wulan.replication;
+
+import wulan.replication.backup.BackupAccess;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import java.io.IOException;
+import java.util.List;
+import wulan.runtime.Nanos;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.ShardId;
+import wulan.replication.backup.StoreExport;
+import wulan.replication.backup.StoreImport;
+import wulan.runtime.Unit;
+import static java.util.Objects.requireNonNull;
+
+/** Gives snapshots and restores the stores of this node's copies. Data loop only, unless noted. */
+record LocalBackupAccess(ReplicationContext context, LocalCopies copies) implements BackupAccess {
+  private static final long PRIMARY_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+
+  @Override
+  public List<ShardId> listShards() {
+    return copies.listCopies().stream().map(copy -> copy.shardId).toList();
+  }
+
+  /** Only a primary that has committed its inherited log knows every acknowledged write as such. */
+  @Override
+  public void exportPrimary(ShardId shardId, Callback<StoreExport> callback) {
+    LocalCopy copy = copies.findCopy(shardId);
+    if (copy == null) {
+      callback.onFailure(SearchGate.createNoCopyFailure(shardId));
+      return;
+    }
+    long deadlineNanos = context.scheduler.getNanos() + PRIMARY_TIMEOUT_NANOS;
+    copy.awaitPrimary(
+        deadlineNanos,
+        callback.onResult(
+            primary -> {
+              StoreDriver store = requireNonNull(copy.getStore());
+              Callback<Unit> flushed =
+                  callback.onResult(_ -> store.runTask(context.backgroundExecutor, ShardStore::exportLastCommit, callback));
+              primary.group.awaitCondition(
+                  primary.group::isActive, deadlineNanos, callback.onResult(_ -> store.awaitFlush(flushed)));
+            }));
+  }
+
+  @Override
+  public @Nullable Cancellable holdClosedStore(ShardId shardId) {
+    LocalCopy copy = copies.findCopy(shardId);
+    return copy == null ? null : copy.holdClosedStore();
+  }
+
+  @Override
+  public StoreImport openImport(ShardId shardId, long sizeBytes) throws IOException {
+    long availableBytes = context.fileCopies.computeAvailableBytes(context.disk.getUsage());
+    if (availableBytes < sizeBytes) {
+      throw new StoreRefusedException(
+          "the shard needs %d bytes, but %d are available below the flood-stage watermark"
+              .formatted(sizeBytes, Math.max(0, availableBytes)));
+    }
+    return context.stores.openImport(shardId);
+  }
+
+  @Override
+  public void awaitPermit(int bytes, Runnable action) {
+    context.throttle.awaitSendPermit(0, bytes, action);
+  }
+}

@@ -1,0 +1,202 @@
+package wulan.repository;
+
+import wulan.coordinator.repository.BlobStore;
+import java.nio.ByteBuffer;
+import wulan.runtime.CorruptDataException;
+import java.io.EOFException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.SortedMap;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.io.UncheckedIOException;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * A repository in a directory that all nodes share, such as an NFS mount.
+ *
+ * <p>A register is a directory with a file {@code value-TAG} for each content, and one file {@code
+ * current-TAG} that names the current one. A conditional write renames that file, which fails if
+ * another writer has renamed it first. So it needs no lock, which a paused writer could lose.
+ */
+final class FileBlobStore implements BlobStore {
+  private static final String CURRENT_PREFIX = "current-";
+  private static final String VALUE_PREFIX = "value-";
+  private static final int MAX_READ_ATTEMPTS = 100;
+
+  /** The JDK copies a heap buffer to a native one of the same size, which each thread keeps. */
+  private static final int IO_BYTES = 1 << 20;
+
+  private final Path root;
+
+  FileBlobStore(Path root) {
+    this.root = root;
+  }
+
+  @Override
+  public void writeBlob(String name, byte[] bytes, int length) throws IOException {
+    Path path = root.resolve(name);
+    Path directory = requireNonNull(path.getParent());
+    createDirectory(directory);
+    writeFile(path, bytes, length);
+    syncDirectory(directory);
+  }
+
+  @Override
+  public byte[] readBlob(String name) throws IOException {
+    byte[] bytes = new byte[Math.toIntExact(Files.size(root.resolve(name)))];
+    readRange(name, 0, bytes, bytes.length);
+    return bytes;
+  }
+
+  @Override
+  public void readRange(String name, long offset, byte[] target, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(root.resolve(name))) {
+      for (int done = 0, count; done < length; done += count) {
+        count = channel.read(ByteBuffer.wrap(target, done, Math.min(IO_BYTES, length - done)), offset + done);
+        if (count < 0) {
+          throw new EOFException("blob [%s] ends before offset %d".formatted(name, offset + length));
+        }
+      }
+    }
+  }
+
+  @Override
+  public SortedMap<String, Long> listBlobs(String directory) throws IOException {
+    SortedMap<String, Long> lengths = new TreeMap<>();
+    for (String name : listNames(root.resolve(directory))) {
+      try {
+        lengths.put(name, Files.size(root.resolve(directory).resolve(name)));
+      } catch (NoSuchFileException _) {
+        // Another node has deleted it since the listing.
+      }
+    }
+    return lengths;
+  }
+
+  @Override
+  public void deleteBlobs(List<String> names) throws IOException {
+    for (String name : names) {
+      Files.deleteIfExists(root.resolve(name));
+    }
+  }
+
+  @Override
+  public @Nullable Register readRegister(String name) throws IOException {
+    Path directory = root.resolve(name);
+    // A listing that overlaps a rename can have both names or neither.
+    for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
+      List<String> names = listNames(directory);
+      List<String> current = names.stream().filter(file -> file.startsWith(CURRENT_PREFIX)).toList();
+      if (names.isEmpty()) {
+        return null;
+      } else if (current.size() == 1) {
+        String tag = current.getFirst().substring(CURRENT_PREFIX.length());
+        try {
+          return new Register(Files.readAllBytes(directory.resolve(VALUE_PREFIX + tag)), tag);
+        } catch (NoSuchFileException _) {
+          // A writer has replaced it since the listing.
+        }
+      }
+    }
+    throw new CorruptDataException(directory + " does not name one current value");
+  }
+
+  @Override
+  public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes) throws IOException {
+    String tag = UUID.randomUUID().toString();
+    Path directory = root.resolve(name);
+    if (expectedTag == null) {
+      return createRegister(directory, tag, bytes);
+    }
+    writeFile(directory.resolve(VALUE_PREFIX + tag), bytes, bytes.length);
+    syncDirectory(directory);
+    try {
+      Files.move(directory.resolve(CURRENT_PREFIX + expectedTag), directory.resolve(CURRENT_PREFIX + tag), StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException _) {
+      // NFS can report this for a rename that it has sent twice, and that has succeeded.
+      if (Files.notExists(directory.resolve(CURRENT_PREFIX + tag))) {
+        Files.deleteIfExists(directory.resolve(VALUE_PREFIX + tag));
+        return false;
+      }
+    }
+    syncDirectory(directory);
+    Files.deleteIfExists(directory.resolve(VALUE_PREFIX + expectedTag));
+    return true;
+  }
+
+  @Override
+  public void deleteRegister(String name) throws IOException {
+    deleteDirectory(root.resolve(name));
+  }
+
+  /** Renaming a directory fails if the target is a directory that has a file. */
+  private boolean createRegister(Path directory, String tag, byte[] bytes) throws IOException {
+    Path pending = root.resolve("pending-" + tag);
+    createDirectory(pending);
+    try {
+      writeFile(pending.resolve(VALUE_PREFIX + tag), bytes, bytes.length);
+      writeFile(pending.resolve(CURRENT_PREFIX + tag), bytes, 0);
+      syncDirectory(pending);
+      Files.move(pending, directory, StandardCopyOption.ATOMIC_MOVE);
+    } catch (FileSystemException exception) {
+      deleteDirectory(pending);
+      if (Files.exists(directory)) {
+        return false;
+      }
+      throw exception;
+    }
+    syncDirectory(root);
+    return true;
+  }
+
+  private static void writeFile(Path path, byte[] bytes, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      for (int done = 0; done < length; ) {
+        done += channel.write(ByteBuffer.wrap(bytes, done, Math.min(IO_BYTES, length - done)));
+      }
+      channel.force(true);
+    }
+  }
+
+  private static void createDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.getParent());
+      createDirectory(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  private static void deleteDirectory(Path directory) throws IOException {
+    for (String name : listNames(directory)) {
+      Files.deleteIfExists(directory.resolve(name));
+    }
+    Files.deleteIfExists(directory);
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  private static List<String> listNames(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.map(path -> String.valueOf(path.getFileName())).toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (UncheckedIOException exception) {
+      throw requireNonNull(exception.getCause());
+    }
+  }
+}

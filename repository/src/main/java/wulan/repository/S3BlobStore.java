@@ -1,0 +1,153 @@
+package wulan.repository;
+
+import wulan.coordinator.repository.BlobStore;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+/**
+ * A repository in an S3 bucket. A register is an object, and its tag is the object's ETag.
+ *
+ * @param prefix starts every key; empty, or it ends with a slash
+ */
+record S3BlobStore(S3Client client, String bucket, String prefix) implements BlobStore {
+  /** The limit of one DeleteObjects request. */
+  private static final int MAX_DELETED_KEY_COUNT = 1000;
+
+  private interface Call<T> {
+    T runCall() throws IOException;
+  }
+
+  @Override
+  public void writeBlob(String name, byte[] bytes, int length) throws IOException {
+    callServer(name, () -> client.putObject(request -> request.bucket(bucket).key(prefix + name), createBody(bytes, length)));
+  }
+
+  @Override
+  public byte[] readBlob(String name) throws IOException {
+    return readObject(name).asByteArrayUnsafe();
+  }
+
+  @Override
+  public void readRange(String name, long offset, byte[] target, int length) throws IOException {
+    String range = "bytes=" + offset + "-" + (offset + length - 1);
+    int count =
+        callServer(
+            name,
+            () -> {
+              try (InputStream body = client.getObject(request -> request.bucket(bucket).key(prefix + name).range(range))) {
+                return body.readNBytes(target, 0, length);
+              }
+            });
+    if (count < length) {
+      throw new EOFException("blob [%s] ends before offset %d".formatted(name, offset + length));
+    }
+  }
+
+  @Override
+  public SortedMap<String, Long> listBlobs(String directory) throws IOException {
+    String keyPrefix = prefix + directory + "/";
+    return callServer(
+        directory,
+        () -> {
+          SortedMap<String, Long> lengths = new TreeMap<>();
+          client
+              .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix))
+              .contents()
+              .forEach(object -> lengths.put(object.key().substring(keyPrefix.length()), object.size()));
+          return lengths;
+        });
+  }
+
+  @Override
+  public void deleteBlobs(List<String> names) throws IOException {
+    for (int from = 0; from < names.size(); from += MAX_DELETED_KEY_COUNT) {
+      List<ObjectIdentifier> keys =
+          names.stream()
+              .skip(from)
+              .limit(MAX_DELETED_KEY_COUNT)
+              .map(name -> ObjectIdentifier.builder().key(prefix + name).build())
+              .toList();
+      DeleteObjectsResponse response =
+          callServer(
+              names.get(from),
+              () -> client.deleteObjects(request -> request.bucket(bucket).delete(delete -> delete.objects(keys).quiet(true))));
+      if (!response.errors().isEmpty()) {
+        throw new IOException("cannot delete [%s]: %s".formatted(response.errors().getFirst().key(), response.errors().getFirst().code()));
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Register readRegister(String name) throws IOException {
+    try {
+      ResponseBytes<GetObjectResponse> object = readObject(name);
+      return new Register(object.asByteArrayUnsafe(), object.response().eTag());
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  @Override
+  public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes) throws IOException {
+    return callServer(
+        name,
+        () -> {
+          try {
+            client.putObject(
+                request -> request.bucket(bucket).key(prefix + name).ifMatch(expectedTag).ifNoneMatch(expectedTag == null ? "*" : null),
+                createBody(bytes, bytes.length));
+            return true;
+          } catch (S3Exception exception) {
+            // S3 answers 409 to a conditional write that overlaps another one.
+            if (exception.statusCode() == 412 || exception.statusCode() == 409) {
+              return false;
+            }
+            throw exception;
+          }
+        });
+  }
+
+  @Override
+  public void deleteRegister(String name) throws IOException {
+    deleteBlobs(List.of(name));
+  }
+
+  private ResponseBytes<GetObjectResponse> readObject(String name) throws IOException {
+    return callServer(name, () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)));
+  }
+
+  private static RequestBody createBody(byte[] bytes, int length) {
+    return RequestBody.fromContentProvider(() -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
+  }
+
+  /** The text of a server's error can quote the request's credentials, so only its code is kept. */
+  private <T> T callServer(String name, Call<T> call) throws IOException {
+    String subject = "s3://" + bucket + "/" + prefix + name;
+    try {
+      return call.runCall();
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchFileException(subject);
+    } catch (S3Exception exception) {
+      throw new IOException(
+          "%s: status %d, %s".formatted(subject, exception.statusCode(), exception.awsErrorDetails().errorCode()));
+    } catch (SdkException exception) {
+      throw new IOException(subject + ": " + exception.getMessage());
+    }
+  }
+}

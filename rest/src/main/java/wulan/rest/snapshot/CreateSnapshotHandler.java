@@ -1,0 +1,79 @@
+package wulan.rest.snapshot;
+
+import wulan.rest.admin.AdminContext;
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
+import wulan.runtime.Callback;
+import wulan.state.ClusterState;
+import wulan.runtime.Json;
+import wulan.rest.admin.JsonFields;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import wulan.state.MasterClient;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.function.Predicate;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.coordinator.repository.SnapshotEntry;
+import wulan.coordinator.snapshot.SnapshotService;
+import wulan.state.backup.SnapshotSpec;
+
+/**
+ * {@code PUT /_snapshot/{repository}/{snapshot}}. It answers once the repository has accepted the
+ * name, or with {@code wait_for_completion} once the snapshot has ended.
+ */
+record CreateSnapshotHandler(AdminContext context, SnapshotService service) implements RestHandler {
+  private static final List<String> KEYS =
+      List.of("indices", "ignore_unavailable", "partial", "include_global_state", "metadata");
+
+  @Override
+  public Action prepareAction(RestRequest request) {
+    String name = SnapshotRoutes.requireNewName(request, "snapshot", BackupFailures.INVALID_NAME);
+    ObjectNode body = request.getJsonBody();
+    JsonFields.checkKeys(body, "a snapshot", KEYS);
+    SnapshotSpec spec = SnapshotRoutes.parseSpec(body, request.getRequiredString("repository"));
+    boolean waits = request.getBoolean("wait_for_completion", false);
+    long timeoutNanos = AdminContext.parseMasterTimeout(request);
+    return context.prepareAction(
+        request,
+        (_, callback) -> {
+          long runId = context.generateId();
+          Predicate<ClusterState> isAnswerable =
+              state -> !(state.backups().runs().get(runId) instanceof BackupRun.Snapshot run) || (!waits && run.sequence() > 0);
+          Callback<ClusterState> respond =
+              AdminContext.continueWith(callback, state -> sendResponse(state, spec.repository(), name, runId, waits, callback));
+          context
+              .masterClient()
+              .submitRequest(
+                  new BackupRequest.StartSnapshot(runId, name, spec),
+                  MasterClient.Completion.APPLIED_LOCALLY,
+                  timeoutNanos,
+                  callback.onResult(_ -> SnapshotRoutes.awaitState(context, request, isAnswerable, respond)));
+        });
+  }
+
+  private void sendResponse(ClusterState state, String repositoryName, String name, long runId, boolean waits, Callback<RestResponse> callback) {
+    BackupChange.EndRun end = state.backups().findEnd(runId);
+    if (end != null && end.failure() != null) {
+      throw end.failure().toException();
+    } else if (!waits) {
+      callback.onSuccess(RestResponse.ofJson(200, Json.createObject().put("accepted", true)));
+      return;
+    }
+    service
+        .getClient()
+        .runTask(
+            state.backups().getRepository(repositoryName),
+            repository -> {
+              SnapshotEntry entry = repository.readRoot().findRun(runId);
+              if (entry == null || entry.isDeleted()) {
+                throw BackupFailures.createMissingSnapshot(repositoryName, name);
+              }
+              return RestResponse.ofJson(200, Json.createObject().<JsonNode>set("snapshot", GetSnapshotsHandler.renderSnapshot(entry, true)));
+            },
+            callback);
+  }
+}

@@ -1,0 +1,81 @@
+package wulan.rest.snapshot;
+
+import wulan.rest.admin.AdminContext;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import wulan.runtime.Ids;
+import java.time.Instant;
+import wulan.runtime.Json;
+import java.util.List;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import wulan.coordinator.snapshot.RepositoryClient;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.coordinator.repository.SnapshotEntry;
+import wulan.coordinator.snapshot.SnapshotService;
+import static java.util.Objects.requireNonNull;
+
+/** {@code GET /_snapshot/{repository}/{snapshot}}. */
+record GetSnapshotsHandler(AdminContext context, SnapshotService service) implements RestHandler {
+  @Override
+  public Action prepareAction(RestRequest request) {
+    String repositoryName = request.getRequiredString("repository");
+    List<String> patterns = request.getList("snapshot");
+    boolean required = !request.getBoolean("ignore_unavailable", false);
+    boolean verbose = request.getBoolean("verbose", true);
+    RepositoryClient.Task<RestResponse> read =
+        repository -> {
+          ObjectNode json = Json.createObject();
+          ArrayNode snapshots = json.putArray("snapshots");
+          SnapshotRoutes.selectSnapshots(repositoryName, repository.readRoot().listSnapshots(), patterns, required)
+              .forEach(entry -> snapshots.add(renderSnapshot(entry, verbose)));
+          return RestResponse.ofJson(200, json);
+        };
+    return context.prepareAction(
+        request, (state, callback) -> service.getClient().runTask(state.backups().getRepository(repositoryName), read, callback));
+  }
+
+  static ObjectNode renderSnapshot(SnapshotEntry entry, boolean verbose) {
+    ObjectNode json = Json.createObject().put("snapshot", entry.name()).put("uuid", Ids.formatId(entry.runId()));
+    ArrayNode indices = json.putArray("indices");
+    entry.indices().stream().map(SnapshotEntry.Index::name).sorted().forEach(indices::add);
+    json.putArray("data_streams");
+    json.put("state", entry.getState().name());
+    if (!verbose) {
+      return json;
+    }
+    json.put("include_global_state", entry.includesGlobalState());
+    ObjectNode metadata = entry.metadata().deepCopy();
+    if (entry.policyName() != null) {
+      metadata.put("sm_policy", entry.policyName());
+    }
+    if (!metadata.isEmpty()) {
+      json.set("metadata", metadata);
+    }
+    json.put("start_time", Instant.ofEpochMilli(entry.startMillis()).toString()).put("start_time_in_millis", entry.startMillis());
+    ArrayNode failures = json.putArray("failures");
+    SnapshotEntry.Result result = entry.result();
+    if (result != null) {
+      json.put("end_time", Instant.ofEpochMilli(result.endMillis()).toString())
+          .put("end_time_in_millis", result.endMillis())
+          .put("duration_in_millis", Math.max(0, result.endMillis() - entry.startMillis()));
+      if (result.reason() != null) {
+        json.put("reason", result.reason());
+      }
+      for (SnapshotEntry.ShardFailure failure : result.failures()) {
+        failures
+            .addObject()
+            .put("index", requireNonNull(entry.findIndex(failure.shardId().index())).name())
+            .put("index_uuid", failure.shardId().index().toString())
+            .put("shard_id", failure.shardId().number())
+            .put("reason", failure.reason())
+            .put("status", "INTERNAL_SERVER_ERROR");
+      }
+    }
+    json.putObject("shards")
+        .put("total", entry.countShards())
+        .put("failed", result == null ? 0 : result.failedShardCount())
+        .put("successful", result == null ? 0 : entry.countShards() - result.failedShardCount());
+    return json;
+  }
+}

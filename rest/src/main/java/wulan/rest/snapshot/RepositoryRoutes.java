@@ -1,0 +1,131 @@
+package wulan.rest.snapshot;
+
+import wulan.rest.http.Access;
+import wulan.rest.admin.AdminContext;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRequest;
+import wulan.runtime.Callback;
+import wulan.rest.indices.IndexParameters;
+import wulan.runtime.Json;
+import wulan.rest.admin.JsonFields;
+import java.util.List;
+import wulan.state.NodeInfo;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.rest.http.RestRouter;
+import wulan.state.Settings;
+import wulan.rest.admin.SettingsJson;
+import wulan.coordinator.snapshot.SnapshotService;
+import wulan.runtime.Unit;
+
+/** Registers, lists, verifies, cleans up and unregisters repositories. */
+record RepositoryRoutes(AdminContext context, SnapshotService service) {
+  void registerRoutes(RestRouter router) {
+    String path = "/_snapshot/{repository}";
+    router.registerRoute("PUT,POST", Access.ADMIN, this::preparePut, path);
+    router.registerRoute("GET", Access.READ, this::prepareGet, "/_snapshot", path);
+    router.registerRoute("DELETE", Access.ADMIN, this::prepareDelete, path);
+    router.registerRoute("POST", Access.ADMIN, this::prepareVerify, path + "/_verify");
+    router.registerRoute("POST", Access.ADMIN, this::prepareCleanup, path + "/_cleanup");
+  }
+
+  private RestHandler.Action preparePut(RestRequest request) {
+    String name = SnapshotRoutes.requireNewName(request, "repository", BackupFailures.REPOSITORY);
+    ObjectNode body = request.getJsonBody();
+    JsonFields.checkKeys(body, "a repository", List.of("name", "type", "settings", "verify"));
+    RepositoryDefinition definition =
+        new RepositoryDefinition(
+            name,
+            JsonFields.requireString(body, "type"),
+            Settings.EMPTY.applyChanges(SettingsJson.parseSettings(body.path("settings"), "")));
+    boolean verify = request.getBoolean("verify", SnapshotRoutes.getBoolean(body, "verify", true));
+    RestHandler.Action register =
+        context.prepareUpdate(request, _ -> new BackupRequest.PutRepository(context.generateId(), name, definition));
+    return context.prepareAction(
+        request,
+        (state, callback) -> {
+          Callback<List<NodeInfo>> verified = callback.onResult(_ -> register.executeAction(callback));
+          // Opening the store checks the settings, so that no refused one reaches another node.
+          service
+              .getClient()
+              .runTask(
+                  definition,
+                  _ -> Unit.INSTANCE,
+                  callback.onResult(
+                      _ -> {
+                        if (verify) {
+                          service.getVerifier().verifyRepository(state, definition, verified);
+                        } else {
+                          verified.onSuccess(List.of());
+                        }
+                      }));
+        });
+  }
+
+  private RestHandler.Action prepareGet(RestRequest request) {
+    List<String> patterns = request.getList("repository");
+    return context.prepareRead(
+        request,
+        state -> {
+          SnapshotRoutes.listNames(patterns).forEach(state.backups()::getRepository);
+          ObjectNode json = Json.createObject();
+          for (RepositoryDefinition definition : state.backups().repositories().values()) {
+            if (IndexParameters.matchName(patterns, definition.name())) {
+              json.putObject(definition.name())
+                  .put("type", definition.type())
+                  .set("settings", SettingsJson.renderSettings(definition.settings(), false));
+            }
+          }
+          return json;
+        });
+  }
+
+  private RestHandler.Action prepareDelete(RestRequest request) {
+    String name = request.getRequiredString("repository");
+    return context.prepareUpdate(
+        request,
+        state -> new BackupRequest.PutRepository(context.generateId(), state.backups().getRepository(name).name(), null));
+  }
+
+  private RestHandler.Action prepareVerify(RestRequest request) {
+    String name = request.getRequiredString("repository");
+    return context.prepareAction(
+        request,
+        (state, callback) ->
+            service
+                .getVerifier()
+                .verifyRepository(
+                    state,
+                    state.backups().getRepository(name),
+                    callback.onResult(
+                        nodes -> {
+                          ObjectNode json = Json.createObject();
+                          ObjectNode nodesJson = json.putObject("nodes");
+                          nodes.forEach(node -> nodesJson.putObject(node.getId().toString()).put("name", node.name()));
+                          callback.onSuccess(RestResponse.ofJson(200, json));
+                        })));
+  }
+
+  private RestHandler.Action prepareCleanup(RestRequest request) {
+    String name = request.getRequiredString("repository");
+    return context.prepareAction(
+        request,
+        (state, callback) ->
+            service
+                .getClient()
+                .sweepRepository(
+                    state.backups().getRepository(name),
+                    true,
+                    callback.onResult(
+                        sweep -> {
+                          ObjectNode json = Json.createObject();
+                          json.putObject("results")
+                              .put("deleted_bytes", sweep.getDeletedBytes())
+                              .put("deleted_blobs", sweep.getDeletedBlobCount());
+                          callback.onSuccess(RestResponse.ofJson(200, json));
+                        })));
+  }
+}

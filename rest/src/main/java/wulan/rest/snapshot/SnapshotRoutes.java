@@ -1,0 +1,141 @@
+package wulan.rest.snapshot;
+
+import wulan.rest.http.Access;
+import wulan.rest.admin.AdminContext;
+import java.util.Arrays;
+import wulan.state.backup.BackupFailures;
+import wulan.runtime.Callback;
+import wulan.state.ClusterState;
+import wulan.state.IndexNames;
+import wulan.rest.indices.IndexParameters;
+import wulan.runtime.Json;
+import wulan.rest.admin.JsonFields;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Locale;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
+import java.util.function.Predicate;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestRouter;
+import wulan.coordinator.repository.SnapshotEntry;
+import wulan.coordinator.snapshot.SnapshotService;
+import wulan.state.backup.SnapshotSpec;
+import wulan.runtime.Units;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+
+/** The endpoints of repositories, snapshots, restores and snapshot policies. */
+public final class SnapshotRoutes {
+  private static final int MAX_METADATA_BYTES = 1024;
+
+  private SnapshotRoutes() {}
+
+  /** A snapshot can hold every index, so each route needs its privilege on all of them. */
+  public static void registerRoutes(RestRouter router, AdminContext context, SnapshotService service) {
+    new RepositoryRoutes(context, service).registerRoutes(router);
+    new PolicyRoutes(context).registerRoutes(router);
+    String snapshotPath = "/_snapshot/{repository}/{snapshot}";
+    router.registerRoute("PUT,POST", Access.ADMIN, new CreateSnapshotHandler(context, service), snapshotPath);
+    router.registerRoute("GET", Access.READ, new GetSnapshotsHandler(context, service), snapshotPath);
+    router.registerRoute("DELETE", Access.ADMIN, request -> prepareDelete(context, service, request), snapshotPath);
+    router.registerRoute("POST", Access.ADMIN, new RestoreHandler(context, service), snapshotPath + "/_restore");
+    router.registerRoute(
+        "GET",
+        Access.READ,
+        new SnapshotStatusHandler(context, service),
+        "/_snapshot/_status",
+        "/_snapshot/{repository}/_status",
+        snapshotPath + "/_status");
+    router.registerRoute("GET", Access.READ, new ProgressHandler(context), "/_snapshot/_progress");
+  }
+
+  /** Returns the snapshots that names and wildcards select. A missing name is a 404 if required. */
+  public static List<SnapshotEntry> selectSnapshots(
+      String repository, List<SnapshotEntry> snapshots, List<String> patterns, boolean required) {
+    for (String name : listNames(patterns)) {
+      if (required && snapshots.stream().noneMatch(entry -> entry.name().equals(name))) {
+        throw BackupFailures.createMissingSnapshot(repository, name);
+      }
+    }
+    return snapshots.stream()
+        .filter(
+            entry ->
+                IndexParameters.matchName(patterns, entry.name())
+                    || (patterns.contains("_current") && entry.getState() == SnapshotEntry.State.IN_PROGRESS))
+        .toList();
+  }
+
+  /** Returns those of {@code patterns} that are neither wildcards nor exclusions nor keywords. */
+  static List<String> listNames(List<String> patterns) {
+    return patterns.stream()
+        .filter(pattern -> !Wildcards.isPattern(pattern) && !pattern.matches("_all|_current|-.*"))
+        .toList();
+  }
+
+  /** Returns the path variable {@code key}, which names something new, or throws a 400. */
+  static String requireNewName(RestRequest request, String key, String failureType) {
+    String name = request.getRequiredString(key);
+    String violation = IndexNames.findViolation(name);
+    if (violation == null && key.equals("snapshot") && !name.equals(name.toLowerCase(Locale.ROOT))) {
+      violation = "must be lowercase";
+    }
+    if (violation != null) {
+      throw new WulanException(400, failureType, "Invalid %s name [%s], %s".formatted(key, name, violation));
+    }
+    return name;
+  }
+
+  /** Parses the body of a new snapshot, or the same fields in a policy. */
+  static SnapshotSpec parseSpec(JsonNode body, String repository) {
+    ObjectNode metadata = JsonFields.requireObject(body.path("metadata"), "metadata");
+    if (Json.toBytes(metadata).length > MAX_METADATA_BYTES) {
+      throw WulanException.createValidationError("[metadata] must have at most " + MAX_METADATA_BYTES + " bytes");
+    }
+    return new SnapshotSpec(
+        repository,
+        parseList(body, "indices"),
+        getBoolean(body, "ignore_unavailable", false),
+        getBoolean(body, "partial", false),
+        getBoolean(body, "include_global_state", true),
+        metadata);
+  }
+
+  /** Parses an array, or text with commas. */
+  static List<String> parseList(JsonNode body, String key) {
+    return JsonFields.parseStrings(body.path(key), key).stream()
+        .flatMap(text -> Arrays.stream(text.split(",")))
+        .map(String::strip)
+        .filter(text -> !text.isEmpty())
+        .toList();
+  }
+
+  static boolean getBoolean(JsonNode body, String key, boolean defaultValue) {
+    return Objects.requireNonNullElse(JsonFields.findBoolean(body, key), defaultValue);
+  }
+
+  /** Waits for as long as the client stays connected. */
+  static void awaitState(AdminContext context, RestRequest request, Predicate<ClusterState> condition, Callback<ClusterState> callback) {
+    AdminContext.awaitUnlessCancelled(
+        request, Units.MAX_NANOS, (timeoutNanos, done) -> context.clusterView().awaitState(condition, timeoutNanos, done), callback);
+  }
+
+  private static RestHandler.Action prepareDelete(AdminContext context, SnapshotService service, RestRequest request) {
+    String repository = request.getRequiredString("repository");
+    List<String> patterns = request.getList("snapshot");
+    if (patterns.isEmpty()) {
+      throw WulanException.createValidationError("[snapshot] must name a snapshot");
+    }
+    long timeoutNanos = AdminContext.parseMasterTimeout(request);
+    return context.prepareAction(
+        request,
+        (state, callback) ->
+            service.deleteSnapshots(
+                state,
+                repository,
+                snapshots -> selectSnapshots(repository, snapshots, patterns, true),
+                timeoutNanos,
+                callback.onResult(_ -> callback.onSuccess(AdminContext.createAcknowledgement(true, Json.createObject())))));
+  }
+}
