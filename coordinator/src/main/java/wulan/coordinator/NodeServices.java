@@ -1,5 +1,9 @@
 package wulan.coordinator;
 
+import wulan.master.backup.BackupComponent;
+import wulan.coordinator.repository.BlobStore;
+import wulan.coordinator.snapshot.SnapshotService;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -43,13 +47,18 @@ import wulan.state.ShardSearchCounter;
  * both use it, and differ only in the runtime and the engine that they pass.
  */
 public final class NodeServices {
-  /** The engine of a data node. */
+  /**
+   * The engine of a data node.
+   *
+   * @param maxSnapshotBytes the heap for the uploads of snapshots
+   */
   public record Storage(
       ShardStoreProvider stores,
       DocumentProcessor documents,
       FilterCompiler filters,
       NodeSearcher searcher,
-      ReplicationOptions options) {}
+      ReplicationOptions options,
+      long maxSnapshotBytes) {}
 
   /**
    * What a node needs besides its runtime.
@@ -68,6 +77,7 @@ public final class NodeServices {
       IndexValidator validator,
       Function<JsonNode, Query> filterParser,
       long maxInFlightBytes,
+      BlobStore.Factory repositories,
       @Nullable Storage storage) {}
 
   private final NodeRuntime runtime;
@@ -78,6 +88,7 @@ public final class NodeServices {
   private final DocumentCoordinator documents;
   private final MasterClient adminClient;
   private final SearchCoordinator searches;
+  private final SnapshotService snapshots;
 
   /** Reads the node's logs and starts to join the cluster. Blocks. */
   public NodeServices(NodeRuntime runtime, Dependencies dependencies) throws IOException {
@@ -93,6 +104,7 @@ public final class NodeServices {
                     List.of(
                         new MetadataComponent(context, dependencies.validator),
                         new CredentialComponent(),
+                        new BackupComponent(context, dependencies.validator),
                         new Allocator(context),
                         new ShardSupervisor(context)))
             : null;
@@ -117,6 +129,10 @@ public final class NodeServices {
                       .map(NodeInfo::getAddress)
                       .toList());
     }
+    snapshots = new SnapshotService(runtime, masterClient, dependencies.repositories);
+    if (master != null) {
+      snapshots.startSupervisor(view);
+    }
     Storage storage = dependencies.storage;
     if (storage == null) {
       replication = null;
@@ -134,6 +150,7 @@ public final class NodeServices {
               storage.filters,
               storage.options);
       Supplier<ReplicationStats> stats = replication::getStats;
+      snapshots.startTransfers(view, replication.getBackupAccess(), storage.maxSnapshotBytes);
       ShardSearchCounter searchCounter = new ShardSearchCounter();
       SearchLoadReporter.startReporting(
           runtime.getLane(Lane.Kind.DATA).scheduler(), searchCounter, masterClient);
@@ -204,6 +221,10 @@ public final class NodeServices {
   /** Returns the master client for the requests of clients. */
   public MasterClient getAdminClient() {
     return adminClient;
+  }
+
+  public SnapshotService getSnapshotService() {
+    return snapshots;
   }
 
   public SearchCoordinator getSearchCoordinator() {

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.replication.backup.BackupAccess;
+
 import java.io.IOException;
 import wulan.replication.protocol.ConversionLeaseRequest;
 import wulan.runtime.Lane;
@@ -66,6 +68,10 @@ public final class ReplicationService {
   public long getDurableSeqNo(ShardId shardId) {
     LocalCopy copy = copies.findCopy(shardId);
     return copy == null ? -1 : copy.log.getDurableSeqNo();
+  }
+
+  public BackupAccess getBackupAccess() {
+    return new LocalBackupAccess(context, copies);
   }
 
   public ReadableCopies getReadableCopies() {

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.runtime.Cancellable;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,6 +50,9 @@ final class StoreLifecycle {
   record Deleting() implements State {}
 
   record Recovering(RecoveryTarget target) implements State {}
+
+  /** A restore writes the files of the closed store. */
+  record Restoring() implements State {}
 
   /** The files of a closed store. If their commit is readable, the log has been joined to it. */
   record Files(boolean commitReadable, long sizeBytes) {}
@@ -149,6 +154,13 @@ final class StoreLifecycle {
               failures.setUnopenable(StoreFailures.isCorruption(failure));
               failTransition(failure);
             }));
+  }
+
+  /** Leaves the files of the closed store to a restore, until the result is cancelled. */
+  Cancellable holdFiles() {
+    leaveClosed(new Restoring());
+    // The record gives the WAL a position that a disk from before the restore lacks.
+    return () -> log.resetLog(() -> enterClosed(null));
   }
 
   /** Reads the position of a store that is not opened, and deletes its abandoned received files. */

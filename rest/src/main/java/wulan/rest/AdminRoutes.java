@@ -45,7 +45,6 @@ public final class AdminRoutes {
   public static void registerRoutes(
       RestRouter router,
       AdminContext context,
-      SearchCoordinator searches,
       String nodeName,
       String luceneVersion,
       long maxBodyBytes) {
@@ -68,7 +67,6 @@ public final class AdminRoutes {
     new TemplateRoutes(context, Template.Kind.LEGACY).registerRoutes(router, "/_template");
     registerClusterRoutes(router, context);
     new DanglingIndexRoutes(context).registerRoutes(router);
-    CatRoutes.registerRoutes(router, context, searches);
   }
 
   private static void registerIndexRoutes(RestRouter router, AdminContext context) {

@@ -83,6 +83,11 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
     return heapBytes / 32;
   }
 
+  /** Returns the most heap that the uploads of snapshots take for their lists of large values. */
+  public long getSnapshotBytes() {
+    return heapBytes / 5;
+  }
+
   /** Returns the limit of the writes that the node coordinates, which are also request bodies. */
   public long getCoordinatedWriteBytes() {
     return heapBytes / 8;

@@ -20,6 +20,8 @@ public interface NodeRuntime {
     SEARCH,
     /** Long tasks: opening, flushing and deleting shards, and encoding snapshots. */
     BACKGROUND,
+    /** The reads and writes of snapshot repositories, at a low CPU priority. */
+    REPOSITORY,
     /** The disk work of file copies, at a low CPU priority. */
     COPY,
     /** Parsing of large requests, and reduction and rendering of large responses. */

@@ -1,5 +1,9 @@
 package wulan.server;
 
+import wulan.repository.BlobStores;
+import wulan.rest.cat.CatRoutes;
+import wulan.rest.snapshot.SnapshotRoutes;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -77,7 +81,8 @@ final class NodeAssembly implements Closeable {
                 new SourceProcessor(schemas),
                 new SourceMatcher(schemas),
                 createSearcher(stores, schemas),
-                ReplicationOptions.createForMemory(memory));
+                ReplicationOptions.createForMemory(memory),
+ memory.getSnapshotBytes());
     services =
         new NodeServices(
             runtime,
@@ -89,6 +94,7 @@ final class NodeAssembly implements Closeable {
                 new SchemaValidator(schemas),
                 QueryParser::parseQuery,
                 memory.getCoordinatedWriteBytes(),
+ new BlobStores(options.repositoryPath),
                 storage));
     clusterService = services.getClusterService();
     clusterService
@@ -163,10 +169,11 @@ final class NodeAssembly implements Closeable {
     AdminRoutes.registerRoutes(
         router,
         adminContext,
-        searches,
         options.name,
         Version.LATEST.toString(),
         options.getMaxBodyBytes());
+    SnapshotRoutes.registerRoutes(router, adminContext, services.getSnapshotService());
+    CatRoutes.registerRoutes(router, adminContext, searches, services.getSnapshotService().getClient());
     StatusPageRoutes.registerRoutes(router, adminContext);
     SearchRoutes.registerRoutes(router, searches, services.getDocumentCoordinator());
     AnalyzeHandler.registerRoutes(router, runtime, view, new SchemaTextAnalyzer(schemas));

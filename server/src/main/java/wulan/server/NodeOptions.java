@@ -107,6 +107,12 @@ public final class NodeOptions {
   @Nullable Path securityDirectory;
 
   @Option(
+      names = "--repository-path",
+      paramLabel = "DIR",
+      description = "The directory that contains every fs snapshot repository. All nodes must share it.")
+  @Nullable Path repositoryPath;
+
+  @Option(
       names = "--insecure",
       description = "Allows a non-loopback address without TLS and authentication.")
   boolean insecure;

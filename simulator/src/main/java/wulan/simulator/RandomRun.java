@@ -87,6 +87,10 @@ final class RandomRun {
     if (random.nextInt(4) == 0) {
       blocks.runStep();
     }
+    SnapshotClient snapshots = new SnapshotClient(cluster, checked.history, checked.checker, workload::listIndices);
+    if (random.nextInt(3) == 0) {
+      snapshots.startClient();
+    }
     if (random.nextInt(8) > 0) {
       checked.waitUntilSolved(
           () -> workload.listIndices().isEmpty() ? "no index was created" : null);
@@ -97,8 +101,15 @@ final class RandomRun {
     simulation.runFor(random.nextLong(Nanos.ofSeconds(2)));
     workload.stopClients();
     blocks.stopClient();
+    snapshots.stopClient();
     checked.waitUntilSolved(blocks::findRemainingBlock);
     checked.verifyGuarantees(workload::listIndices);
+    checked.waitUntilSolved(snapshots::findRemainingRun);
+    snapshots.restoreRemainingSnapshots();
+    checked.waitUntilSolved(snapshots::findRemainingRun);
+    checked.waitUntilSolved(snapshots::findUncheckedRestore);
+    snapshots.deleteAllSnapshots();
+    checked.waitUntilSolved(snapshots::findRemainingBlob);
     SimulatedNode lostNode = cluster.drawElement(cluster.listNodes());
     if (random.nextInt(4) == 0
         && !(lostNode.isMasterEligible() && cluster.getShape().masterCount() == 1)) {

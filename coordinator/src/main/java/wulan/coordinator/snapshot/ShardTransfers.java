@@ -1,5 +1,7 @@
 package wulan.coordinator.snapshot;
 
+import wulan.runtime.Rpc;
+
 import java.util.ArrayList;
 import wulan.replication.backup.BackupAccess;
 import wulan.state.backup.BackupRequest;
@@ -47,7 +49,7 @@ public final class ShardTransfers {
   private static final Logger LOG = LoggerFactory.getLogger(ShardTransfers.class);
 
   /** A second transfer uses the disk while the first waits for the repository. */
-  public static final int MAX_RUNNING_COUNT = 2;
+  private static final int MAX_RUNNING_COUNT = 2;
 
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final long FIRST_RETRY_NANOS = Nanos.ofSeconds(1);
@@ -77,19 +79,21 @@ public final class ShardTransfers {
   private final Map<Assignment, Job> jobs = new LinkedHashMap<>();
   private int runningCount;
 
-  /** {@code maxHeapBytes} bounds what one upload keeps of its shard's large values. */
-  public ShardTransfers(
+  /** {@code maxHeapBytes} bounds what all uploads keep of their shards' large values. */
+  ShardTransfers(
       NodeRuntime runtime, ClusterView view, MasterClient masterClient, BackupAccess copies, RepositoryClient client, long maxHeapBytes) {
-    Lane lane = runtime.getLane(Lane.Kind.DATA);
     identity = runtime.getIdentity();
-    scheduler = lane.scheduler();
+    scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.view = view;
     this.masterClient = masterClient;
     this.copies = copies;
     this.client = client;
-    this.maxHeapBytes = maxHeapBytes;
+    this.maxHeapBytes = maxHeapBytes / MAX_RUNNING_COUNT;
+  }
+
+  void registerHandlers(Rpc rpc) {
     view.addListener((_, state, _) -> applyState(state));
-    lane.rpc().registerHandler(ProgressRequest.class, (_, _, reply) -> reply.onSuccess(describeProgress()));
+    rpc.registerHandler(ProgressRequest.class, (_, _, reply) -> reply.onSuccess(describeProgress()));
   }
 
   private void applyState(ClusterState state) {
@@ -111,7 +115,7 @@ public final class ShardTransfers {
   }
 
   /** Returns the copy that must transfer a shard of {@code run} now, or null. */
-  static @Nullable ShardCopy findResponsibleCopy(ClusterState state, BackupRun run, ShardId shardId, ShardRouting routing) {
+  private static @Nullable ShardCopy findResponsibleCopy(ClusterState state, BackupRun run, ShardId shardId, ShardRouting routing) {
     if (!run.indices().containsKey(shardId.index()) || state.backups().getOutcomes(run.id()).containsKey(shardId)) {
       return null;
     } else if (run instanceof BackupRun.Snapshot snapshot) {

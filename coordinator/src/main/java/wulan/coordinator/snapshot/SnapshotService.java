@@ -1,5 +1,8 @@
 package wulan.coordinator.snapshot;
 
+import wulan.replication.backup.BackupAccess;
+import wulan.state.ClusterView;
+
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
@@ -30,6 +33,7 @@ import wulan.runtime.Unit;
 public final class SnapshotService {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotService.class);
 
+  private final NodeRuntime runtime;
   private final Scheduler scheduler;
   private final MasterClient masterClient;
   private final RepositoryClient client;
@@ -37,10 +41,21 @@ public final class SnapshotService {
 
   public SnapshotService(NodeRuntime runtime, MasterClient masterClient, BlobStore.Factory stores) {
     Lane lane = runtime.getLane(Lane.Kind.DATA);
+    this.runtime = runtime;
     scheduler = lane.scheduler();
     this.masterClient = masterClient;
     client = new RepositoryClient(runtime, stores);
     verifier = new RepositoryVerifier(lane, client);
+  }
+
+  /** Lets a master-eligible node supervise the snapshots whenever it is elected. */
+  public void startSupervisor(ClusterView view) {
+    new SnapshotSupervisor(runtime, view, masterClient, client).startTimers();
+  }
+
+  /** Lets a data node upload and restore its shards, in at most {@code maxHeapBytes}. */
+  public void startTransfers(ClusterView view, BackupAccess copies, long maxHeapBytes) {
+    new ShardTransfers(runtime, view, masterClient, copies, client, maxHeapBytes).registerHandlers(runtime.getLane(Lane.Kind.DATA).rpc());
   }
 
   public RepositoryClient getClient() {

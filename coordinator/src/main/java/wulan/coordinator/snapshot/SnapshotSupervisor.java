@@ -36,7 +36,7 @@ import static java.util.Objects.requireNonNull;
  * starts the scheduled ones, and cleans up after them. Each step can be repeated by the next
  * master, also while a deposed one still runs it. Data loop only.
  */
-public final class SnapshotSupervisor {
+final class SnapshotSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSupervisor.class);
   private static final long TICK_NANOS = Nanos.ofSeconds(1);
   private static final long SCAN_NANOS = Nanos.ofSeconds(5);
@@ -76,12 +76,15 @@ public final class SnapshotSupervisor {
   private boolean cleaning;
   private boolean scheduling;
 
-  public SnapshotSupervisor(NodeRuntime runtime, ClusterView view, MasterClient masterClient, RepositoryClient client) {
+  SnapshotSupervisor(NodeRuntime runtime, ClusterView view, MasterClient masterClient, RepositoryClient client) {
     nodeId = runtime.getIdentity().id();
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.view = view;
     this.masterClient = masterClient;
     this.client = client;
+  }
+
+  void startTimers() {
     view.addListener((_, _, _) -> advanceRuns());
     scheduler.executeTask(
         () -> {

@@ -44,6 +44,9 @@ public final class ProcessRuntime implements NodeRuntime {
   private static final int MIN_LONG_SEARCH_LIMIT = 64;
   private static final int LONG_SEARCHES_PER_PROCESSOR = 8;
 
+  /** They mostly wait for the network: two transfers, a sweep, and the requests of clients. */
+  private static final int REPOSITORY_THREAD_COUNT = 8;
+
   private final DataDirectory dataDirectory;
   private final NodeIdentity identity;
   private final Runnable haltAction;
@@ -101,6 +104,7 @@ public final class ProcessRuntime implements NodeRuntime {
             getScheduler(Lane.Kind.SEARCH));
     pools.put(Pool.SEARCH, searchPool.getThreads());
     createPool(Pool.BACKGROUND, Math.max(3, processorCount / 2));
+    createPool(Pool.REPOSITORY, REPOSITORY_THREAD_COUNT);
     createPool(Pool.COPY, COPY_THREAD_COUNT);
   }
 
@@ -205,7 +209,7 @@ public final class ProcessRuntime implements NodeRuntime {
       Thread thread =
           namingFactory.newThread(
               () -> {
-                if (pool == Pool.COPY) {
+                if (pool == Pool.COPY || pool == Pool.REPOSITORY) {
                   ThreadPriorities.lowerPriority(ThreadPriorities.RECOVERY_NICE_INCREMENT);
                 } else if (pool == Pool.IMPORT) {
                   ThreadPriorities.lowerPriority(ThreadPriorities.IMPORT_NICE_INCREMENT);

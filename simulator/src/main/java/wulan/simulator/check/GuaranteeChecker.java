@@ -173,6 +173,24 @@ public final class GuaranteeChecker implements ClusterObserver {
                 + seqNosById);
   }
 
+  /**
+   * Checks that a restored copy on {@code process} has the documents and the tombstones that {@code
+   * source} had after some operation from {@code minSeqNo} on.
+   */
+  public void checkRestoredCopy(NodeProcess process, ShardId restored, ShardId source, long minSeqNo) {
+    MemoryStore store = requireNonNull(process.engine().findStore(restored));
+    long seqNo = store.getLastCommit().seqNo();
+    Map<String, Long> expected = new TreeMap<>();
+    getHistory(source).getOperations().stream().limit(seqNo + 1).forEach(operation -> expected.put(operation.id(), operation.seqNo()));
+    Map<String, Long> actual = new TreeMap<>();
+    store.getAppliedDocuments().forEach((id, document) -> actual.put(id, document.seqNo()));
+    checkCondition(
+        seqNo >= minSeqNo && actual.equals(expected),
+        () ->
+            "shard %s on %s was restored from %s at seqNo %d, of at least %d, with %s instead of %s"
+                .formatted(restored, process.node(), source, seqNo, minSeqNo, actual, expected));
+  }
+
   private ShardHistory getHistory(ShardId shardId) {
     return histories.computeIfAbsent(shardId, ShardHistory::new);
   }

@@ -14,12 +14,14 @@ public final class SimulatedCluster {
   private final Simulation simulation;
   private final ClusterShape shape;
   private final ClusterObserver observer;
+  private final MemoryBlobStore repository;
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
   public SimulatedCluster(Simulation simulation, ClusterShape shape, ClusterObserver observer) {
     this.simulation = simulation;
     this.shape = shape;
     this.observer = observer;
+    repository = new MemoryBlobStore(simulation.getRandom());
     int dataNodeCount = 0;
     for (int i = 0; i < shape.masterCount(); i++) {
       boolean holdsData = shape.mastersHoldData() && dataNodeCount < shape.dataNodeCount();
@@ -33,6 +35,11 @@ public final class SimulatedCluster {
 
   public Simulation getSimulation() {
     return simulation;
+  }
+
+  /** Returns the storage of every snapshot repository. */
+  public MemoryBlobStore getRepository() {
+    return repository;
   }
 
   public ClusterShape getShape() {

@@ -146,13 +146,15 @@ public final class SimulatedNode {
                 _ -> {},
                 _ -> Query.MATCH_ALL,
                 4 * shape.replication().maxInFlightBytes(),
+ _ -> cluster.getRepository(),
                 dataNode
                     ? new NodeServices.Storage(
                         engine,
                         new FlatDocuments(),
                         new TermFilterCompiler(),
                         searcher,
-                        shape.replication())
+                        shape.replication(),
+ Long.MAX_VALUE)
                     : null));
     services.getClusterService().getClusterView().addListener(observer::onStateApplied);
     return new NodeProcess(this, services, engine, searcher);

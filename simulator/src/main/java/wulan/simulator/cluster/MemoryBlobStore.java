@@ -1,0 +1,111 @@
+package wulan.simulator.cluster;
+
+import java.util.Arrays;
+import wulan.coordinator.repository.BlobStore;
+import wulan.simulator.check.Checks;
+import java.util.Collections;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The repository of a simulated cluster. A call can fail before or after it takes effect. */
+public final class MemoryBlobStore implements BlobStore {
+  private final RandomGenerator random;
+  private final NavigableMap<String, byte[]> blobs = new TreeMap<>();
+  private final Map<String, Register> registers = new TreeMap<>();
+  private double failureProbability;
+  private long nextTag;
+
+  MemoryBlobStore(RandomGenerator random) {
+    this.random = random;
+  }
+
+  public void setFailureProbability(double probability) {
+    failureProbability = probability;
+  }
+
+  public Set<String> listBlobNames() {
+    return Collections.unmodifiableSet(blobs.keySet());
+  }
+
+  @Override
+  public void writeBlob(String name, byte[] bytes, int length) throws IOException {
+    injectFailure();
+    byte[] previous = blobs.put(name, Arrays.copyOf(bytes, length));
+    Checks.checkCondition(previous == null || length == 0, () -> "blob " + name + " was written twice");
+    injectFailure();
+  }
+
+  @Override
+  public byte[] readBlob(String name) throws IOException {
+    injectFailure();
+    byte[] bytes = blobs.get(name);
+    if (bytes == null) {
+      throw new NoSuchFileException(name);
+    }
+    return bytes.clone();
+  }
+
+  @Override
+  public void readRange(String name, long offset, byte[] target, int length) throws IOException {
+    System.arraycopy(readBlob(name), (int) offset, target, 0, length);
+  }
+
+  @Override
+  public SortedMap<String, Long> listBlobs(String directory) throws IOException {
+    injectFailure();
+    SortedMap<String, Long> lengths = new TreeMap<>();
+    blobs
+        .subMap(directory + "/", directory + "/" + Character.MAX_VALUE)
+        .forEach((name, bytes) -> lengths.put(name.substring(directory.length() + 1), (long) bytes.length));
+    return lengths;
+  }
+
+  @Override
+  public void deleteBlobs(List<String> names) throws IOException {
+    for (String name : names) {
+      injectFailure();
+      blobs.remove(name);
+    }
+  }
+
+  @Override
+  public @Nullable Register readRegister(String name) throws IOException {
+    injectFailure();
+    return registers.get(name);
+  }
+
+  @Override
+  public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes) throws IOException {
+    Register current = readRegister(name);
+    if (!Objects.equals(expectedTag, current == null ? null : current.tag())) {
+      return false;
+    }
+    registers.put(name, new Register(bytes, Long.toString(nextTag++)));
+    injectFailure();
+    return !isFailureDue();
+  }
+
+  @Override
+  public void deleteRegister(String name) {
+    registers.remove(name);
+  }
+
+  private void injectFailure() throws IOException {
+    if (isFailureDue()) {
+      throw new IOException("injected failure of the repository");
+    }
+  }
+
+  private boolean isFailureDue() {
+    return failureProbability > 0 && random.nextDouble() < failureProbability;
+  }
+}
