@@ -1,5 +1,7 @@
 package wulan.simulator;
 
+import wulan.simulator.client.SnapshotClient;
+
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;

@@ -1,5 +1,7 @@
 package wulan.coordinator.repository;
 
+import wulan.replication.StoreFile;
+
 import org.jspecify.annotations.Nullable;
 
 import java.util.Arrays;

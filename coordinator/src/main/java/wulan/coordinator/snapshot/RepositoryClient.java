@@ -1,5 +1,7 @@
 package wulan.coordinator.snapshot;
 
+import wulan.runtime.CorruptDataException;
+
 import wulan.state.backup.BackupFailures;
 import wulan.coordinator.repository.BlobStore;
 import wulan.runtime.BlockingExecutor;
@@ -21,6 +23,9 @@ import wulan.runtime.WulanException;
 
 /** Runs the blocking work on repositories in a pool. Data loop only. */
 public final class RepositoryClient {
+  /** The type of the failure to verify bytes of a repository or of a store. */
+  static final String CORRUPT_DATA = "corrupt_index_exception";
+
   /** The indices that one sweep lists and deletes at a time. */
   private static final int SWEEP_TASK_COUNT = 3;
 
@@ -47,9 +52,10 @@ public final class RepositoryClient {
           try {
             return task.runTask(new Repository(definition, stores.openStore(definition), formatVersion));
           } catch (IOException exception) {
+            boolean damaged = exception instanceof CorruptDataException;
             throw new WulanException(
                 500,
-                BackupFailures.REPOSITORY,
+                damaged ? CORRUPT_DATA : BackupFailures.REPOSITORY,
                 "[" + definition.name() + "] " + describeException(exception));
           }
         },

@@ -247,7 +247,9 @@ public final class ShardTransfers {
       }
       endAttempt(
           () -> {
-            if (++failureCount < MAX_ATTEMPT_COUNT) {
+            // A corrupt store is repaired or replaced, but a corrupt blob stays so.
+            boolean permanent = run instanceof BackupRun.Restore && failure.hasType(RepositoryClient.CORRUPT_DATA) && failureCount > 0;
+            if (++failureCount < MAX_ATTEMPT_COUNT && !permanent) {
               retryAfter(FIRST_RETRY_NANOS << (failureCount - 1));
             } else {
               reportOutcome(ShardOutcome.createFailure(reason));

@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.simulator.fault.Fault;
 import wulan.replication.backup.StoreExport;
 
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package wulan.replication.backup;
 
+import wulan.replication.StoreFile;
+
 import java.io.Closeable;
 import java.io.IOException;
 

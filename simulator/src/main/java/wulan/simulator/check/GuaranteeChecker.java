@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.replication.testing.MemoryStore;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterObserver;
 import wulan.simulator.cluster.NodeProcess;
