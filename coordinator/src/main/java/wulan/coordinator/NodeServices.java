@@ -1,9 +1,5 @@
 package wulan.coordinator;
 
-import wulan.master.backup.BackupComponent;
-import wulan.coordinator.repository.BlobStore;
-import wulan.coordinator.snapshot.SnapshotService;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -15,10 +11,13 @@ import wulan.coordinator.cluster.ClusterService;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.DrainingMasterClient;
 import wulan.coordinator.placement.SearchLoadReporter;
+import wulan.coordinator.repository.BlobStore;
 import wulan.coordinator.search.NodeSearcher;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.ShardSearchService;
+import wulan.coordinator.snapshot.SnapshotService;
 import wulan.master.allocation.Allocator;
+import wulan.master.backup.BackupComponent;
 import wulan.master.metadata.CredentialComponent;
 import wulan.master.metadata.MetadataComponent;
 import wulan.master.protocol.MasterCalls;

@@ -1,17 +1,18 @@
 package wulan.replication;
 
-import wulan.replication.backup.BackupAccess;
-import wulan.runtime.Callback;
-import wulan.runtime.Cancellable;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
-import wulan.runtime.Nanos;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.ShardId;
+import wulan.replication.backup.BackupAccess;
 import wulan.replication.backup.StoreExport;
 import wulan.replication.backup.StoreImport;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
-import static java.util.Objects.requireNonNull;
 
 /** Gives snapshots and restores the stores of this node's copies. Data loop only, unless noted. */
 record LocalBackupAccess(ReplicationContext context, LocalCopies copies) implements BackupAccess {
@@ -37,9 +38,14 @@ record LocalBackupAccess(ReplicationContext context, LocalCopies copies) impleme
             primary -> {
               StoreDriver store = requireNonNull(copy.getStore());
               Callback<Unit> flushed =
-                  callback.onResult(_ -> store.runTask(context.backgroundExecutor, ShardStore::exportLastCommit, callback));
+                  callback.onResult(
+                      _ ->
+                          store.runTask(
+                              context.backgroundExecutor, ShardStore::exportLastCommit, callback));
               primary.group.awaitCondition(
-                  primary.group::isActive, deadlineNanos, callback.onResult(_ -> store.awaitFlush(flushed)));
+                  primary.group::isActive,
+                  deadlineNanos,
+                  callback.onResult(_ -> store.awaitFlush(flushed)));
             }));
   }
 

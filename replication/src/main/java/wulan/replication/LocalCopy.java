@@ -1,9 +1,5 @@
 package wulan.replication;
 
-import wulan.replication.backup.BackupAccess;
-import wulan.runtime.Cancellable;
-import java.nio.file.Files;
-
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -14,10 +10,12 @@ import wulan.replication.StoreLifecycle.Open;
 import wulan.replication.StoreLifecycle.Recovering;
 import wulan.replication.StreamMessage.Header;
 import wulan.replication.StreamMessage.Reason;
+import wulan.replication.backup.BackupAccess;
 import wulan.replication.log.ShardLog;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
@@ -330,7 +328,9 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
   private void reconcileClosedStore(
       ClusterState state, @Nullable IndexMetadata index, StoreLifecycle.@Nullable Files files) {
     ShardCopy copy = assignment;
-    if (copy != null && index != null && state.backups().findAwaitedRestore(shardId, routing) != null) {
+    if (copy != null
+        && index != null
+        && state.backups().findAwaitedRestore(shardId, routing) != null) {
       return; // The restore supplies the first store, here or on the node that becomes the primary.
     } else if (index == null && state.isIndexDeleted(shardId.index())) {
       lifecycle.deleteStore(true, this::removeIfUnassigned);

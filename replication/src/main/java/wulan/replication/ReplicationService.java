@@ -1,8 +1,7 @@
 package wulan.replication;
 
-import wulan.replication.backup.BackupAccess;
-
 import java.io.IOException;
+import wulan.replication.backup.BackupAccess;
 import wulan.replication.protocol.ConversionLeaseRequest;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;

@@ -1,11 +1,10 @@
 package wulan.replication;
 
-import wulan.replication.backup.StoreExport;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.backup.StoreExport;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.ByteChunk;
 import wulan.state.IndexMetadata;

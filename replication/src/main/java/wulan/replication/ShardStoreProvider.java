@@ -1,12 +1,11 @@
 package wulan.replication;
 
-import wulan.replication.backup.StoreImport;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.backup.StoreImport;
 import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;
 

@@ -1,7 +1,5 @@
 package wulan.replication;
 
-import wulan.runtime.Cancellable;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +13,7 @@ import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.CopyStats;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Invariants;
 import wulan.runtime.NodeId;

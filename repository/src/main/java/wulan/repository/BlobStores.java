@@ -1,25 +1,18 @@
 package wulan.repository;
 
-import wulan.state.backup.BackupFailures;
-import wulan.coordinator.repository.BlobStore;
-import java.time.Duration;
-import java.nio.file.Files;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.nio.file.Path;
-import wulan.state.backup.RepositoryDefinition;
-import wulan.state.Setting;
-import wulan.state.Settings;
-import java.net.URI;
-import wulan.runtime.WulanException;
-
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.nio.file.LinkOption;
-import com.github.benmanes.caffeine.cache.LoadingCache;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
@@ -27,6 +20,13 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import wulan.coordinator.repository.BlobStore;
+import wulan.runtime.WulanException;
+import wulan.state.Setting;
+import wulan.state.Settings;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.RepositoryDefinition;
+
 /** Checks the settings of {@code fs} and {@code s3} repositories, and opens them. Thread-safe. */
 public final class BlobStores implements BlobStore.Factory {
   private static final String DEFAULT_CLIENT = "default";
@@ -39,14 +39,25 @@ public final class BlobStores implements BlobStore.Factory {
   private static final Map<String, List<String>> KEYS_BY_TYPE =
       Map.of(
           "fs", List.of("location", "readonly", COMPRESS.key()),
-          "s3", List.of("bucket", "base_path", "endpoint", "region", PATH_STYLE.key(), "client", "readonly", COMPRESS.key()));
+          "s3",
+              List.of(
+                  "bucket",
+                  "base_path",
+                  "endpoint",
+                  "region",
+                  PATH_STYLE.key(),
+                  "client",
+                  "readonly",
+                  COMPRESS.key()));
 
-  private record ClientSettings(@Nullable URI endpoint, String region, boolean pathStyle, String profile) {}
+  private record ClientSettings(
+      @Nullable URI endpoint, String region, boolean pathStyle, String profile) {}
 
   private final @Nullable Path repositoryPath;
 
   /** The garbage collector closes the idle connections of an evicted client. */
-  private final LoadingCache<ClientSettings, S3Client> clients = Caffeine.newBuilder().maximumSize(16).build(BlobStores::createClient);
+  private final LoadingCache<ClientSettings, S3Client> clients =
+      Caffeine.newBuilder().maximumSize(16).build(BlobStores::createClient);
 
   /** {@code repositoryPath} contains every {@code fs} repository; null allows none. */
   public BlobStores(@Nullable Path repositoryPath) {
@@ -57,26 +68,32 @@ public final class BlobStores implements BlobStore.Factory {
   public BlobStore openStore(RepositoryDefinition definition) throws IOException {
     List<String> knownKeys = KEYS_BY_TYPE.get(definition.type());
     if (knownKeys == null) {
-      throw createRefusal(definition, "the type must be fs or s3, but was [" + definition.type() + "]");
+      throw createRefusal(
+          definition, "the type must be fs or s3, but was [" + definition.type() + "]");
     }
     Settings settings = definition.settings();
     for (String key : settings.values().keySet()) {
       if (key.matches("access_key|secret_key|session_token")) {
         throw createRefusal(
             definition,
-            "[" + key + "] would enter the cluster state; give each node AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, a credentials file or a role");
+            "["
+                + key
+                + "] would enter the cluster state; give each node AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, a credentials file or a role");
       } else if (!knownKeys.contains(key)) {
-        throw createRefusal(definition, "unknown setting [" + key + "]; the settings are " + knownKeys);
+        throw createRefusal(
+            definition, "unknown setting [" + key + "]; the settings are " + knownKeys);
       }
     }
-    List.of(RepositoryDefinition.READ_ONLY, COMPRESS).forEach(setting -> setting.getValue(settings));
+    List.of(RepositoryDefinition.READ_ONLY, COMPRESS)
+        .forEach(setting -> setting.getValue(settings));
     return definition.type().equals("fs") ? openDirectory(definition) : openBucket(definition);
   }
 
   private BlobStore openDirectory(RepositoryDefinition definition) throws IOException {
     String location = requireSetting(definition, "location");
     if (repositoryPath == null) {
-      throw createRefusal(definition, "an fs repository needs the option --repository-path on every node");
+      throw createRefusal(
+          definition, "an fs repository needs the option --repository-path on every node");
     }
     Path allowed = repositoryPath.toRealPath();
     Path directory;
@@ -111,8 +128,12 @@ public final class BlobStores implements BlobStore.Factory {
             region,
             PATH_STYLE.getValue(settings),
             Objects.requireNonNullElse(settings.getString("client"), DEFAULT_CLIENT));
-    String basePath = Objects.requireNonNullElse(settings.getString("base_path"), "").replaceAll("^/+|/+$", "");
-    return new S3BlobStore(clients.get(client), requireSetting(definition, "bucket"), basePath.isEmpty() ? "" : basePath + "/");
+    String basePath =
+        Objects.requireNonNullElse(settings.getString("base_path"), "").replaceAll("^/+|/+$", "");
+    return new S3BlobStore(
+        clients.get(client),
+        requireSetting(definition, "bucket"),
+        basePath.isEmpty() ? "" : basePath + "/");
   }
 
   /** The message omits the value, which can have a password. */
@@ -121,7 +142,8 @@ public final class BlobStores implements BlobStore.Factory {
     if (endpoint == null) {
       return null;
     } else if (!endpoint.matches("(https?://)?([a-zA-Z0-9.-]+|\\[[0-9a-fA-F:]+])(:\\d{1,5})?/?")) {
-      throw createRefusal(definition, "[endpoint] must be a host, with an optional http:// or https:// and port");
+      throw createRefusal(
+          definition, "[endpoint] must be a host, with an optional http:// or https:// and port");
     }
     return URI.create(endpoint.contains("://") ? endpoint : "https://" + endpoint);
   }
@@ -139,7 +161,8 @@ public final class BlobStores implements BlobStore.Factory {
         .forcePathStyle(settings.pathStyle)
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-        .overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+        .overrideConfiguration(
+            configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
         .build();
   }
 
@@ -152,6 +175,7 @@ public final class BlobStores implements BlobStore.Factory {
   }
 
   private static WulanException createRefusal(RepositoryDefinition definition, String reason) {
-    return new WulanException(400, BackupFailures.REPOSITORY, "[" + definition.name() + "] " + reason);
+    return new WulanException(
+        400, BackupFailures.REPOSITORY, "[" + definition.name() + "] " + reason);
   }
 }

@@ -1,25 +1,26 @@
 package wulan.repository;
 
-import wulan.coordinator.repository.BlobStore;
-import java.nio.ByteBuffer;
-import wulan.runtime.CorruptDataException;
+import static java.util.Objects.requireNonNull;
+
 import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
-import java.util.SortedMap;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.io.UncheckedIOException;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.repository.BlobStore;
+import wulan.runtime.CorruptDataException;
 
 /**
  * A repository in a directory that all nodes share, such as an NFS mount.
@@ -62,9 +63,12 @@ final class FileBlobStore implements BlobStore {
   public void readRange(String name, long offset, byte[] target, int length) throws IOException {
     try (FileChannel channel = FileChannel.open(root.resolve(name))) {
       for (int done = 0, count; done < length; done += count) {
-        count = channel.read(ByteBuffer.wrap(target, done, Math.min(IO_BYTES, length - done)), offset + done);
+        count =
+            channel.read(
+                ByteBuffer.wrap(target, done, Math.min(IO_BYTES, length - done)), offset + done);
         if (count < 0) {
-          throw new EOFException("blob [%s] ends before offset %d".formatted(name, offset + length));
+          throw new EOFException(
+              "blob [%s] ends before offset %d".formatted(name, offset + length));
         }
       }
     }
@@ -96,7 +100,8 @@ final class FileBlobStore implements BlobStore {
     // A listing that overlaps a rename can have both names or neither.
     for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
       List<String> names = listNames(directory);
-      List<String> current = names.stream().filter(file -> file.startsWith(CURRENT_PREFIX)).toList();
+      List<String> current =
+          names.stream().filter(file -> file.startsWith(CURRENT_PREFIX)).toList();
       if (names.isEmpty()) {
         return null;
       } else if (current.size() == 1) {
@@ -112,7 +117,8 @@ final class FileBlobStore implements BlobStore {
   }
 
   @Override
-  public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes) throws IOException {
+  public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes)
+      throws IOException {
     String tag = UUID.randomUUID().toString();
     Path directory = root.resolve(name);
     if (expectedTag == null) {
@@ -121,7 +127,10 @@ final class FileBlobStore implements BlobStore {
     writeFile(directory.resolve(VALUE_PREFIX + tag), bytes, bytes.length);
     syncDirectory(directory);
     try {
-      Files.move(directory.resolve(CURRENT_PREFIX + expectedTag), directory.resolve(CURRENT_PREFIX + tag), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(
+          directory.resolve(CURRENT_PREFIX + expectedTag),
+          directory.resolve(CURRENT_PREFIX + tag),
+          StandardCopyOption.ATOMIC_MOVE);
     } catch (NoSuchFileException _) {
       // NFS can report this for a rename that it has sent twice, and that has succeeded.
       if (Files.notExists(directory.resolve(CURRENT_PREFIX + tag))) {
@@ -160,7 +169,8 @@ final class FileBlobStore implements BlobStore {
   }
 
   private static void writeFile(Path path, byte[] bytes, int length) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       for (int done = 0; done < length; ) {
         done += channel.write(ByteBuffer.wrap(bytes, done, Math.min(IO_BYTES, length - done)));
       }

@@ -1,16 +1,14 @@
 package wulan.repository;
 
-import wulan.coordinator.repository.BlobStore;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -20,6 +18,8 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import wulan.coordinator.repository.BlobStore;
+
 /**
  * A repository in an S3 bucket. A register is an object, and its tag is the object's ETag.
  *
@@ -35,7 +35,11 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
 
   @Override
   public void writeBlob(String name, byte[] bytes, int length) throws IOException {
-    callServer(name, () -> client.putObject(request -> request.bucket(bucket).key(prefix + name), createBody(bytes, length)));
+    callServer(
+        name,
+        () ->
+            client.putObject(
+                request -> request.bucket(bucket).key(prefix + name), createBody(bytes, length)));
   }
 
   @Override
@@ -50,7 +54,9 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
         callServer(
             name,
             () -> {
-              try (InputStream body = client.getObject(request -> request.bucket(bucket).key(prefix + name).range(range))) {
+              try (InputStream body =
+                  client.getObject(
+                      request -> request.bucket(bucket).key(prefix + name).range(range))) {
                 return body.readNBytes(target, 0, length);
               }
             });
@@ -69,7 +75,8 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
           client
               .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix))
               .contents()
-              .forEach(object -> lengths.put(object.key().substring(keyPrefix.length()), object.size()));
+              .forEach(
+                  object -> lengths.put(object.key().substring(keyPrefix.length()), object.size()));
           return lengths;
         });
   }
@@ -86,9 +93,17 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
       DeleteObjectsResponse response =
           callServer(
               names.get(from),
-              () -> client.deleteObjects(request -> request.bucket(bucket).delete(delete -> delete.objects(keys).quiet(true))));
+              () ->
+                  client.deleteObjects(
+                      request ->
+                          request
+                              .bucket(bucket)
+                              .delete(delete -> delete.objects(keys).quiet(true))));
       if (!response.errors().isEmpty()) {
-        throw new IOException("cannot delete [%s]: %s".formatted(response.errors().getFirst().key(), response.errors().getFirst().code()));
+        throw new IOException(
+            "cannot delete [%s]: %s"
+                .formatted(
+                    response.errors().getFirst().key(), response.errors().getFirst().code()));
       }
     }
   }
@@ -104,13 +119,19 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
   }
 
   @Override
-  public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes) throws IOException {
+  public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes)
+      throws IOException {
     return callServer(
         name,
         () -> {
           try {
             client.putObject(
-                request -> request.bucket(bucket).key(prefix + name).ifMatch(expectedTag).ifNoneMatch(expectedTag == null ? "*" : null),
+                request ->
+                    request
+                        .bucket(bucket)
+                        .key(prefix + name)
+                        .ifMatch(expectedTag)
+                        .ifNoneMatch(expectedTag == null ? "*" : null),
                 createBody(bytes, bytes.length));
             return true;
           } catch (S3Exception exception) {
@@ -129,11 +150,13 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
   }
 
   private ResponseBytes<GetObjectResponse> readObject(String name) throws IOException {
-    return callServer(name, () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)));
+    return callServer(
+        name, () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)));
   }
 
   private static RequestBody createBody(byte[] bytes, int length) {
-    return RequestBody.fromContentProvider(() -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
   }
 
   /** The text of a server's error can quote the request's credentials, so only its code is kept. */
@@ -145,7 +168,8 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
       throw new NoSuchFileException(subject);
     } catch (S3Exception exception) {
       throw new IOException(
-          "%s: status %d, %s".formatted(subject, exception.statusCode(), exception.awsErrorDetails().errorCode()));
+          "%s: status %d, %s"
+              .formatted(subject, exception.statusCode(), exception.awsErrorDetails().errorCode()));
     } catch (SdkException exception) {
       throw new IOException(subject + ": " + exception.getMessage());
     }

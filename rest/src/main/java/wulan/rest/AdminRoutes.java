@@ -1,10 +1,8 @@
 package wulan.rest;
 
 import java.util.List;
-import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.NodeStats;
-import wulan.rest.cat.CatRoutes;
 import wulan.rest.cluster.AllocationExplainHandler;
 import wulan.rest.cluster.ClusterStateHandler;
 import wulan.rest.cluster.DanglingIndexRoutes;

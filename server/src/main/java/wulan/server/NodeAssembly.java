@@ -1,9 +1,5 @@
 package wulan.server;
 
-import wulan.repository.BlobStores;
-import wulan.rest.cat.CatRoutes;
-import wulan.rest.snapshot.SnapshotRoutes;
-
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -24,14 +20,17 @@ import wulan.engine.store.LuceneStoreProvider;
 import wulan.master.service.MasterService;
 import wulan.replication.ReplicationOptions;
 import wulan.replication.ReplicationService;
+import wulan.repository.BlobStores;
 import wulan.rest.AdminRoutes;
 import wulan.rest.admin.AdminContext;
+import wulan.rest.cat.CatRoutes;
 import wulan.rest.document.AnalyzeHandler;
 import wulan.rest.document.DocumentRoutes;
 import wulan.rest.http.RestRouter;
 import wulan.rest.query.QueryParser;
 import wulan.rest.search.SearchRoutes;
 import wulan.rest.security.CredentialRoutes;
+import wulan.rest.snapshot.SnapshotRoutes;
 import wulan.rest.ui.StatusPageRoutes;
 import wulan.runtime.Lane;
 import wulan.runtime.Limit;
@@ -82,7 +81,7 @@ final class NodeAssembly implements Closeable {
                 new SourceMatcher(schemas),
                 createSearcher(stores, schemas),
                 ReplicationOptions.createForMemory(memory),
- memory.getSnapshotBytes());
+                memory.getSnapshotBytes());
     services =
         new NodeServices(
             runtime,
@@ -94,7 +93,7 @@ final class NodeAssembly implements Closeable {
                 new SchemaValidator(schemas),
                 QueryParser::parseQuery,
                 memory.getCoordinatedWriteBytes(),
- new BlobStores(options.repositoryPath),
+                new BlobStores(options.repositoryPath),
                 storage));
     clusterService = services.getClusterService();
     clusterService
@@ -167,13 +166,10 @@ final class NodeAssembly implements Closeable {
     DocumentRoutes.registerRoutes(
         router, runtime, view, services.getDocumentCoordinator(), searches);
     AdminRoutes.registerRoutes(
-        router,
-        adminContext,
-        options.name,
-        Version.LATEST.toString(),
-        options.getMaxBodyBytes());
+        router, adminContext, options.name, Version.LATEST.toString(), options.getMaxBodyBytes());
     SnapshotRoutes.registerRoutes(router, adminContext, services.getSnapshotService());
-    CatRoutes.registerRoutes(router, adminContext, searches, services.getSnapshotService().getClient());
+    CatRoutes.registerRoutes(
+        router, adminContext, searches, services.getSnapshotService().getClient());
     StatusPageRoutes.registerRoutes(router, adminContext);
     SearchRoutes.registerRoutes(router, searches, services.getDocumentCoordinator());
     AnalyzeHandler.registerRoutes(router, runtime, view, new SchemaTextAnalyzer(schemas));

@@ -109,7 +109,8 @@ public final class NodeOptions {
   @Option(
       names = "--repository-path",
       paramLabel = "DIR",
-      description = "The directory that contains every fs snapshot repository. All nodes must share it.")
+      description =
+          "The directory that contains every fs snapshot repository. All nodes must share it.")
   @Nullable Path repositoryPath;
 
   @Option(

@@ -1,25 +1,26 @@
 package wulan.server;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Assumptions;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /**
  * Snapshots and restores over HTTP. The S3 cases run when {@code bin/test-s3} has started a server.
  */
@@ -53,8 +54,10 @@ class SnapshotApiTest {
     String definition = registerRepository(type, name);
     createListings(name, 2);
     cluster.sendExpecting(200, "PUT", "/" + name + "/_alias/" + name + "-alias", null);
-    cluster.sendExpecting(200, "PUT", "/_index_template/" + name, "{'index_patterns':['" + name + "-later*']}");
-    cluster.sendExpecting(200, "DELETE", "/" + name + "/_doc/0?version=10&version_type=external", null);
+    cluster.sendExpecting(
+        200, "PUT", "/_index_template/" + name, "{'index_patterns':['" + name + "-later*']}");
+    cluster.sendExpecting(
+        200, "DELETE", "/" + name + "/_doc/0?version=10&version_type=external", null);
     Map<String, JsonNode> expected = readListings(cluster, name);
 
     JsonNode snapshot = takeSnapshot(name, "first", name);
@@ -62,10 +65,20 @@ class SnapshotApiTest {
 
     assertThat(snapshot.path("state").asText()).isEqualTo("SUCCESS");
     assertThat(snapshot.at("/shards/successful").asInt()).isEqualTo(2);
-    try (TestCluster empty = new TestCluster(baseDirectory.resolve(name), 2, "--repository-path", repositoryPath.toString())) {
-      empty.sendExpecting(200, "PUT", "/_snapshot/found", definition.replace("'settings':{", "'settings':{'readonly':true,"));
+    try (TestCluster empty =
+        new TestCluster(
+            baseDirectory.resolve(name), 2, "--repository-path", repositoryPath.toString())) {
+      empty.sendExpecting(
+          200,
+          "PUT",
+          "/_snapshot/found",
+          definition.replace("'settings':{", "'settings':{'readonly':true,"));
       JsonNode restored =
-          empty.sendExpecting(200, "POST", "/_snapshot/found/first/_restore?wait_for_completion=true", "{'include_global_state':true}");
+          empty.sendExpecting(
+              200,
+              "POST",
+              "/_snapshot/found/first/_restore?wait_for_completion=true",
+              "{'include_global_state':true}");
       empty.waitForGreen();
 
       assertThat(restored.at("/snapshot/shards/successful").asInt()).isEqualTo(2);
@@ -74,7 +87,8 @@ class SnapshotApiTest {
       empty.sendExpecting(409, "PUT", "/" + name + "/_doc/0?version=9&version_type=external", "{}");
       empty.sendExpecting(200, "POST", "/" + name + "/_update/1", "{'doc':{'price':5}}");
       empty.sendExpecting(200, "POST", "/" + name + "/_forcemerge?max_num_segments=1", null);
-      assertThat(readListings(empty, name).get("1").at("/_source/photo")).isEqualTo(expected.get("1").at("/_source/photo"));
+      assertThat(readListings(empty, name).get("1").at("/_source/photo"))
+          .isEqualTo(expected.get("1").at("/_source/photo"));
       empty.sendExpecting(400, "PUT", "/_snapshot/found/second", null);
       empty.sendExpecting(400, "DELETE", "/_snapshot/found/first", null);
     }
@@ -120,7 +134,8 @@ class SnapshotApiTest {
     }
 
     cluster.sendExpecting(200, "DELETE", "/_snapshot/swept/b", null);
-    String listing = cluster.sendRequest("GET", "/_cat/snapshots/swept?h=id,status,total_shards", null).body();
+    String listing =
+        cluster.sendRequest("GET", "/_cat/snapshots/swept?h=id,status,total_shards", null).body();
     restoreAs("swept", "a", "swept-a");
     restoreAs("swept", "c", "swept-c");
     cluster.sendExpecting(200, "DELETE", "/_snapshot/swept/*", null);
@@ -146,9 +161,16 @@ class SnapshotApiTest {
     JsonNode shards = restoreAs(name, "first", name + "-copy").at("/snapshot/shards");
 
     assertThat(shards.path("failed").asInt()).isOne();
-    assertThat(shards.at("/failures/0/reason").asText()).contains(blob.getFileName() + "] fails its checksum");
-    assertThat(cluster.sendExpecting(200, "GET", "/_cluster/health/" + name + "-copy", null).path("status").asText()).isEqualTo("red");
-    assertThat(cluster.sendOk("GET", "/_cluster/allocation/explain", null).toString()).contains("the restore from snapshot");
+    assertThat(shards.at("/failures/0/reason").asText())
+        .contains(blob.getFileName() + "] fails its checksum");
+    assertThat(
+            cluster
+                .sendExpecting(200, "GET", "/_cluster/health/" + name + "-copy", null)
+                .path("status")
+                .asText())
+        .isEqualTo("red");
+    assertThat(cluster.sendOk("GET", "/_cluster/allocation/explain", null).toString())
+        .contains("the restore from snapshot");
     cluster.sendExpecting(200, "DELETE", "/" + name + "-copy", null);
     assertThat(cluster.sendOk("GET", "/_snapshot/_progress", null).path("runs")).isEmpty();
   }
@@ -178,8 +200,13 @@ class SnapshotApiTest {
     JsonNode later = cluster.sendExpecting(200, "GET", "/closed/_doc/1", null);
     String path = "/_snapshot/closed/first/_restore?wait_for_completion=true";
 
-    assertThat(cluster.sendExpecting(500, "POST", path, null).toString()).contains("an open index with the same name");
-    assertThat(cluster.sendExpecting(400, "POST", path, "{'rename_pattern':'.+','rename_replacement':'other'}").toString())
+    assertThat(cluster.sendExpecting(500, "POST", path, null).toString())
+        .contains("an open index with the same name");
+    assertThat(
+            cluster
+                .sendExpecting(
+                    400, "POST", path, "{'rename_pattern':'.+','rename_replacement':'other'}")
+                .toString())
         .contains("alias [closed-alias] would point to both");
     cluster.sendExpecting(404, "POST", path, "{'indices':'absent'}");
     cluster.sendExpecting(200, "POST", "/closed/_close", null);
@@ -188,9 +215,15 @@ class SnapshotApiTest {
     cluster.waitForGreen();
 
     assertThat(readListings(cluster, "closed-alias")).isEqualTo(expected);
-    assertThat(cluster.sendOk("GET", "/_cluster/health/closed", null).path("active_shards").asInt()).isEqualTo(3);
+    assertThat(cluster.sendOk("GET", "/_cluster/health/closed", null).path("active_shards").asInt())
+        .isEqualTo(3);
     writeListing("closed", 1, 10);
-    cluster.sendExpecting(409, "PUT", "/closed/_doc/1?if_seq_no=%s&if_primary_term=%s".formatted(later.path("_seq_no"), later.path("_primary_term")), "{}");
+    cluster.sendExpecting(
+        409,
+        "PUT",
+        "/closed/_doc/1?if_seq_no=%s&if_primary_term=%s"
+            .formatted(later.path("_seq_no"), later.path("_primary_term")),
+        "{}");
     cluster.sendExpecting(200, "DELETE", "/closed", null);
   }
 
@@ -202,11 +235,28 @@ class SnapshotApiTest {
     cluster.sendExpecting(200, "PUT", "/_cluster/settings", throttle.formatted("'1kb'"));
     try {
       cluster.sendExpecting(200, "PUT", "/_snapshot/slow/first", "{'indices':'slow'}");
-      TestCluster.waitUntil(() -> cluster.sendOk("GET", "/_snapshot/_progress", null).at("/runs/0/transferred_in_bytes").asLong() > 0);
+      TestCluster.waitUntil(
+          () ->
+              cluster
+                      .sendOk("GET", "/_snapshot/_progress", null)
+                      .at("/runs/0/transferred_in_bytes")
+                      .asLong()
+                  > 0);
 
-      assertThat(cluster.sendOk("GET", "/_snapshot/_status", null).at("/snapshots/0/shards_stats/started").asInt()).isOne();
-      assertThat(cluster.sendOk("GET", "/_snapshot/slow/_current", null).at("/snapshots/0/state").asText()).isEqualTo("IN_PROGRESS");
-      assertThat(cluster.sendExpecting(400, "DELETE", "/slow", null).toString()).contains("snapshot_in_progress_exception");
+      assertThat(
+              cluster
+                  .sendOk("GET", "/_snapshot/_status", null)
+                  .at("/snapshots/0/shards_stats/started")
+                  .asInt())
+          .isOne();
+      assertThat(
+              cluster
+                  .sendOk("GET", "/_snapshot/slow/_current", null)
+                  .at("/snapshots/0/state")
+                  .asText())
+          .isEqualTo("IN_PROGRESS");
+      assertThat(cluster.sendExpecting(400, "DELETE", "/slow", null).toString())
+          .contains("snapshot_in_progress_exception");
       cluster.sendExpecting(400, "PUT", "/_snapshot/slow/first", null);
       cluster.sendExpecting(503, "DELETE", "/_snapshot/slow", null);
       cluster.sendExpecting(500, "POST", "/_snapshot/slow/first/_restore", null);
@@ -226,11 +276,26 @@ class SnapshotApiTest {
   void refusesUnsafeRepositories() throws IOException {
     Files.createSymbolicLink(repositoryPath.resolve("link"), baseDirectory);
     for (String location : List.of("../outside", baseDirectory.toString(), "link/outside")) {
-      assertThat(cluster.sendExpecting(400, "PUT", "/_snapshot/bad", "{'type':'fs','settings':{'location':'" + location + "'}}").toString())
+      assertThat(
+              cluster
+                  .sendExpecting(
+                      400,
+                      "PUT",
+                      "/_snapshot/bad",
+                      "{'type':'fs','settings':{'location':'" + location + "'}}")
+                  .toString())
           .contains("outside --repository-path");
     }
-    for (String setting : List.of("'secret_key':'hunter2'", "'endpoint':'http://user:hunter2@127.0.0.1:1'")) {
-      assertThat(cluster.sendExpecting(400, "PUT", "/_snapshot/bad", "{'type':'s3','settings':{'bucket':'b'," + setting + "}}").toString())
+    for (String setting :
+        List.of("'secret_key':'hunter2'", "'endpoint':'http://user:hunter2@127.0.0.1:1'")) {
+      assertThat(
+              cluster
+                  .sendExpecting(
+                      400,
+                      "PUT",
+                      "/_snapshot/bad",
+                      "{'type':'s3','settings':{'bucket':'b'," + setting + "}}")
+                  .toString())
           .doesNotContain("hunter2");
     }
     cluster.sendExpecting(400, "PUT", "/_snapshot/bad", "{'type':'hdfs'}");
@@ -240,13 +305,16 @@ class SnapshotApiTest {
 
   @Test
   void refusesALocationThatANodeDoesNotShare(@TempDir Path directory) throws IOException {
-    try (TestCluster other = new TestCluster(directory, 2, "--repository-path", repositoryPath.toString())) {
+    try (TestCluster other =
+        new TestCluster(directory, 2, "--repository-path", repositoryPath.toString())) {
       other.stopNodeGracefully(1);
       other.getOptions(1).repositoryPath = Files.createDirectory(directory.resolve("private"));
       other.startNode(1);
       other.waitForGreen();
 
-      JsonNode error = other.sendExpecting(500, "PUT", "/_snapshot/split", "{'type':'fs','settings':{'location':'split'}}");
+      JsonNode error =
+          other.sendExpecting(
+              500, "PUT", "/_snapshot/split", "{'type':'fs','settings':{'location':'split'}}");
 
       assertThat(error.toString()).contains("node [node-1]", "must be shared");
     }
@@ -265,7 +333,8 @@ class SnapshotApiTest {
     cluster.sendExpecting(201, "POST", path, policy.formatted("0 3 1 1 *"));
     cluster.sendExpecting(409, "POST", path, policy.formatted("0 3 1 1 *"));
 
-    assertThat(cluster.sendOk("GET", path, null).path("next_start_time").asText()).endsWith("-12-31T20:00:00Z");
+    assertThat(cluster.sendOk("GET", path, null).path("next_start_time").asText())
+        .endsWith("-12-31T20:00:00Z");
     cluster.sendExpecting(400, "DELETE", "/_snapshot/scheduled", null);
     cluster.sendExpecting(200, "DELETE", path, null);
     cluster.sendExpecting(404, "GET", path, null);
@@ -273,11 +342,13 @@ class SnapshotApiTest {
 
   /** Returns the definition. */
   private static String registerRepository(String type, String name) {
-    Assumptions.assumeTrue(type.equals("fs") || S3_ENDPOINT != null, "WULAN_S3_ENDPOINT is not set");
+    Assumptions.assumeTrue(
+        type.equals("fs") || S3_ENDPOINT != null, "WULAN_S3_ENDPOINT is not set");
     String settings =
         type.equals("fs")
             ? "'location':'" + name + "'"
-            : "'bucket':'backups','base_path':'%s','endpoint':'%s','path_style_access':true".formatted(name, S3_ENDPOINT);
+            : "'bucket':'backups','base_path':'%s','endpoint':'%s','path_style_access':true"
+                .formatted(name, S3_ENDPOINT);
     String definition = "{'type':'" + type + "','settings':{" + settings + "}}";
     cluster.sendExpecting(200, "PUT", "/_snapshot/" + name, definition);
     return definition;
@@ -288,13 +359,19 @@ class SnapshotApiTest {
         200,
         "PUT",
         "/" + index,
-        "{'settings':{'number_of_shards':%d},'mappings':{'properties':{'photo':{'type':'keyword','index':false,'doc_values':false}}}}".formatted(shardCount));
+        "{'settings':{'number_of_shards':%d},'mappings':{'properties':{'photo':{'type':'keyword','index':false,'doc_values':false}}}}"
+            .formatted(shardCount));
     cluster.waitForGreen();
     StringBuilder bulk = new StringBuilder();
     for (int id = 0; id < LISTING_COUNT; id++) {
       bulk.append("{'index':{'_id':'" + id + "'}}\n").append(createListing(1)).append('\n');
     }
-    assertThat(cluster.sendExpecting(200, "POST", "/" + index + "/_bulk", bulk.toString()).path("errors").asBoolean()).isFalse();
+    assertThat(
+            cluster
+                .sendExpecting(200, "POST", "/" + index + "/_bulk", bulk.toString())
+                .path("errors")
+                .asBoolean())
+        .isFalse();
   }
 
   private void writeListing(String index, int id, int price) {
@@ -310,7 +387,10 @@ class SnapshotApiTest {
   /** Returns each hit by its ID, with its source and versions. */
   private static Map<String, JsonNode> readListings(TestCluster source, String index) {
     Map<String, JsonNode> listings = new TreeMap<>();
-    for (JsonNode hit : source.sendOk("GET", "/" + index + "/_search?size=1000&version&seq_no_primary_term", null).at("/hits/hits")) {
+    for (JsonNode hit :
+        source
+            .sendOk("GET", "/" + index + "/_search?size=1000&version&seq_no_primary_term", null)
+            .at("/hits/hits")) {
       listings.put(hit.path("_id").asText(), ((ObjectNode) hit).without("_index"));
     }
     assertThat(listings).hasSizeGreaterThan(LISTING_COUNT - 2);
@@ -329,7 +409,11 @@ class SnapshotApiTest {
 
   private static JsonNode takeSnapshot(String repository, String snapshot, String index) {
     return cluster
-        .sendExpecting(200, "PUT", "/_snapshot/%s/%s?wait_for_completion=true".formatted(repository, snapshot), "{'indices':'" + index + "'}")
+        .sendExpecting(
+            200,
+            "PUT",
+            "/_snapshot/%s/%s?wait_for_completion=true".formatted(repository, snapshot),
+            "{'indices':'" + index + "'}")
         .path("snapshot");
   }
 
@@ -342,12 +426,19 @@ class SnapshotApiTest {
   }
 
   private static long getUploadedBytes(String repository, String snapshot) {
-    return cluster.sendOk("GET", "/_snapshot/%s/%s/_status".formatted(repository, snapshot), null).at("/snapshots/0/stats/incremental/size_in_bytes").asLong();
+    return cluster
+        .sendOk("GET", "/_snapshot/%s/%s/_status".formatted(repository, snapshot), null)
+        .at("/snapshots/0/stats/incremental/size_in_bytes")
+        .asLong();
   }
 
   private static List<Path> listFiles(String repository, String namePart) throws IOException {
     try (Stream<Path> paths = Files.walk(repositoryPath.resolve(repository))) {
-      return paths.filter(path -> Files.isRegularFile(path) && path.getFileName().toString().contains(namePart)).sorted().toList();
+      return paths
+          .filter(
+              path -> Files.isRegularFile(path) && path.getFileName().toString().contains(namePart))
+          .sorted()
+          .toList();
     }
   }
 }

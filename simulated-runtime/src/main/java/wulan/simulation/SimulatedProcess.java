@@ -221,7 +221,10 @@ final class SimulatedProcess implements NodeRuntime {
 
   /** Mostly a fraction of a millisecond, and one time in fifty 20 times that. */
   private long drawTaskDelay(Pool pool) {
-    long boundNanos = pool == Pool.BACKGROUND || pool == Pool.COPY || pool == Pool.REPOSITORY ? 5_000_000 : 500_000;
+    long boundNanos =
+        pool == Pool.BACKGROUND || pool == Pool.COPY || pool == Pool.REPOSITORY
+            ? 5_000_000
+            : 500_000;
     return random.nextLong(random.nextInt(50) == 0 ? 20 * boundNanos : boundNanos);
   }
 }

@@ -1,7 +1,5 @@
 package wulan.simulator;
 
-import wulan.simulator.client.SnapshotClient;
-
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -15,6 +13,7 @@ import wulan.runtime.Nanos;
 import wulan.simulation.Simulation;
 import wulan.simulator.client.BlockClient;
 import wulan.simulator.client.RandomWorkload;
+import wulan.simulator.client.SnapshotClient;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
@@ -89,7 +88,8 @@ final class RandomRun {
     if (random.nextInt(4) == 0) {
       blocks.runStep();
     }
-    SnapshotClient snapshots = new SnapshotClient(cluster, checked.history, checked.checker, workload::listIndices);
+    SnapshotClient snapshots =
+        new SnapshotClient(cluster, checked.history, checked.checker, workload::listIndices);
     if (random.nextInt(3) == 0) {
       snapshots.startClient();
     }

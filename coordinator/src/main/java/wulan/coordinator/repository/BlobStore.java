@@ -1,16 +1,16 @@
 package wulan.coordinator.repository;
 
 import java.io.IOException;
-import java.util.List;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import wulan.state.backup.RepositoryDefinition;
-import java.util.SortedMap;
 
 /**
  * The storage of a repository. A name has segments that {@code /} separates. A blob is written
- * once. A register is a small value that changes by conditional writes. Every method blocks, and
- * is thread-safe. Reading a missing blob throws {@link NoSuchFileException}.
+ * once. A register is a small value that changes by conditional writes. Every method blocks, and is
+ * thread-safe. Reading a missing blob throws {@link NoSuchFileException}.
  */
 public interface BlobStore {
   /** Opens the store of a repository. Thread-safe. */

@@ -1,33 +1,33 @@
 package wulan.coordinator.repository;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.repository.RepositoryFormat.GlobalContent;
+import wulan.coordinator.repository.RepositoryFormat.IndexContent;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.runtime.codec.Codec;
+import wulan.state.ClusterState;
+import wulan.state.IndexState;
 import wulan.state.backup.BackupChange;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRun;
-import java.util.function.BiFunction;
-import wulan.state.ClusterState;
-import wulan.runtime.codec.Codec;
-import wulan.runtime.CorruptDataException;
-import java.util.function.Function;
-import java.io.IOException;
-import wulan.state.IndexState;
-import wulan.runtime.IndexUuid;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
 import wulan.state.backup.RepositoryDefinition;
-import java.util.Set;
-import wulan.runtime.ShardId;
 import wulan.state.backup.ShardOutcome;
-import java.util.SortedMap;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import wulan.runtime.WulanException;
-import static java.util.Objects.requireNonNull;
 
-import wulan.coordinator.repository.RepositoryFormat.GlobalContent;
-import wulan.coordinator.repository.RepositoryFormat.IndexContent;
 /**
  * The snapshots in one {@link BlobStore}. Any number of nodes and clusters can use it at once,
  * because every decision is a conditional write of the root, and each can be repeated. Every method
@@ -47,13 +47,16 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
   }
 
   /** Registers {@code run}, and chooses the latest whole snapshot of each index as its parent. */
-  public Registration registerSnapshot(BackupRun.Snapshot run, long clusterUuid) throws IOException {
+  public Registration registerSnapshot(BackupRun.Snapshot run, long clusterUuid)
+      throws IOException {
     RepositoryRoot root =
         updateRoot(
             current ->
                 current.findRun(run.id()) != null
                     ? current.entries()
-                    : Stream.concat(current.entries().stream(), Stream.of(createEntry(current, run, clusterUuid)))
+                    : Stream.concat(
+                            current.entries().stream(),
+                            Stream.of(createEntry(current, run, clusterUuid)))
                         .toList());
     SnapshotEntry entry = requireNonNull(root.findRun(run.id()));
     if (!entry.isRunning()) {
@@ -74,24 +77,31 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
    * Stores the metadata of a run whose shards all have outcomes in {@code state}, and commits it if
    * it is still registered. The mappings of {@code state} cover every uploaded document.
    */
-  public void commitSnapshot(BackupRun.Snapshot run, ClusterState state, long attemptId, long endMillis)
+  public void commitSnapshot(
+      BackupRun.Snapshot run, ClusterState state, long attemptId, long endMillis)
       throws IOException {
     String contentName = RepositoryFormat.formatAttemptName(run.sequence(), attemptId);
     Map<ShardId, ShardOutcome> outcomes = state.backups().getOutcomes(run.id());
     List<SnapshotEntry.ShardFailure> failures = new ArrayList<>();
     for (Map.Entry<IndexUuid, BackupRun.SourceIndex> member : run.indices().entrySet()) {
       List<ShardId> shardIds = run.listShardIds(member.getKey());
-      List<ShardOutcome> shards = shardIds.stream().map(id -> requireNonNull(outcomes.get(id))).toList();
+      List<ShardOutcome> shards =
+          shardIds.stream().map(id -> requireNonNull(outcomes.get(id))).toList();
       shardIds.stream()
           .filter(id -> shards.get(id.number()).isFailed())
           .limit(1)
           .forEach(
-              id -> failures.add(new SnapshotEntry.ShardFailure(id, requireNonNull(shards.get(id.number()).failure()))));
+              id ->
+                  failures.add(
+                      new SnapshotEntry.ShardFailure(
+                          id, requireNonNull(shards.get(id.number()).failure()))));
       IndexState index = state.getIndex(member.getKey());
       writeRecord(
           RepositoryFormat.formatIndexName(contentName, member.getKey()),
           RepositoryFormat.INDEX,
-          new IndexContent(index == null ? null : index.metadata().withAliases(member.getValue().aliases()), shards));
+          new IndexContent(
+              index == null ? null : index.metadata().withAliases(member.getValue().aliases()),
+              shards));
     }
     if (run.spec().includeGlobalState()) {
       writeRecord(
@@ -107,7 +117,9 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
     SnapshotEntry entry =
         replaceEntries(
                 (_, current) ->
-                    current.sequence() == run.sequence() && current.runId() == run.id() && current.isRunning()
+                    current.sequence() == run.sequence()
+                            && current.runId() == run.id()
+                            && current.isRunning()
                         ? current.withEnd(result, 0)
                         : current)
             .findRun(run.id());
@@ -128,8 +140,11 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
           }
           BackupChange.EndRun end = state.backups().findEnd(entry.runId());
           String reason =
-              end == null || end.failure() == null ? "it ended without a commit" : end.failure().reason();
-          return entry.withEnd(new SnapshotEntry.Result(endMillis, null, reason, entry.countShards(), List.of()), 0);
+              end == null || end.failure() == null
+                  ? "it ended without a commit"
+                  : end.failure().reason();
+          return entry.withEnd(
+              new SnapshotEntry.Result(endMillis, null, reason, entry.countShards(), List.of()), 0);
         });
   }
 
@@ -162,7 +177,8 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
   }
 
   /** Gives the root the entries that {@code change} returns, which it calls for each attempt. */
-  RepositoryRoot updateRoot(Function<RepositoryRoot, List<SnapshotEntry>> change) throws IOException {
+  RepositoryRoot updateRoot(Function<RepositoryRoot, List<SnapshotEntry>> change)
+      throws IOException {
     definition.checkWritable();
     for (int attempt = 0; attempt < MAX_ROOT_ATTEMPTS; attempt++) {
       BlobStore.Register register = store.readRegister(RepositoryFormat.ROOT_NAME);
@@ -170,7 +186,8 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
       RepositoryRoot next = new RepositoryRoot(current.generation() + 1, change.apply(current));
       if (next.entries().equals(current.entries())) {
         return current;
-      } else if (register == null && !store.listBlobs(RepositoryFormat.SNAPSHOT_DIRECTORY).isEmpty()) {
+      } else if (register == null
+          && !store.listBlobs(RepositoryFormat.SNAPSHOT_DIRECTORY).isEmpty()) {
         // A new root would reuse their sequence numbers, unless another writer has just created it.
         if (store.readRegister(RepositoryFormat.ROOT_NAME) == null) {
           throw new CorruptDataException("the repository has snapshots, but its root is missing");
@@ -178,16 +195,19 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
       } else if (store.replaceRegister(
           RepositoryFormat.ROOT_NAME,
           register == null ? null : register.tag(),
-          RepositoryFormat.encodeRecord(RepositoryFormat.ROOT_NAME, RepositoryFormat.ROOT, next, formatVersion))) {
+          RepositoryFormat.encodeRecord(
+              RepositoryFormat.ROOT_NAME, RepositoryFormat.ROOT, next, formatVersion))) {
         return next;
       }
     }
-    throw new IOException("the root changed during each of " + MAX_ROOT_ATTEMPTS + " attempts to write it");
+    throw new IOException(
+        "the root changed during each of " + MAX_ROOT_ATTEMPTS + " attempts to write it");
   }
 
-  private RepositoryRoot replaceEntries(BiFunction<RepositoryRoot, SnapshotEntry, SnapshotEntry> change)
-      throws IOException {
-    return updateRoot(root -> root.entries().stream().map(entry -> change.apply(root, entry)).toList());
+  private RepositoryRoot replaceEntries(
+      BiFunction<RepositoryRoot, SnapshotEntry, SnapshotEntry> change) throws IOException {
+    return updateRoot(
+        root -> root.entries().stream().map(entry -> change.apply(root, entry)).toList());
   }
 
   private SnapshotEntry createEntry(RepositoryRoot root, BackupRun.Snapshot run, long clusterUuid) {
@@ -205,7 +225,8 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
                       .mapToLong(SnapshotEntry::sequence)
                       .findFirst()
                       .orElse(0);
-              indices.add(new SnapshotEntry.Index(uuid, index.name(), index.shardCount(), parentSequence));
+              indices.add(
+                  new SnapshotEntry.Index(uuid, index.name(), index.shardCount(), parentSequence));
             });
     return new SnapshotEntry(
         root.generation() + 1,
@@ -223,12 +244,15 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
   }
 
   private WulanException createNotRegistered(BackupRun.Snapshot run) {
-    return BackupFailures.createSnapshotFailure(definition.name(), run.snapshotName(), "was deleted while it ran");
+    return BackupFailures.createSnapshotFailure(
+        definition.name(), run.snapshotName(), "was deleted while it ran");
   }
 
-  private static RepositoryRoot decodeRoot(BlobStore.@Nullable Register register) throws IOException {
+  private static RepositoryRoot decodeRoot(BlobStore.@Nullable Register register)
+      throws IOException {
     return register == null
         ? RepositoryRoot.EMPTY
-        : RepositoryFormat.decodeRecord(RepositoryFormat.ROOT_NAME, RepositoryFormat.ROOT, register.bytes());
+        : RepositoryFormat.decodeRecord(
+            RepositoryFormat.ROOT_NAME, RepositoryFormat.ROOT, register.bytes());
   }
 }

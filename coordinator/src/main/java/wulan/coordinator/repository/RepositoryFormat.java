@@ -1,27 +1,25 @@
 package wulan.coordinator.repository;
 
-import wulan.replication.StoreFile;
-
-import org.jspecify.annotations.Nullable;
-
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-import wulan.runtime.codec.Codec;
-import wulan.runtime.CorruptDataException;
-import java.util.function.Function;
 import java.io.IOException;
-import wulan.runtime.Ids;
-import wulan.state.IndexMetadata;
-import wulan.runtime.IndexUuid;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
-import wulan.runtime.codec.RecordCodec;
-import wulan.state.Settings;
-import wulan.runtime.ShardId;
-import wulan.state.backup.ShardOutcome;
-import wulan.replication.backup.StoreExport;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import wulan.replication.StoreFile;
+import wulan.replication.backup.StoreExport;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.RecordCodec;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
 import wulan.state.Template;
+import wulan.state.backup.ShardOutcome;
 
 /**
  * The names and the records of a repository; docs/snapshots.md describes the layout. A name starts
@@ -65,7 +63,10 @@ public final class RepositoryFormat {
    */
   record ShardManifest(List<StoredFile> files, List<Blob> valueTables, List<Blob> packs) {
     List<Blob> listBlobs() {
-      return Stream.of(files.stream().flatMap(file -> file.parts.stream()), valueTables.stream(), packs.stream())
+      return Stream.of(
+              files.stream().flatMap(file -> file.parts.stream()),
+              valueTables.stream(),
+              packs.stream())
           .flatMap(Function.identity())
           .toList();
     }

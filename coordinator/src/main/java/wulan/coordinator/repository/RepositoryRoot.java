@@ -29,6 +29,8 @@ public record RepositoryRoot(long generation, List<SnapshotEntry> entries) {
         || (entry.findContentName() != null
             && (!entry.isDeleted()
                 || entries.stream()
-                    .anyMatch(other -> other.isRunning() && other.sequence() < entry.deletedGeneration())));
+                    .anyMatch(
+                        other ->
+                            other.isRunning() && other.sequence() < entry.deletedGeneration())));
   }
 }

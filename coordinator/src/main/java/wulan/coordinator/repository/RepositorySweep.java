@@ -1,16 +1,16 @@
 package wulan.coordinator.repository;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.HashSet;
 import java.io.IOException;
-import wulan.runtime.IndexUuid;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.state.backup.ShardOutcome;
-import java.util.TreeMap;
 
 /**
  * Deletes the blobs that no live snapshot of one root refers to. A later snapshot refers only to
@@ -66,7 +66,8 @@ public final class RepositorySweep {
       for (List<ShardOutcome> shards : orphans) {
         if (!shards.get(number).isFailed()) {
           repository
-              .readRecord(directory + "/" + shards.get(number).manifestName(), RepositoryFormat.MANIFEST)
+              .readRecord(
+                  directory + "/" + shards.get(number).manifestName(), RepositoryFormat.MANIFEST)
               .listBlobs()
               .forEach(blob -> referencedNames.add(blob.name()));
         }

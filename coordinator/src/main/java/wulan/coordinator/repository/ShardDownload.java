@@ -1,21 +1,20 @@
 package wulan.coordinator.repository;
 
-import wulan.replication.StoreFile;
-
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
-import wulan.runtime.CorruptDataException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import wulan.runtime.ShardId;
-import wulan.state.backup.ShardOutcome;
-import wulan.replication.backup.StoreImport;
-
 import wulan.coordinator.repository.RepositoryFormat.Blob;
 import wulan.coordinator.repository.RepositoryFormat.PackedValue;
 import wulan.coordinator.repository.RepositoryFormat.ShardManifest;
 import wulan.coordinator.repository.RepositoryFormat.StoredFile;
+import wulan.replication.StoreFile;
+import wulan.replication.backup.StoreImport;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.ShardId;
+import wulan.state.backup.ShardOutcome;
+
 /** Builds a store from the snapshot of a shard. It verifies every byte before it stores it. */
 public final class ShardDownload extends ShardTransfer {
   /** One request reads past this many unused bytes of a pack, which is faster than two requests. */
@@ -31,7 +30,8 @@ public final class ShardDownload extends ShardTransfer {
   private List<Blob> packs = List.of();
 
   /** Takes ownership of {@code target}. {@code stored} is the outcome of the shard's upload. */
-  public ShardDownload(Repository repository, ShardId storedShard, ShardOutcome stored, StoreImport target) {
+  public ShardDownload(
+      Repository repository, ShardId storedShard, ShardOutcome stored, StoreImport target) {
     super(repository, storedShard);
     this.stored = stored;
     this.target = target;
@@ -45,7 +45,8 @@ public final class ShardDownload extends ShardTransfer {
   }
 
   private long planDownload() throws IOException {
-    ShardManifest manifest = repository.readRecord(resolveBlob(stored.manifestName()), RepositoryFormat.MANIFEST);
+    ShardManifest manifest =
+        repository.readRecord(resolveBlob(stored.manifestName()), RepositoryFormat.MANIFEST);
     packs = manifest.packs();
     for (StoredFile file : manifest.files()) {
       long offset = 0;
@@ -74,7 +75,10 @@ public final class ShardDownload extends ShardTransfer {
   /** Puts the reads of one table's values before the next table, so that one is in memory. */
   private long planValues(Blob table) throws IOException {
     List<PackedValue> values =
-        repository.readRecord(resolveBlob(table.name()), RepositoryFormat.VALUE_TABLE).values().stream()
+        repository
+            .readRecord(resolveBlob(table.name()), RepositoryFormat.VALUE_TABLE)
+            .values()
+            .stream()
             .sorted(READ_ORDER)
             .toList();
     List<Step> reads = new ArrayList<>();
@@ -104,7 +108,8 @@ public final class ShardDownload extends ShardTransfer {
     long valueBytes = 0;
     for (PackedValue packed : range) {
       int offset = packed.offset() - startOffset;
-      if (RepositoryFormat.computeChecksum(buffer, offset, packed.value().length()) != packed.checksum()) {
+      if (RepositoryFormat.computeChecksum(buffer, offset, packed.value().length())
+          != packed.checksum()) {
         throw createCorruption(pack);
       }
       target.writeValue(packed.value(), buffer, offset);

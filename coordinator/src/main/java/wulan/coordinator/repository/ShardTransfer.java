@@ -1,10 +1,10 @@
 package wulan.coordinator.repository;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.Closeable;
-import java.util.Deque;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
 import wulan.state.backup.ShardOutcome;

@@ -1,33 +1,33 @@
 package wulan.coordinator.repository;
 
-import wulan.runtime.ByteChunk;
-import wulan.replication.StoreFile;
-
-import java.util.ArrayList;
-import java.util.Arrays;
-import wulan.state.backup.BackupRun;
-import wulan.runtime.CorruptDataException;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import wulan.runtime.ShardId;
-import wulan.state.backup.ShardOutcome;
-import wulan.replication.ShardStore;
-import java.util.SortedMap;
-import wulan.replication.backup.StoreExport;
-import wulan.replication.log.TermHistory;
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.coordinator.repository.RepositoryFormat.Blob;
 import wulan.coordinator.repository.RepositoryFormat.PackedValue;
 import wulan.coordinator.repository.RepositoryFormat.ShardManifest;
 import wulan.coordinator.repository.RepositoryFormat.StoredFile;
 import wulan.coordinator.repository.RepositoryFormat.ValueTable;
+import wulan.replication.ShardStore;
+import wulan.replication.StoreFile;
+import wulan.replication.backup.StoreExport;
+import wulan.replication.log.TermHistory;
+import wulan.runtime.ByteChunk;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.ShardId;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.ShardOutcome;
+
 /** Writes the files and the large values of an export that the parent snapshot lacks. */
 public final class ShardUpload extends ShardTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(ShardUpload.class);
@@ -55,7 +55,12 @@ public final class ShardUpload extends ShardTransfer {
 
   /** Takes ownership of {@code export}. The upload fails if it needs over {@code maxHeapBytes}. */
   public ShardUpload(
-      Repository repository, BackupRun.Snapshot run, ShardId shardId, StoreExport export, long attemptId, long maxHeapBytes) {
+      Repository repository,
+      BackupRun.Snapshot run,
+      ShardId shardId,
+      StoreExport export,
+      long attemptId,
+      long maxHeapBytes) {
     super(repository, shardId);
     this.run = run;
     this.shardId = shardId;
@@ -75,19 +80,26 @@ public final class ShardUpload extends ShardTransfer {
     values = export.listValues(maxValueCount);
     ValuePlan plan = new ValuePlan(values);
     SortedMap<String, Long> storedLengths = repository.store().listBlobs(getDirectory());
-    Predicate<Blob> isStored = blob -> storedLengths.getOrDefault(blob.name(), -1L) == blob.length();
+    Predicate<Blob> isStored =
+        blob -> storedLengths.getOrDefault(blob.name(), -1L) == blob.length();
     ShardManifest parent;
     try {
       parent = readParent(plan, isStored);
     } catch (CorruptDataException | NoSuchFileException exception) {
-      LOG.warn("shard {}: uploading everything, because the previous snapshot is damaged: {}", shardId, exception.toString());
+      LOG.warn(
+          "shard {}: uploading everything, because the previous snapshot is damaged: {}",
+          shardId,
+          exception.toString());
       parent = NO_PARENT;
       plan = new ValuePlan(values);
     }
     for (StoreFile file : export.listFiles()) {
       files.add(
           parent.files().stream()
-              .filter(stored -> hasEqualBytes(stored.file(), file) && stored.parts().stream().allMatch(isStored))
+              .filter(
+                  stored ->
+                      hasEqualBytes(stored.file(), file)
+                          && stored.parts().stream().allMatch(isStored))
               .findAny()
               .orElseGet(() -> planFile(file)));
     }
@@ -117,11 +129,16 @@ public final class ShardUpload extends ShardTransfer {
     if (contentName == null) {
       return NO_PARENT;
     }
-    ShardOutcome outcome = repository.readIndex(contentName, shardId.index()).shards().get(shardId.number());
-    ShardManifest parent = repository.readRecord(resolveBlob(outcome.manifestName()), RepositoryFormat.MANIFEST);
+    ShardOutcome outcome =
+        repository.readIndex(contentName, shardId.index()).shards().get(shardId.number());
+    ShardManifest parent =
+        repository.readRecord(resolveBlob(outcome.manifestName()), RepositoryFormat.MANIFEST);
     List<Boolean> storedPacks = parent.packs().stream().map(isStored::test).toList();
     for (Blob table : parent.valueTables()) {
-      repository.readRecord(resolveBlob(table.name()), RepositoryFormat.VALUE_TABLE).values().stream()
+      repository
+          .readRecord(resolveBlob(table.name()), RepositoryFormat.VALUE_TABLE)
+          .values()
+          .stream()
           .filter(value -> storedPacks.get(value.packIndex()))
           .forEach(plan::addStoredValue);
     }
@@ -149,8 +166,10 @@ public final class ShardUpload extends ShardTransfer {
     int firstIndex = 0;
     long length = 0;
     for (int index = 0; index <= values.size(); index++) {
-      int valueLength = index < values.size() && positions[index] == null ? values.get(index).length() : 0;
-      if (length > 0 && (index == values.size() || length + valueLength > RepositoryFormat.BLOB_BYTES)) {
+      int valueLength =
+          index < values.size() && positions[index] == null ? values.get(index).length() : 0;
+      if (length > 0
+          && (index == values.size() || length + valueLength > RepositoryFormat.BLOB_BYTES)) {
         int from = firstIndex;
         int to = index;
         int packIndex = packs.size();
@@ -176,7 +195,9 @@ public final class ShardUpload extends ShardTransfer {
     int length = (int) part.length();
     byte[] buffer = getBuffer(length);
     for (int offset = 0; offset < length; offset += ByteChunk.MAX_BYTES) {
-      ByteChunk chunk = export.readFile(file.name(), fileOffset + offset, Math.min(ByteChunk.MAX_BYTES, length - offset));
+      ByteChunk chunk =
+          export.readFile(
+              file.name(), fileOffset + offset, Math.min(ByteChunk.MAX_BYTES, length - offset));
       chunk.bytes().get(0, buffer, offset, chunk.getLength());
       chunk.releaseBuffer();
     }
@@ -208,7 +229,9 @@ public final class ShardUpload extends ShardTransfer {
             .mapToObj(index -> requireNonNull(positions[index]))
             .toList();
     String name = createBlobName("table");
-    int length = repository.writeRecord(resolveBlob(name), RepositoryFormat.VALUE_TABLE, new ValueTable(rows));
+    int length =
+        repository.writeRecord(
+            resolveBlob(name), RepositoryFormat.VALUE_TABLE, new ValueTable(rows));
     valueTables.add(new Blob(name, length));
     plannedBytes.addAndGet(length);
     return length;
@@ -226,7 +249,9 @@ public final class ShardUpload extends ShardTransfer {
             + values.stream().mapToLong(StoreExport.Value::length).sum();
     long lastTerm = TermHistory.fromMetadata(commit.metadata()).getTerm(commit.seqNo());
     ShardOutcome.Size total = new ShardOutcome.Size(manifest.listBlobs().size() + 1, totalBytes);
-    setOutcome(new ShardOutcome(name, lastTerm, total, new ShardOutcome.Size(blobCount, movedBytes.get()), 0, 0, null));
+    setOutcome(
+        new ShardOutcome(
+            name, lastTerm, total, new ShardOutcome.Size(blobCount, movedBytes.get()), 0, 0, null));
     return 0;
   }
 }

@@ -1,9 +1,9 @@
 package wulan.coordinator.repository;
 
-import wulan.runtime.IndexUuid;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 
 /**
@@ -100,6 +100,17 @@ public record SnapshotEntry(
 
   SnapshotEntry withEnd(@Nullable Result newResult, long newDeletedGeneration) {
     return new SnapshotEntry(
-        sequence, runId, name, clusterUuid, startVersion, startMillis, policyName, includesGlobalState, metadata, indices, newResult, newDeletedGeneration);
+        sequence,
+        runId,
+        name,
+        clusterUuid,
+        startVersion,
+        startMillis,
+        policyName,
+        includesGlobalState,
+        metadata,
+        indices,
+        newResult,
+        newDeletedGeneration);
   }
 }

@@ -1,17 +1,18 @@
 package wulan.coordinator.repository;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import wulan.replication.backup.StoreExport;
-import wulan.replication.source.ValueDigest;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import wulan.coordinator.repository.RepositoryFormat.Blob;
 import wulan.coordinator.repository.RepositoryFormat.PackedValue;
+import wulan.replication.backup.StoreExport;
+import wulan.replication.source.ValueDigest;
+
 /** Decides which large values of an export stay in the packs of the parent snapshot. */
 final class ValuePlan {
   /**
@@ -43,7 +44,9 @@ final class ValuePlan {
   void addStoredValue(PackedValue stored) {
     Integer index = firstIndices.get(stored.value().digest());
     if (index != null && values.get(index).length() == stored.value().length()) {
-      positions[index] = new PackedValue(values.get(index), stored.packIndex(), stored.offset(), stored.checksum());
+      positions[index] =
+          new PackedValue(
+              values.get(index), stored.packIndex(), stored.offset(), stored.checksum());
     }
   }
 
@@ -60,7 +63,8 @@ final class ValuePlan {
       if (stored == null || stored.value().length() != value.length()) {
         changedBytes += value.length();
       } else {
-        positions[index] = new PackedValue(value, stored.packIndex(), stored.offset(), stored.checksum());
+        positions[index] =
+            new PackedValue(value, stored.packIndex(), stored.offset(), stored.checksum());
         liveBytes[stored.packIndex()] += value.length();
       }
     }
@@ -68,10 +72,13 @@ final class ValuePlan {
     List<Integer> emptiestFirst =
         IntStream.range(0, liveBytes.length)
             .boxed()
-            .sorted(Comparator.comparingDouble(pack -> (double) liveBytes[pack] / parentPacks.get(pack).length()))
+            .sorted(
+                Comparator.comparingDouble(
+                    pack -> (double) liveBytes[pack] / parentPacks.get(pack).length()))
             .toList();
     for (int pack : emptiestFirst) {
-      if (liveBytes[pack] <= budgetBytes && liveBytes[pack] < MAX_LIVE_SHARE * parentPacks.get(pack).length()) {
+      if (liveBytes[pack] <= budgetBytes
+          && liveBytes[pack] < MAX_LIVE_SHARE * parentPacks.get(pack).length()) {
         budgetBytes -= liveBytes[pack];
         liveBytes[pack] = 0;
       }
@@ -88,7 +95,11 @@ final class ValuePlan {
       positions[index] =
           stored == null || liveBytes[stored.packIndex()] == 0
               ? null
-              : new PackedValue(stored.value(), newIndices[stored.packIndex()], stored.offset(), stored.checksum());
+              : new PackedValue(
+                  stored.value(),
+                  newIndices[stored.packIndex()],
+                  stored.offset(),
+                  stored.checksum());
     }
     return positions;
   }

@@ -1,25 +1,24 @@
 package wulan.coordinator.snapshot;
 
-import wulan.runtime.CorruptDataException;
-
-import wulan.state.backup.BackupFailures;
-import wulan.coordinator.repository.BlobStore;
-import wulan.runtime.BlockingExecutor;
-import wulan.runtime.Callback;
 import java.io.Closeable;
-import java.nio.file.FileSystemException;
 import java.io.IOException;
-import wulan.runtime.Lane;
-import java.util.List;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
-import wulan.runtime.NodeRuntime;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.coordinator.repository.BlobStore;
 import wulan.coordinator.repository.Repository;
-import wulan.state.backup.RepositoryDefinition;
 import wulan.coordinator.repository.RepositorySweep;
 import wulan.coordinator.repository.SnapshotEntry;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.RepositoryDefinition;
 
 /** Runs the blocking work on repositories in a pool. Data loop only. */
 public final class RepositoryClient {
@@ -41,7 +40,9 @@ public final class RepositoryClient {
   public RepositoryClient(NodeRuntime runtime, BlobStore.Factory stores) {
     this.runtime = runtime;
     this.stores = stores;
-    executor = runtime.getExecutor(NodeRuntime.Pool.REPOSITORY, runtime.getLane(Lane.Kind.DATA).scheduler());
+    executor =
+        runtime.getExecutor(
+            NodeRuntime.Pool.REPOSITORY, runtime.getLane(Lane.Kind.DATA).scheduler());
   }
 
   /** Runs {@code task}. An {@link IOException} becomes a failure that names the repository. */
@@ -50,7 +51,8 @@ public final class RepositoryClient {
     executor.submitTask(
         () -> {
           try {
-            return task.runTask(new Repository(definition, stores.openStore(definition), formatVersion));
+            return task.runTask(
+                new Repository(definition, stores.openStore(definition), formatVersion));
           } catch (IOException exception) {
             boolean damaged = exception instanceof CorruptDataException;
             throw new WulanException(
@@ -92,7 +94,8 @@ public final class RepositoryClient {
    * Deletes the blobs of the dropped snapshots, and with {@code all} also those of failed ones. An
    * index that cannot be swept does not stop the others.
    */
-  public void sweepRepository(RepositoryDefinition definition, boolean all, Callback<RepositorySweep> callback) {
+  public void sweepRepository(
+      RepositoryDefinition definition, boolean all, Callback<RepositorySweep> callback) {
     runTask(
         definition,
         RepositorySweep::new,
@@ -106,12 +109,22 @@ public final class RepositoryClient {
                   actions,
                   SWEEP_TASK_COUNT,
                   callback.onResult(
-                      _ -> runAction(definition, _ -> sweep.finishSweep(), callback.onResult(_ -> callback.onSuccess(sweep)))));
+                      _ ->
+                          runAction(
+                              definition,
+                              _ -> sweep.finishSweep(),
+                              callback.onResult(_ -> callback.onSuccess(sweep)))));
             }));
   }
 
-  /** Runs all of {@code actions}, {@code concurrency} at a time, and passes on the first failure. */
-  void runActions(RepositoryDefinition definition, List<Action> actions, int concurrency, Callback<Unit> callback) {
+  /**
+   * Runs all of {@code actions}, {@code concurrency} at a time, and passes on the first failure.
+   */
+  void runActions(
+      RepositoryDefinition definition,
+      List<Action> actions,
+      int concurrency,
+      Callback<Unit> callback) {
     new Object() {
       int startedCount;
       int endedCount;
@@ -119,7 +132,10 @@ public final class RepositoryClient {
 
       void advanceActions() {
         while (startedCount < actions.size() && startedCount - endedCount < concurrency) {
-          runAction(definition, actions.get(startedCount++), Callback.createCallback(_ -> endAction(null), this::endAction));
+          runAction(
+              definition,
+              actions.get(startedCount++),
+              Callback.createCallback(_ -> endAction(null), this::endAction));
         }
         if (endedCount == actions.size() && firstFailure != null) {
           callback.onFailure(firstFailure);

@@ -1,30 +1,30 @@
 package wulan.coordinator.snapshot;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import wulan.coordinator.repository.BlobStore;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.HashSet;
 import java.io.IOException;
-import wulan.runtime.Ids;
-import java.util.stream.IntStream;
-import wulan.runtime.Lane;
+import java.util.HashSet;
 import java.util.List;
-import wulan.runtime.Nanos;
-import wulan.runtime.NodeId;
-import wulan.state.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import wulan.coordinator.repository.Repository;
-import wulan.state.backup.RepositoryDefinition;
-import wulan.runtime.Request;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import wulan.runtime.codec.TypeId;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.repository.BlobStore;
+import wulan.coordinator.repository.Repository;
+import wulan.runtime.Callback;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.Request;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.TypeId;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.state.backup.RepositoryDefinition;
 
 /**
  * Tests that every online node reaches the same repository, and that its storage honours
@@ -50,11 +50,15 @@ public final class RepositoryVerifier {
         .registerHandler(
             VerifyRequest.class,
             (_, request, reply) ->
-                client.runAction(request.definition, repository -> verifyAccess(repository, request.registerName), reply));
+                client.runAction(
+                    request.definition,
+                    repository -> verifyAccess(repository, request.registerName),
+                    reply));
   }
 
   /** Calls back with the verified nodes. A read-only repository is only read. */
-  public void verifyRepository(ClusterState state, RepositoryDefinition definition, Callback<List<NodeInfo>> callback) {
+  public void verifyRepository(
+      ClusterState state, RepositoryDefinition definition, Callback<List<NodeInfo>> callback) {
     List<NodeInfo> nodes = state.nodes().values().stream().filter(NodeInfo::online).toList();
     if (definition.isReadOnly()) {
       verifyNodes(nodes, new VerifyRequest(definition, null), callback);
@@ -71,18 +75,30 @@ public final class RepositoryVerifier {
         Callback.createCallback(
             verified -> deleteRegister.accept(() -> callback.onSuccess(verified)),
             failure -> deleteRegister.accept(() -> callback.onFailure(failure)));
-    raceWriters(definition, name, 0, null, end.onResult(_ -> verifyNodes(nodes, new VerifyRequest(definition, name), end)));
+    raceWriters(
+        definition,
+        name,
+        0,
+        null,
+        end.onResult(_ -> verifyNodes(nodes, new VerifyRequest(definition, name), end)));
   }
 
   /** In each round, the writers expect the same tag, so at most one of them may succeed. */
-  private void raceWriters(RepositoryDefinition definition, String name, int round, @Nullable String tag, Callback<Unit> callback) {
+  private void raceWriters(
+      RepositoryDefinition definition,
+      String name,
+      int round,
+      @Nullable String tag,
+      Callback<Unit> callback) {
     AtomicInteger successCount = new AtomicInteger();
     List<RepositoryClient.Action> writers =
         IntStream.range(0, WRITER_COUNT)
             .<RepositoryClient.Action>mapToObj(
                 writer ->
                     repository -> {
-                      if (repository.store().replaceRegister(name, tag, new byte[] {(byte) round, (byte) writer})) {
+                      if (repository
+                          .store()
+                          .replaceRegister(name, tag, new byte[] {(byte) round, (byte) writer})) {
                         successCount.incrementAndGet();
                       }
                     })
@@ -106,12 +122,18 @@ public final class RepositoryVerifier {
                 callback.onSuccess(Unit.INSTANCE);
               }
             });
-    client.runActions(definition, writers, WRITER_COUNT, callback.onResult(_ -> client.runTask(definition, readTag, nextRound)));
+    client.runActions(
+        definition,
+        writers,
+        WRITER_COUNT,
+        callback.onResult(_ -> client.runTask(definition, readTag, nextRound)));
   }
 
-  private void verifyNodes(List<NodeInfo> nodes, VerifyRequest request, Callback<List<NodeInfo>> callback) {
+  private void verifyNodes(
+      List<NodeInfo> nodes, VerifyRequest request, Callback<List<NodeInfo>> callback) {
     SortedMap<String, String> failures = new TreeMap<>();
-    Set<NodeId> pendingNodes = nodes.stream().map(NodeInfo::getId).collect(Collectors.toCollection(HashSet::new));
+    Set<NodeId> pendingNodes =
+        nodes.stream().map(NodeInfo::getId).collect(Collectors.toCollection(HashSet::new));
     for (NodeInfo node : nodes) {
       Runnable endNode =
           () -> {
@@ -124,7 +146,11 @@ public final class RepositoryVerifier {
                       500,
                       "repository_verification_exception",
                       "%d of %d nodes cannot use the repository; node [%s]: %s"
-                          .formatted(failures.size(), nodes.size(), failures.firstKey(), failures.firstEntry().getValue())));
+                          .formatted(
+                              failures.size(),
+                              nodes.size(),
+                              failures.firstKey(),
+                              failures.firstEntry().getValue())));
             }
           };
       lane.rpc()
@@ -141,10 +167,12 @@ public final class RepositoryVerifier {
     }
   }
 
-  private static void verifyAccess(Repository repository, @Nullable String registerName) throws IOException {
+  private static void verifyAccess(Repository repository, @Nullable String registerName)
+      throws IOException {
     repository.readRoot();
     if (registerName != null && repository.store().readRegister(registerName) == null) {
-      throw new IOException("this node does not see what another has written; the location must be shared by all nodes");
+      throw new IOException(
+          "this node does not see what another has written; the location must be shared by all nodes");
     }
   }
 }

@@ -1,34 +1,34 @@
 package wulan.coordinator.snapshot;
 
-import wulan.state.Alias;
-import wulan.state.backup.BackupFailures;
-import wulan.state.backup.BackupRequest;
-import wulan.state.backup.BackupRun;
-import wulan.state.ClusterState;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.repository.Repository;
+import wulan.coordinator.repository.RepositoryFormat.GlobalContent;
+import wulan.coordinator.repository.RepositoryFormat.IndexContent;
+import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.WulanException;
+import wulan.state.Alias;
+import wulan.state.ClusterState;
 import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexResolver;
 import wulan.state.IndexState;
-import wulan.runtime.IndexUuid;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
-import wulan.coordinator.repository.Repository;
 import wulan.state.Settings;
-import wulan.coordinator.repository.SnapshotEntry;
-import java.util.SortedMap;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import wulan.runtime.WulanException;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
 
-import wulan.coordinator.repository.RepositoryFormat.GlobalContent;
-import wulan.coordinator.repository.RepositoryFormat.IndexContent;
 /**
  * What to restore from a snapshot, and under which names.
  *
@@ -50,8 +50,8 @@ public record RestoreSpec(
     Settings settingChanges) {
 
   /** Reads the snapshot, and returns the request that creates its indices. Blocks. */
-  BackupRequest.StartRestore createRequest(Repository repository, ClusterState state, long runId, long nowMillis)
-      throws IOException {
+  BackupRequest.StartRestore createRequest(
+      Repository repository, ClusterState state, long runId, long nowMillis) throws IOException {
     String repositoryName = repository.definition().name();
     SnapshotEntry entry =
         repository.readRoot().listSnapshots().stream()
@@ -60,7 +60,8 @@ public record RestoreSpec(
             .orElseThrow(() -> createFailure(repository, "snapshot does not exist"));
     String contentName = entry.findContentName();
     if (contentName == null) {
-      throw createFailure(repository, "a snapshot in state " + entry.getState() + " cannot be restored");
+      throw createFailure(
+          repository, "a snapshot in state " + entry.getState() + " cannot be restored");
     } else if (includeGlobalState && !entry.includesGlobalState()) {
       throw createFailure(repository, "the snapshot was taken with include_global_state=false");
     }
@@ -83,13 +84,18 @@ public record RestoreSpec(
       }
       IndexContent content = repository.readIndex(contentName, index.uuid());
       if (content.metadata() == null) {
-        throw createFailure(repository, "index [" + index.name() + "] was deleted while the snapshot ran; exclude it");
+        throw createFailure(
+            repository,
+            "index [" + index.name() + "] was deleted while the snapshot ran; exclude it");
       }
-      IndexMetadata metadata = defineIndex(content.metadata(), new IndexUuid(Ids.generateId(random)));
+      IndexMetadata metadata =
+          defineIndex(content.metadata(), new IndexUuid(Ids.generateId(random)));
       if (indices.put(metadata.name(), metadata) != null) {
         throw createFailure(repository, "several indices are renamed to [" + metadata.name() + "]");
       }
-      restored.put(metadata.uuid(), new BackupRun.RestoredIndex(metadata.name(), index.uuid(), content.shards()));
+      restored.put(
+          metadata.uuid(),
+          new BackupRun.RestoredIndex(metadata.name(), index.uuid(), content.shards()));
     }
     if (includeAliases == null) {
       checkAliasesAreFree(state, indices);
@@ -109,13 +115,28 @@ public record RestoreSpec(
     if (!Boolean.FALSE.equals(includeAliases)) {
       for (Alias alias : stored.aliases().values()) {
         String name = renameAlias.apply(alias.name());
-        aliases.put(name, new Alias(name, alias.filter(), alias.indexRouting(), alias.searchRouting(), alias.writeIndex(), alias.hidden()));
+        aliases.put(
+            name,
+            new Alias(
+                name,
+                alias.filter(),
+                alias.indexRouting(),
+                alias.searchRouting(),
+                alias.writeIndex(),
+                alias.hidden()));
       }
     }
     SortedMap<String, JsonNode> settings = new TreeMap<>(stored.settings().values());
     settings.remove(IndexBlock.CLOSED.getKey());
     return new IndexMetadata(
-        uuid, renameIndex.apply(stored.name()), stored.shardCount(), stored.replicaCount(), new Settings(settings), stored.mapping(), aliases, stored.analysisVersion());
+        uuid,
+        renameIndex.apply(stored.name()),
+        stored.shardCount(),
+        stored.replicaCount(),
+        new Settings(settings),
+        stored.mapping(),
+        aliases,
+        stored.analysisVersion());
   }
 
   /** Searches through a shared alias would return the snapshot's outdated documents as well. */
@@ -134,6 +155,7 @@ public record RestoreSpec(
   }
 
   private WulanException createFailure(Repository repository, String reason) {
-    return BackupFailures.createRestoreFailure(repository.definition().name(), snapshotName, reason);
+    return BackupFailures.createRestoreFailure(
+        repository.definition().name(), snapshotName, reason);
   }
 }

@@ -1,44 +1,44 @@
 package wulan.coordinator.snapshot;
 
-import wulan.runtime.Rpc;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import wulan.replication.backup.BackupAccess;
-import wulan.state.backup.BackupRequest;
-import wulan.state.backup.BackupRun;
-import wulan.runtime.Callback;
-import wulan.runtime.Cancellable;
-import wulan.state.ClusterState;
-import wulan.state.ClusterView;
-import java.util.function.Consumer;
-import wulan.runtime.Ids;
-import wulan.runtime.Lane;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import wulan.state.MasterClient;
+import wulan.coordinator.repository.ShardDownload;
+import wulan.coordinator.repository.ShardTransfer;
+import wulan.coordinator.repository.ShardUpload;
+import wulan.replication.backup.BackupAccess;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
-import wulan.state.NodeInfo;
 import wulan.runtime.NodeRuntime;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import wulan.state.backup.RepositoryDefinition;
 import wulan.runtime.Request;
+import wulan.runtime.Rpc;
 import wulan.runtime.Scheduler;
-import wulan.state.ShardCopy;
-import wulan.coordinator.repository.ShardDownload;
 import wulan.runtime.ShardId;
-import wulan.state.backup.ShardOutcome;
-import wulan.state.ShardRouting;
-import wulan.coordinator.repository.ShardTransfer;
-import wulan.coordinator.repository.ShardUpload;
-import wulan.runtime.codec.TypeId;
 import wulan.runtime.WulanException;
-import static java.util.Objects.requireNonNull;
+import wulan.runtime.codec.TypeId;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.state.backup.ShardOutcome;
 
 /**
  * Uploads the primaries of this node that a snapshot lacks, and downloads the shards that a restore
@@ -81,7 +81,12 @@ public final class ShardTransfers {
 
   /** {@code maxHeapBytes} bounds what all uploads keep of their shards' large values. */
   ShardTransfers(
-      NodeRuntime runtime, ClusterView view, MasterClient masterClient, BackupAccess copies, RepositoryClient client, long maxHeapBytes) {
+      NodeRuntime runtime,
+      ClusterView view,
+      MasterClient masterClient,
+      BackupAccess copies,
+      RepositoryClient client,
+      long maxHeapBytes) {
     identity = runtime.getIdentity();
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.view = view;
@@ -93,7 +98,8 @@ public final class ShardTransfers {
 
   void registerHandlers(Rpc rpc) {
     view.addListener((_, state, _) -> applyState(state));
-    rpc.registerHandler(ProgressRequest.class, (_, _, reply) -> reply.onSuccess(describeProgress()));
+    rpc.registerHandler(
+        ProgressRequest.class, (_, _, reply) -> reply.onSuccess(describeProgress()));
   }
 
   private void applyState(ClusterState state) {
@@ -102,27 +108,39 @@ public final class ShardTransfers {
       for (ShardId shardId : copies.listShards()) {
         ShardRouting routing = state.getShard(shardId);
         ShardCopy copy = routing == null ? null : findResponsibleCopy(state, run, shardId, routing);
-        if (routing != null && copy != null && copy.nodeId().equals(identity.id()) && state.findProcess(identity) != null) {
-          assignments.put(new Assignment(run.id(), shardId, copy.allocationId(), routing.primaryTerm()), run);
+        if (routing != null
+            && copy != null
+            && copy.nodeId().equals(identity.id())
+            && state.findProcess(identity) != null) {
+          assignments.put(
+              new Assignment(run.id(), shardId, copy.allocationId(), routing.primaryTerm()), run);
         }
       }
     }
     jobs.keySet().retainAll(assignments.keySet());
     assignments.forEach(
         (assignment, run) ->
-            jobs.computeIfAbsent(assignment, _ -> new Job(assignment, run, state.backups().getRepository(run.repository()))));
+            jobs.computeIfAbsent(
+                assignment,
+                _ -> new Job(assignment, run, state.backups().getRepository(run.repository()))));
     startJobs();
   }
 
   /** Returns the copy that must transfer a shard of {@code run} now, or null. */
-  private static @Nullable ShardCopy findResponsibleCopy(ClusterState state, BackupRun run, ShardId shardId, ShardRouting routing) {
-    if (!run.indices().containsKey(shardId.index()) || state.backups().getOutcomes(run.id()).containsKey(shardId)) {
+  private static @Nullable ShardCopy findResponsibleCopy(
+      ClusterState state, BackupRun run, ShardId shardId, ShardRouting routing) {
+    if (!run.indices().containsKey(shardId.index())
+        || state.backups().getOutcomes(run.id()).containsKey(shardId)) {
       return null;
     } else if (run instanceof BackupRun.Snapshot snapshot) {
       return snapshot.sequence() == 0 ? null : routing.findActivePrimary(state);
     }
     return routing.copies().stream()
-        .filter(copy -> Optional.ofNullable(state.getNode(copy.nodeId())).filter(NodeInfo::online).isPresent())
+        .filter(
+            copy ->
+                Optional.ofNullable(state.getNode(copy.nodeId()))
+                    .filter(NodeInfo::online)
+                    .isPresent())
         .findFirst()
         .orElse(null);
   }
@@ -140,7 +158,12 @@ public final class ShardTransfers {
     jobs.forEach(
         (assignment, job) -> {
           if (job.transfer != null) {
-            transfers.add(new Progress(assignment.runId, assignment.shardId, job.transfer.getPlannedBytes(), job.transfer.getMovedBytes()));
+            transfers.add(
+                new Progress(
+                    assignment.runId,
+                    assignment.shardId,
+                    job.transfer.getPlannedBytes(),
+                    job.transfer.getMovedBytes()));
           }
         });
     return new ProgressResponse(transfers);
@@ -184,7 +207,14 @@ public final class ShardTransfers {
               export -> {
                 releaseResources = next -> client.closeResource(export, next);
                 openTransfer(
-                    repository -> new ShardUpload(repository, snapshot, assignment.shardId, export, attemptId, maxHeapBytes));
+                    repository ->
+                        new ShardUpload(
+                            repository,
+                            snapshot,
+                            assignment.shardId,
+                            export,
+                            attemptId,
+                            maxHeapBytes));
               },
               this::failAttempt));
     }
@@ -209,7 +239,11 @@ public final class ShardTransfers {
                   });
       openTransfer(
           repository ->
-              new ShardDownload(repository, new ShardId(index.source(), shardId.number()), stored, copies.openImport(shardId, stored.total().bytes())));
+              new ShardDownload(
+                  repository,
+                  new ShardId(index.source(), shardId.number()),
+                  stored,
+                  copies.openImport(shardId, stored.total().bytes())));
     }
 
     private void openTransfer(RepositoryClient.Task<ShardTransfer> open) {
@@ -228,14 +262,18 @@ public final class ShardTransfers {
       ShardOutcome outcome = current.findOutcome();
       if (outcome != null || !isAssigned()) {
         long elapsedMillis = Math.max(0, scheduler.getWallMillis() - startMillis);
-        endAttempt(() -> reportOutcome(outcome == null ? null : outcome.withTimes(startMillis, elapsedMillis)));
+        endAttempt(
+            () ->
+                reportOutcome(
+                    outcome == null ? null : outcome.withTimes(startMillis, elapsedMillis)));
         return;
       }
       client.runTask(
           definition,
           _ -> current.runStep(),
           Callback.createCallback(
-              bytes -> copies.awaitPermit(Math.toIntExact(bytes), () -> runStep(current)), this::failAttempt));
+              bytes -> copies.awaitPermit(Math.toIntExact(bytes), () -> runStep(current)),
+              this::failAttempt));
     }
 
     private void failAttempt(WulanException failure) {
@@ -243,12 +281,20 @@ public final class ShardTransfers {
       if (isAssigned()) {
         LOG.warn(
             "shard {}: attempt {} of {} for snapshot [{}:{}] failed: {}",
-            assignment.shardId, failureCount + 1, MAX_ATTEMPT_COUNT, run.repository(), run.snapshotName(), reason);
+            assignment.shardId,
+            failureCount + 1,
+            MAX_ATTEMPT_COUNT,
+            run.repository(),
+            run.snapshotName(),
+            reason);
       }
       endAttempt(
           () -> {
             // A corrupt store is repaired or replaced, but a corrupt blob stays so.
-            boolean permanent = run instanceof BackupRun.Restore && failure.hasType(RepositoryClient.CORRUPT_DATA) && failureCount > 0;
+            boolean permanent =
+                run instanceof BackupRun.Restore
+                    && failure.hasType(RepositoryClient.CORRUPT_DATA)
+                    && failureCount > 0;
             if (++failureCount < MAX_ATTEMPT_COUNT && !permanent) {
               retryAfter(FIRST_RETRY_NANOS << (failureCount - 1));
             } else {
@@ -282,9 +328,11 @@ public final class ShardTransfers {
       if (outcome == null || !isAssigned()) {
         return;
       }
-      Runnable repeat = () -> scheduler.scheduleTask(FIRST_RETRY_NANOS, () -> reportOutcome(outcome));
+      Runnable repeat =
+          () -> scheduler.scheduleTask(FIRST_RETRY_NANOS, () -> reportOutcome(outcome));
       masterClient.submitRequest(
-          new BackupRequest.ReportOutcome(run.id(), List.of(assignment.shardId), assignment.allocationId, outcome),
+          new BackupRequest.ReportOutcome(
+              run.id(), List.of(assignment.shardId), assignment.allocationId, outcome),
           MasterClient.Completion.APPLIED_LOCALLY,
           REPORT_TIMEOUT_NANOS,
           Callback.createCallback(_ -> repeat.run(), _ -> repeat.run()));

@@ -1,31 +1,33 @@
 package wulan.coordinator.snapshot;
 
-import java.util.ArrayList;
-import wulan.state.backup.BackupRun;
-import wulan.state.ClusterState;
-import java.time.DateTimeException;
-import wulan.runtime.Ids;
-import java.time.Instant;
-import java.util.List;
-import java.util.Locale;
-import wulan.coordinator.repository.RepositoryRoot;
-import java.util.Set;
-import wulan.coordinator.repository.SnapshotEntry;
-import wulan.state.backup.SnapshotPolicy;
-import java.util.TreeSet;
-import wulan.runtime.WulanException;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
-
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import wulan.coordinator.repository.RepositoryRoot;
+import wulan.coordinator.repository.SnapshotEntry;
+import wulan.runtime.Ids;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.SnapshotPolicy;
+
 /** When a {@link SnapshotPolicy} takes a snapshot, and which of its snapshots it deletes. */
 public final class SnapshotSchedules {
-  private static final CronParser CRON_PARSER = new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
-  private static final DateTimeFormatter NAME_FORMAT = DateTimeFormatter.ofPattern("uuuu-MM-dd-HHmmss", Locale.ROOT);
+  private static final CronParser CRON_PARSER =
+      new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
+  private static final DateTimeFormatter NAME_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd-HHmmss", Locale.ROOT);
 
   /** A last start that is this far in the future was recorded while the clock was wrong. */
   private static final long MAX_CLOCK_SKEW_MILLIS = 600_000;
@@ -47,20 +49,26 @@ public final class SnapshotSchedules {
           .toEpochMilli();
     } catch (IllegalArgumentException | DateTimeException exception) {
       throw WulanException.createIllegalArgument(
-          "invalid schedule [%s] in time zone [%s]: %s".formatted(policy.cron(), policy.timeZone(), exception.getMessage()));
+          "invalid schedule [%s] in time zone [%s]: %s"
+              .formatted(policy.cron(), policy.timeZone(), exception.getMessage()));
     }
   }
 
   static boolean isDue(SnapshotPolicy policy, long nowMillis) {
     try {
-      return policy.lastStartMillis() > nowMillis + MAX_CLOCK_SKEW_MILLIS || computeNextStartMillis(policy) <= nowMillis;
+      return policy.lastStartMillis() > nowMillis + MAX_CLOCK_SKEW_MILLIS
+          || computeNextStartMillis(policy) <= nowMillis;
     } catch (WulanException _) {
       return false; // This node's time zone database lacks the zone; reading the policy says so.
     }
   }
 
   static String formatSnapshotName(SnapshotPolicy policy, long nowMillis, long runId) {
-    return policy.name() + "-" + NAME_FORMAT.format(Instant.ofEpochMilli(nowMillis).atZone(ZoneId.of("UTC"))) + "-" + Ids.formatId(runId);
+    return policy.name()
+        + "-"
+        + NAME_FORMAT.format(Instant.ofEpochMilli(nowMillis).atZone(ZoneId.of("UTC")))
+        + "-"
+        + Ids.formatId(runId);
   }
 
   /**
@@ -73,18 +81,23 @@ public final class SnapshotSchedules {
     for (SnapshotPolicy policy : state.backups().policies().values()) {
       List<SnapshotEntry> latestFirst =
           root.listSnapshots().reversed().stream()
-              .filter(entry -> entry.clusterUuid() == state.clusterUuid() && policy.name().equals(entry.policyName()))
+              .filter(
+                  entry ->
+                      entry.clusterUuid() == state.clusterUuid()
+                          && policy.name().equals(entry.policyName()))
               .dropWhile(entry -> entry.getState() != SnapshotEntry.State.SUCCESS)
               .filter(_ -> policy.spec().repository().equals(repository))
               .toList();
       List<SnapshotEntry> aged = new ArrayList<>();
       int newerCount = 0;
       for (SnapshotEntry entry : latestFirst) {
-        if (entry.getState() == SnapshotEntry.State.IN_PROGRESS || isBeingRestored(state, repository, entry)) {
+        if (entry.getState() == SnapshotEntry.State.IN_PROGRESS
+            || isBeingRestored(state, repository, entry)) {
           continue;
         } else if (newerCount >= policy.maxCount()) {
           expired.add(entry.runId());
-        } else if (newerCount >= policy.minCount() && latestFirst.getFirst().startMillis() - entry.startMillis() > policy.maxAgeMillis()) {
+        } else if (newerCount >= policy.minCount()
+            && latestFirst.getFirst().startMillis() - entry.startMillis() > policy.maxAgeMillis()) {
           aged.add(entry);
         }
         newerCount += entry.getState() == SnapshotEntry.State.SUCCESS ? 1 : 0;
@@ -96,7 +109,11 @@ public final class SnapshotSchedules {
 
   static boolean isBeingRestored(ClusterState state, String repository, SnapshotEntry entry) {
     return state.backups().listRuns(BackupRun.Restore.class).stream()
-        .anyMatch(run -> run.repository().equals(repository) && run.snapshotName().equals(entry.name()) && !state.backups().isFinished(run));
+        .anyMatch(
+            run ->
+                run.repository().equals(repository)
+                    && run.snapshotName().equals(entry.name())
+                    && !state.backups().isFinished(run));
   }
 
   private static ZonedDateTime toPolicyTime(SnapshotPolicy policy, long millis) {

@@ -1,33 +1,32 @@
 package wulan.coordinator.snapshot;
 
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.coordinator.repository.BlobStore;
+import wulan.coordinator.repository.Repository;
+import wulan.coordinator.repository.RepositorySweep;
+import wulan.coordinator.repository.SnapshotEntry;
 import wulan.replication.backup.BackupAccess;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
+import wulan.state.ClusterState;
 import wulan.state.ClusterView;
-
+import wulan.state.MasterClient;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
-import wulan.coordinator.repository.BlobStore;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
-import wulan.runtime.Failure;
-import java.io.IOException;
-import wulan.runtime.Ids;
-import java.util.Iterator;
-import wulan.runtime.Lane;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import wulan.state.MasterClient;
-import wulan.runtime.NodeRuntime;
-import wulan.coordinator.repository.Repository;
 import wulan.state.backup.RepositoryDefinition;
-import wulan.coordinator.repository.RepositorySweep;
-import wulan.runtime.Scheduler;
-import java.util.Set;
-import wulan.coordinator.repository.SnapshotEntry;
-import java.util.TreeSet;
-import java.util.function.UnaryOperator;
-import wulan.runtime.Unit;
 
 /** The snapshot operations that clients ask any node for. Data loop only. */
 public final class SnapshotService {
@@ -55,7 +54,8 @@ public final class SnapshotService {
 
   /** Lets a data node upload and restore its shards, in at most {@code maxHeapBytes}. */
   public void startTransfers(ClusterView view, BackupAccess copies, long maxHeapBytes) {
-    new ShardTransfers(runtime, view, masterClient, copies, client, maxHeapBytes).registerHandlers(runtime.getLane(Lane.Kind.DATA).rpc());
+    new ShardTransfers(runtime, view, masterClient, copies, client, maxHeapBytes)
+        .registerHandlers(runtime.getLane(Lane.Kind.DATA).rpc());
   }
 
   public RepositoryClient getClient() {
@@ -67,7 +67,12 @@ public final class SnapshotService {
   }
 
   /** Creates the indices of a restore, and calls back with its run once that is acknowledged. */
-  public void startRestore(ClusterState state, String repositoryName, RestoreSpec spec, long timeoutNanos, Callback<BackupRun.Restore> callback) {
+  public void startRestore(
+      ClusterState state,
+      String repositoryName,
+      RestoreSpec spec,
+      long timeoutNanos,
+      Callback<BackupRun.Restore> callback) {
     long runId = Ids.generateId(scheduler.getRandom());
     long nowMillis = scheduler.getWallMillis();
     client.runTask(
@@ -76,7 +81,10 @@ public final class SnapshotService {
         callback.onResult(
             request ->
                 masterClient.submitRequest(
-                    request, MasterClient.Completion.ACKNOWLEDGED, timeoutNanos, callback.onResult(_ -> callback.onSuccess(request.run())))));
+                    request,
+                    MasterClient.Completion.ACKNOWLEDGED,
+                    timeoutNanos,
+                    callback.onResult(_ -> callback.onSuccess(request.run())))));
   }
 
   /**
@@ -84,13 +92,19 @@ public final class SnapshotService {
    * cluster, and then deletes the blobs that no other snapshot needs.
    */
   public void deleteSnapshots(
-      ClusterState state, String repositoryName, UnaryOperator<List<SnapshotEntry>> select, long timeoutNanos, Callback<Unit> callback) {
+      ClusterState state,
+      String repositoryName,
+      UnaryOperator<List<SnapshotEntry>> select,
+      long timeoutNanos,
+      Callback<Unit> callback) {
     RepositoryDefinition definition = state.backups().getRepository(repositoryName);
     Callback<RepositorySweep> swept =
         Callback.createCallback(
             _ -> callback.onSuccess(Unit.INSTANCE),
             failure -> {
-              LOG.warn("the blobs of a deleted snapshot remain until the next cleanup: {}", failure.getMessage());
+              LOG.warn(
+                  "the blobs of a deleted snapshot remain until the next cleanup: {}",
+                  failure.getMessage());
               callback.onSuccess(Unit.INSTANCE);
             });
     client.runTask(
@@ -98,18 +112,24 @@ public final class SnapshotService {
         repository -> dropSnapshots(repository, state, select),
         callback.onResult(
             runIds -> {
-              Iterator<Long> running = runIds.stream().filter(state.backups().runs()::containsKey).iterator();
-              abortRuns(running, timeoutNanos, callback.onResult(_ -> client.sweepRepository(definition, false, swept)));
+              Iterator<Long> running =
+                  runIds.stream().filter(state.backups().runs()::containsKey).iterator();
+              abortRuns(
+                  running,
+                  timeoutNanos,
+                  callback.onResult(_ -> client.sweepRepository(definition, false, swept)));
             }));
   }
 
-  private static Set<Long> dropSnapshots(Repository repository, ClusterState state, UnaryOperator<List<SnapshotEntry>> select)
+  private static Set<Long> dropSnapshots(
+      Repository repository, ClusterState state, UnaryOperator<List<SnapshotEntry>> select)
       throws IOException {
     String repositoryName = repository.definition().name();
     Set<Long> runIds = new TreeSet<>();
     for (SnapshotEntry entry : select.apply(repository.readRoot().listSnapshots())) {
       if (SnapshotSchedules.isBeingRestored(state, repositoryName, entry)) {
-        throw BackupFailures.createConflict(repositoryName, entry.name(), "cannot be deleted while it is restored");
+        throw BackupFailures.createConflict(
+            repositoryName, entry.name(), "cannot be deleted while it is restored");
       }
       runIds.add(entry.runId());
     }
@@ -123,7 +143,9 @@ public final class SnapshotService {
       return;
     }
     masterClient.submitRequest(
-        new BackupRequest.EndSnapshot(runIds.next(), new Failure(500, "snapshot_exception", "the snapshot was deleted while it ran")),
+        new BackupRequest.EndSnapshot(
+            runIds.next(),
+            new Failure(500, "snapshot_exception", "the snapshot was deleted while it ran")),
         MasterClient.Completion.APPLIED_LOCALLY,
         timeoutNanos,
         callback.onResult(_ -> abortRuns(runIds, timeoutNanos, callback)));

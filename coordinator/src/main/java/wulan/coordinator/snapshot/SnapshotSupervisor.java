@@ -1,35 +1,36 @@
 package wulan.coordinator.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.coordinator.repository.Repository;
+import wulan.coordinator.repository.RepositorySweep;
+import wulan.runtime.Callback;
+import wulan.runtime.Ids;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+import wulan.state.ShardRouting;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.BackupState;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
-import wulan.state.ClusterView;
-import java.io.IOException;
-import wulan.runtime.Ids;
-import wulan.runtime.Lane;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import wulan.state.MasterClient;
-import wulan.runtime.Nanos;
-import wulan.runtime.NodeId;
-import wulan.runtime.NodeRuntime;
-import wulan.coordinator.repository.Repository;
 import wulan.state.backup.RepositoryDefinition;
-import wulan.coordinator.repository.RepositorySweep;
-import wulan.runtime.Scheduler;
-import wulan.runtime.ShardId;
 import wulan.state.backup.ShardOutcome;
-import wulan.state.ShardRouting;
 import wulan.state.backup.SnapshotPolicy;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import static java.util.Objects.requireNonNull;
 
 /**
  * On the elected master's node, registers and commits the running snapshots in their repositories,
@@ -76,7 +77,8 @@ final class SnapshotSupervisor {
   private boolean cleaning;
   private boolean scheduling;
 
-  SnapshotSupervisor(NodeRuntime runtime, ClusterView view, MasterClient masterClient, RepositoryClient client) {
+  SnapshotSupervisor(
+      NodeRuntime runtime, ClusterView view, MasterClient masterClient, RepositoryClient client) {
     nodeId = runtime.getIdentity().id();
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.view = view;
@@ -112,7 +114,11 @@ final class SnapshotSupervisor {
     for (BackupRun.Snapshot run : backups.listRuns(BackupRun.Snapshot.class)) {
       RunState runState = runStates.computeIfAbsent(run.id(), _ -> new RunState(run.repository()));
       if (!runState.busy && run.sequence() == 0) {
-        runStep(run, runState, MAX_REGISTRATION_ATTEMPTS, repository -> registerSnapshot(repository, run, state));
+        runStep(
+            run,
+            runState,
+            MAX_REGISTRATION_ATTEMPTS,
+            repository -> registerSnapshot(repository, run, state));
       } else if (!runState.busy && backups.isFinished(run)) {
         long attemptId = Ids.generateId(scheduler.getRandom());
         long endMillis = scheduler.getWallMillis();
@@ -129,14 +135,19 @@ final class SnapshotSupervisor {
     cleanNextRepository(state);
   }
 
-  private static BackupRequest registerSnapshot(Repository repository, BackupRun.Snapshot run, ClusterState state)
-      throws IOException {
+  private static BackupRequest registerSnapshot(
+      Repository repository, BackupRun.Snapshot run, ClusterState state) throws IOException {
     Repository.Registration registration = repository.registerSnapshot(run, state.clusterUuid());
-    return new BackupRequest.RecordRegistration(run.id(), registration.sequence(), registration.parents());
+    return new BackupRequest.RecordRegistration(
+        run.id(), registration.sequence(), registration.parents());
   }
 
   /** Runs {@code step} on the repository, and submits the request that it returns. */
-  private void runStep(BackupRun.Snapshot run, RunState runState, int maxAttempts, RepositoryClient.Task<BackupRequest> step) {
+  private void runStep(
+      BackupRun.Snapshot run,
+      RunState runState,
+      int maxAttempts,
+      RepositoryClient.Task<BackupRequest> step) {
     runState.busy = true;
     Runnable resume =
         () -> {
@@ -153,18 +164,25 @@ final class SnapshotSupervisor {
         Callback.createCallback(
             request -> submitRequest(request, resume),
             failure -> {
-              LOG.warn("snapshot [{}:{}]: {}", run.repository(), run.snapshotName(), failure.getMessage());
-              if (failure.hasType(BackupFailures.REPOSITORY) && ++runState.failureCount < maxAttempts) {
+              LOG.warn(
+                  "snapshot [{}:{}]: {}",
+                  run.repository(),
+                  run.snapshotName(),
+                  failure.getMessage());
+              if (failure.hasType(BackupFailures.REPOSITORY)
+                  && ++runState.failureCount < maxAttempts) {
                 scheduler.scheduleTask(TICK_NANOS, resume);
               } else {
-                submitRequest(new BackupRequest.EndSnapshot(run.id(), failure.getFailure()), resume);
+                submitRequest(
+                    new BackupRequest.EndSnapshot(run.id(), failure.getFailure()), resume);
               }
             }));
   }
 
   private void cleanNextRepository(ClusterState state) {
     while (!cleaning && !dirtyRepositories.isEmpty()) {
-      RepositoryDefinition definition = state.backups().repositories().get(dirtyRepositories.removeFirst());
+      RepositoryDefinition definition =
+          state.backups().repositories().get(dirtyRepositories.removeFirst());
       if (definition != null && !definition.isReadOnly()) {
         cleanRepository(definition, state);
       }
@@ -190,7 +208,8 @@ final class SnapshotSupervisor {
         definition,
         repository -> {
           repository.failAbandonedSnapshots(state, nowMillis);
-          repository.dropSnapshots(SnapshotSchedules.listExpiredRuns(state, definition.name(), repository.readRoot()));
+          repository.dropSnapshots(
+              SnapshotSchedules.listExpiredRuns(state, definition.name(), repository.readRoot()));
         },
         end.onResult(_ -> client.sweepRepository(definition, false, end)));
   }
@@ -202,12 +221,16 @@ final class SnapshotSupervisor {
       if (elected
           && !scheduling
           && SnapshotSchedules.isDue(policy, nowMillis)
-          && backups.listRuns(BackupRun.Snapshot.class).stream().noneMatch(run -> policy.name().equals(run.policyName()))) {
+          && backups.listRuns(BackupRun.Snapshot.class).stream()
+              .noneMatch(run -> policy.name().equals(run.policyName()))) {
         scheduling = true;
         long runId = Ids.generateId(scheduler.getRandom());
         submitRequest(
             new BackupRequest.StartScheduledSnapshot(
-                runId, SnapshotSchedules.formatSnapshotName(policy, nowMillis, runId), policy.name(), policy.lastStartMillis()),
+                runId,
+                SnapshotSchedules.formatSnapshotName(policy, nowMillis, runId),
+                policy.name(),
+                policy.lastStartMillis()),
             () -> scheduling = false);
       }
     }
@@ -221,7 +244,9 @@ final class SnapshotSupervisor {
           Map<ShardId, Long> missing = new TreeMap<>();
           for (ShardId shardId : requireNonNull(state.backups().runs().get(runId)).listShardIds()) {
             ShardRouting routing = state.getShard(shardId);
-            if (routing != null && routing.findActivePrimary(state) == null && !state.backups().getOutcomes(runId).containsKey(shardId)) {
+            if (routing != null
+                && routing.findActivePrimary(state) == null
+                && !state.backups().getOutcomes(runId).containsKey(shardId)) {
               missing.put(shardId, runState.missingSinceNanos.getOrDefault(shardId, nowNanos));
             }
           }
@@ -232,13 +257,16 @@ final class SnapshotSupervisor {
                   .map(Map.Entry::getKey)
                   .toList();
           if (!expired.isEmpty()) {
-            ShardOutcome outcome = ShardOutcome.createFailure("the shard had no primary for 3 minutes");
+            ShardOutcome outcome =
+                ShardOutcome.createFailure("the shard had no primary for 3 minutes");
             submitRequest(new BackupRequest.ReportOutcome(runId, expired, 0, outcome), () -> {});
           }
         });
   }
 
-  /** The caller finds the outcome in the applied state, and repeats a request that had no effect. */
+  /**
+   * The caller finds the outcome in the applied state, and repeats a request that had no effect.
+   */
   private void submitRequest(BackupRequest request, Runnable onEnd) {
     masterClient.submitRequest(
         request,

@@ -1,29 +1,29 @@
 package wulan.engine.store;
 
-import java.util.ArrayList;
-import wulan.runtime.ByteChunk;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import wulan.engine.store.segment.DiskSegment;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import wulan.replication.ShardStore;
-import wulan.replication.backup.StoreExport;
-import wulan.replication.StoreFile;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.store.Manifest.SegmentEntry;
 import wulan.engine.store.file.StoreFiles;
-import wulan.replication.StoreRefusedException;
-import wulan.runtime.Unit;
+import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileEntry;
 import wulan.engine.store.value.ValueFileSet;
 import wulan.engine.store.value.ValueReference;
-
-import org.apache.lucene.util.IOSupplier;
-import wulan.engine.store.Manifest.SegmentEntry;
+import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.PinnedCommit;
+import wulan.replication.StoreFile;
+import wulan.replication.StoreRefusedException;
+import wulan.replication.backup.StoreExport;
+import wulan.runtime.ByteChunk;
+import wulan.runtime.Unit;
+
 /** Reads a pinned commit for a snapshot. It opens the files anew, apart from the live store. */
 final class CommitExport implements StoreExport {
   private final StoreFiles files;
@@ -38,7 +38,8 @@ final class CommitExport implements StoreExport {
     this.pin = pin;
     this.verifier = verifier;
     String commitName = pin.listFiles().getFirst().name();
-    manifest = readVerified(commitName, () -> CommitFiles.readManifest(files.getDirectory(), commitName));
+    manifest =
+        readVerified(commitName, () -> CommitFiles.readManifest(files.getDirectory(), commitName));
   }
 
   @Override
@@ -48,7 +49,8 @@ final class CommitExport implements StoreExport {
 
   @Override
   public List<StoreFile> listFiles() {
-    Set<String> valueNames = manifest.valueFiles().stream().map(ValueFileEntry::name).collect(Collectors.toSet());
+    Set<String> valueNames =
+        manifest.valueFiles().stream().map(ValueFileEntry::name).collect(Collectors.toSet());
     return pin.listFiles().stream().filter(file -> !valueNames.contains(file.name())).toList();
   }
 
@@ -60,7 +62,8 @@ final class CommitExport implements StoreExport {
   @Override
   public List<Value> listValues(int maxCount) throws IOException {
     List<Value> listed = new ArrayList<>();
-    for (SegmentEntry entry : manifest.valueFiles().isEmpty() ? List.<SegmentEntry>of() : manifest.segments()) {
+    for (SegmentEntry entry :
+        manifest.valueFiles().isEmpty() ? List.<SegmentEntry>of() : manifest.segments()) {
       readVerified(entry.name(), () -> addValues(entry, listed, maxCount));
     }
     listed.sort(Comparator.comparingLong(Value::id));
@@ -101,10 +104,13 @@ final class CommitExport implements StoreExport {
               (value, _) -> {
                 if (listed.size() == maxCount) {
                   throw new StoreRefusedException(
-                      "the shard has over %d large values, whose list needs a larger heap".formatted(maxCount));
+                      "the shard has over %d large values, whose list needs a larger heap"
+                          .formatted(maxCount));
                 }
                 ValueReference reference = value.reference();
-                listed.add(new Value(reference.id(), reference.getCompressedLength(), value.omitted().digest()));
+                listed.add(
+                    new Value(
+                        reference.id(), reference.getCompressedLength(), value.omitted().digest()));
               });
       return Unit.INSTANCE;
     } finally {

@@ -1,18 +1,18 @@
 package wulan.engine.store;
 
-import java.util.ArrayList;
 import java.io.IOException;
-import org.apache.lucene.util.IOUtils;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.store.transfer.ShardDirectory;
-import wulan.replication.backup.StoreExport;
-import wulan.replication.StoreFile;
 import wulan.engine.store.file.StoreFiles;
-import wulan.replication.backup.StoreImport;
 import wulan.engine.store.file.SyncingStream;
+import wulan.engine.store.transfer.ShardDirectory;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileWriter;
+import wulan.replication.StoreFile;
+import wulan.replication.backup.StoreExport;
+import wulan.replication.backup.StoreImport;
 
 /**
  * Builds a store in the staging directory of a shard. The value files differ from those of the
@@ -38,7 +38,8 @@ final class CommitImport implements StoreImport {
   @Override
   public void writeFile(StoreFile file, byte[] bytes, int length) throws IOException {
     if (fileStream == null) {
-      fileStream = new SyncingStream(files.getDirectory(), ShardDirectory.checkFileName(file.name()));
+      fileStream =
+          new SyncingStream(files.getDirectory(), ShardDirectory.checkFileName(file.name()));
     }
     fileStream.write(bytes, 0, length);
     if (fileStream.getLength() == file.length()) {
@@ -51,7 +52,9 @@ final class CommitImport implements StoreImport {
   @Override
   public void writeValue(StoreExport.Value value, byte[] bytes, int offset) throws IOException {
     // A group is an origin, all of whose values must be in one file.
-    if (valueWriter != null && value.getGroup() != lastGroup && valueWriter.getLength() >= VALUE_FILE_BYTES) {
+    if (valueWriter != null
+        && value.getGroup() != lastGroup
+        && valueWriter.getLength() >= VALUE_FILE_BYTES) {
       finishValueFile();
     }
     if (valueWriter == null) {
@@ -65,7 +68,10 @@ final class CommitImport implements StoreImport {
   public void installStore() throws IOException {
     finishValueFile();
     CommitFiles commits = new CommitFiles(files);
-    commits.writeCommit(commits.recoverManifest().withLiveValues(valueFiles.stream().map(ValueFile::getEntry).toList()));
+    commits.writeCommit(
+        commits
+            .recoverManifest()
+            .withLiveValues(valueFiles.stream().map(ValueFile::getEntry).toList()));
     files.close();
     directory.installStaging();
   }

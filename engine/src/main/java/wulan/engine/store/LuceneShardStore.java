@@ -1,7 +1,5 @@
 package wulan.engine.store;
 
-import wulan.replication.backup.StoreExport;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,6 +27,7 @@ import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
+import wulan.replication.backup.StoreExport;
 import wulan.replication.source.ValueSelector;
 import wulan.state.IndexMetadata;
 import wulan.state.mapping.FieldType;

@@ -1,7 +1,5 @@
 package wulan.engine.store;
 
-import wulan.replication.backup.StoreImport;
-
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -33,6 +31,7 @@ import wulan.engine.store.transfer.ShardDirectory;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStoreProvider;
 import wulan.replication.StoreFile;
+import wulan.replication.backup.StoreImport;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
@@ -221,7 +220,8 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     ShardDirectory shardDirectory = resolveClosedShard(shardId);
     shardDirectory.prepareIndex();
     StoreDirectory staging = directoryFactory.apply(shardDirectory.createStaging());
-    return new CommitImport(shardDirectory, new StoreFiles(staging, cache, maintenance::executeCleanup));
+    return new CommitImport(
+        shardDirectory, new StoreFiles(staging, cache, maintenance::executeCleanup));
   }
 
   @Override

@@ -75,7 +75,15 @@ record Manifest(
   /** Returns this commit with its values in {@code newValueFiles}, which hold no garbage. */
   Manifest withLiveValues(List<ValueFileEntry> newValueFiles) {
     return new Manifest(
-        seqNo, 0, metadata, segments, elapsedMillis, computeDroppedSeqNo(), newValueFiles, nextOrigin, 0);
+        seqNo,
+        0,
+        metadata,
+        segments,
+        elapsedMillis,
+        computeDroppedSeqNo(),
+        newValueFiles,
+        nextOrigin,
+        0);
   }
 
   /** Returns a commit of the same operations in other files. */

@@ -10,11 +10,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.StoreFiles;
-import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
-import wulan.engine.store.segment.StoredRecord;
-import wulan.engine.store.segment.StoredValue;
 import wulan.engine.store.value.ValueCompaction;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueReference;
@@ -217,7 +214,8 @@ final class ValueCollector {
           (value, id) -> {
             state.getHealth().ensureOpen();
             ValueReference reference = value.reference();
-            visitor.visitValue(checkpoint.segments().getValues().getFile(reference, id), reference, id);
+            visitor.visitValue(
+                checkpoint.segments().getValues().getFile(reference, id), reference, id);
           });
     }
   }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import wulan.faults.cluster.PortBlock;
 import wulan.faults.cluster.TestJvm;
 import wulan.runtime.Json;
 import wulan.server.launcher.ClusterLauncher;
@@ -277,24 +276,19 @@ class MasterKilledMidPublicationTest {
     throw new AssertionError("the condition did not hold within " + TIMEOUT, lastFailure);
   }
 
-  /** Returns a port from which the HTTP ports, and the transport ports 500 higher, are free. */
+  /**
+   * Returns a port from which the HTTP ports, and the transport ports 500 higher, are free. The
+   * other scenarios run meanwhile, in the blocks before it.
+   */
   private static int findFreePorts() {
     int nodeCount = MASTER_COUNT + DATA_NODE_COUNT;
-    return IntStream.iterate(
-            Integer.getInteger("wulan.first_port", 11_020), port -> port + nodeCount)
+    return IntStream.iterate(PortBlock.END_PORT, port -> port + nodeCount)
         .filter(
             first ->
                 IntStream.range(first, first + nodeCount)
-                    .allMatch(port -> isPortFree(port) && isPortFree(port + 500)))
+                    .allMatch(
+                        port -> PortBlock.isPortFree(port) && PortBlock.isPortFree(port + 500)))
         .findFirst()
         .orElseThrow();
-  }
-
-  private static boolean isPortFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 }

@@ -29,7 +29,8 @@ final class DemandAssessor {
   }
 
   ShardDemand assessShard(TrackedShard shard) {
-    if (shard.isUnavailable()) {
+    if (shard.isUnavailable()
+        || tracker.getState().backups().hasFailedRestore(shard.id, shard.routing)) {
       return new ShardDemand.Blocked(
           "no_valid_shard_copy",
           ShardDescriptions.explainMissingPrimary(tracker.getState(), shard.id));

@@ -1,8 +1,5 @@
 package wulan.master.shard;
 
-import wulan.state.backup.BackupRun;
-import wulan.state.backup.ShardOutcome;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -18,6 +15,8 @@ import wulan.state.NodeInfo;
 import wulan.state.RetainedFiles;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.ShardOutcome;
 
 /** Describes shards to operators, in API responses and in the log. */
 public final class ShardDescriptions {
@@ -28,12 +27,15 @@ public final class ShardDescriptions {
    */
   public static String explainMissingPrimary(ClusterState state, ShardId shardId) {
     ShardRouting routing = state.getShard(shardId);
-    BackupRun restore = routing == null ? null : state.backups().findAwaitedRestore(shardId, routing);
+    BackupRun restore =
+        routing == null ? null : state.backups().findAwaitedRestore(shardId, routing);
     if (restore != null) {
       ShardOutcome outcome = state.backups().getOutcomes(restore.id()).get(shardId);
       String source = "snapshot [" + restore.repository() + ":" + restore.snapshotName() + "]";
       return outcome == null
-          ? "the shard is being restored from " + source + "; `wulan admin snapshots` shows the progress"
+          ? "the shard is being restored from "
+              + source
+              + "; `wulan admin snapshots` shows the progress"
           : "the restore from %s failed: %s. Delete the index, and restore it again or from another snapshot"
               .formatted(source, outcome.failure());
     } else if (routing == null || routing.primaryTerm() == 0) {

@@ -223,7 +223,9 @@ public final class ShardSupervisor implements MasterComponent {
       return replaceSlowPrimary(state, shardId, routing, primary);
     }
     if (routing.primaryTerm() == 0) {
-      return state.backups().findAwaitedRestore(shardId, routing) != null ? routing : startShard(state, routing);
+      return state.backups().findAwaitedRestore(shardId, routing) != null
+          ? routing
+          : startShard(state, routing);
     }
     ShardCopy successor = findSuccessor(state, routing, 0);
     RestartElection election = elections.get(shardId);

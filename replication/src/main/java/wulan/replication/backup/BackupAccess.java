@@ -1,10 +1,10 @@
 package wulan.replication.backup;
 
-import wulan.runtime.Callback;
-import wulan.runtime.Cancellable;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.ShardId;
 
 /** What snapshots and restores use of a node's shard copies. Data loop only, unless noted. */

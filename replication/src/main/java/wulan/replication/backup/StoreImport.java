@@ -1,9 +1,8 @@
 package wulan.replication.backup;
 
-import wulan.replication.StoreFile;
-
 import java.io.Closeable;
 import java.io.IOException;
+import wulan.replication.StoreFile;
 
 /**
  * Builds a closed store from the parts of a {@link StoreExport}, which the caller has verified.

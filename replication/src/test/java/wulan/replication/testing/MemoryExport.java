@@ -1,11 +1,11 @@
 package wulan.replication.testing;
 
-import wulan.runtime.ByteChunk;
 import java.io.IOException;
 import java.util.List;
 import wulan.replication.ShardStore;
-import wulan.replication.backup.StoreExport;
 import wulan.replication.StoreFile;
+import wulan.replication.backup.StoreExport;
+import wulan.runtime.ByteChunk;
 
 /** The commit of a {@link MemoryStore}, whose files also hold its large values. */
 record MemoryExport(ShardStore.Commit commit, ShardStore.PinnedCommit pin) implements StoreExport {

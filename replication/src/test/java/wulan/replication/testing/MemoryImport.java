@@ -1,12 +1,12 @@
 package wulan.replication.testing;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import wulan.replication.ShardStoreProvider;
-import wulan.replication.backup.StoreExport;
 import wulan.replication.StoreFile;
+import wulan.replication.backup.StoreExport;
 import wulan.replication.backup.StoreImport;
 
 /** Installs the files of a {@link MemoryExport}. */

@@ -1,7 +1,5 @@
 package wulan.replication.testing;
 
-import wulan.replication.backup.StoreExport;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -22,6 +20,7 @@ import wulan.replication.ShardStore;
 import wulan.replication.StoreFile;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
+import wulan.replication.backup.StoreExport;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.ByteChunk;

@@ -1,7 +1,5 @@
 package wulan.replication.testing;
 
-import wulan.replication.backup.StoreImport;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -15,6 +13,7 @@ import wulan.replication.ShardStore;
 import wulan.replication.ShardStoreProvider;
 import wulan.replication.StoreFile;
 import wulan.replication.StoreRefusedException;
+import wulan.replication.backup.StoreImport;
 import wulan.replication.testing.MemoryStore.Content;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;

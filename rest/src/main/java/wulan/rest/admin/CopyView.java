@@ -63,7 +63,12 @@ public record CopyView(
   /** Returns the copies of one shard. Exactly the first is the primary. */
   public static List<CopyView> listCopies(ClusterState state, IndexState index, int number) {
     ShardRouting routing = index.shards().get(number);
-    boolean canRecover = routing.primaryTerm() == 0 || routing.findActivePrimary(state) != null;
+    boolean canRecover =
+        routing.primaryTerm() == 0
+            ? !state
+                .backups()
+                .hasFailedRestore(new ShardId(index.metadata().uuid(), number), routing)
+            : routing.findActivePrimary(state) != null;
     List<ShardCopy> copies = new ArrayList<>(routing.copies());
     copies.removeIf(copy -> isRepresentedByAnother(state, routing, copy));
     copies.sort(Comparator.comparing(copy -> copy.allocationId() != routing.primaryAllocationId()));

@@ -1,12 +1,11 @@
 package wulan.rest.cat;
 
-import wulan.coordinator.snapshot.RepositoryClient;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import wulan.coordinator.search.SearchCoordinator;
+import wulan.coordinator.snapshot.RepositoryClient;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestResponse;
@@ -17,7 +16,10 @@ public final class CatRoutes {
   private CatRoutes() {}
 
   public static void registerRoutes(
-      RestRouter router, AdminContext context, SearchCoordinator searches, RepositoryClient repositories) {
+      RestRouter router,
+      AdminContext context,
+      SearchCoordinator searches,
+      RepositoryClient repositories) {
     Map<List<String>, CatTable<?>> tables = new LinkedHashMap<>();
     tables.put(List.of("/_cat/aliases", "/_cat/aliases/{name}"), new AliasesTable());
     tables.put(List.of("/_cat/allocation"), new AllocationTable(context));

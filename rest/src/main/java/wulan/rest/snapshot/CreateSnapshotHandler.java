@@ -1,24 +1,24 @@
 package wulan.rest.snapshot;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.function.Predicate;
+import wulan.coordinator.repository.SnapshotEntry;
+import wulan.coordinator.snapshot.SnapshotService;
 import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.JsonFields;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.runtime.Callback;
+import wulan.runtime.Json;
+import wulan.state.ClusterState;
+import wulan.state.MasterClient;
 import wulan.state.backup.BackupChange;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
-import wulan.runtime.Json;
-import wulan.rest.admin.JsonFields;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import wulan.state.MasterClient;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.function.Predicate;
-import wulan.rest.http.RestHandler;
-import wulan.rest.http.RestRequest;
-import wulan.rest.http.RestResponse;
-import wulan.coordinator.repository.SnapshotEntry;
-import wulan.coordinator.snapshot.SnapshotService;
 import wulan.state.backup.SnapshotSpec;
 
 /**
@@ -42,20 +42,31 @@ record CreateSnapshotHandler(AdminContext context, SnapshotService service) impl
         (_, callback) -> {
           long runId = context.generateId();
           Predicate<ClusterState> isAnswerable =
-              state -> !(state.backups().runs().get(runId) instanceof BackupRun.Snapshot run) || (!waits && run.sequence() > 0);
+              state ->
+                  !(state.backups().runs().get(runId) instanceof BackupRun.Snapshot run)
+                      || (!waits && run.sequence() > 0);
           Callback<ClusterState> respond =
-              AdminContext.continueWith(callback, state -> sendResponse(state, spec.repository(), name, runId, waits, callback));
+              AdminContext.continueWith(
+                  callback,
+                  state -> sendResponse(state, spec.repository(), name, runId, waits, callback));
           context
               .masterClient()
               .submitRequest(
                   new BackupRequest.StartSnapshot(runId, name, spec),
                   MasterClient.Completion.APPLIED_LOCALLY,
                   timeoutNanos,
-                  callback.onResult(_ -> SnapshotRoutes.awaitState(context, request, isAnswerable, respond)));
+                  callback.onResult(
+                      _ -> SnapshotRoutes.awaitState(context, request, isAnswerable, respond)));
         });
   }
 
-  private void sendResponse(ClusterState state, String repositoryName, String name, long runId, boolean waits, Callback<RestResponse> callback) {
+  private void sendResponse(
+      ClusterState state,
+      String repositoryName,
+      String name,
+      long runId,
+      boolean waits,
+      Callback<RestResponse> callback) {
     BackupChange.EndRun end = state.backups().findEnd(runId);
     if (end != null && end.failure() != null) {
       throw end.failure().toException();
@@ -72,7 +83,10 @@ record CreateSnapshotHandler(AdminContext context, SnapshotService service) impl
               if (entry == null || entry.isDeleted()) {
                 throw BackupFailures.createMissingSnapshot(repositoryName, name);
               }
-              return RestResponse.ofJson(200, Json.createObject().<JsonNode>set("snapshot", GetSnapshotsHandler.renderSnapshot(entry, true)));
+              return RestResponse.ofJson(
+                  200,
+                  Json.createObject()
+                      .<JsonNode>set("snapshot", GetSnapshotsHandler.renderSnapshot(entry, true)));
             },
             callback);
   }

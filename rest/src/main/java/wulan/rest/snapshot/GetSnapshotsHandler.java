@@ -1,19 +1,20 @@
 package wulan.rest.snapshot;
 
-import wulan.rest.admin.AdminContext;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import wulan.runtime.Ids;
-import java.time.Instant;
-import wulan.runtime.Json;
-import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.List;
+import wulan.coordinator.repository.SnapshotEntry;
 import wulan.coordinator.snapshot.RepositoryClient;
+import wulan.coordinator.snapshot.SnapshotService;
+import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
-import wulan.coordinator.repository.SnapshotEntry;
-import wulan.coordinator.snapshot.SnapshotService;
-import static java.util.Objects.requireNonNull;
+import wulan.runtime.Ids;
+import wulan.runtime.Json;
 
 /** {@code GET /_snapshot/{repository}/{snapshot}}. */
 record GetSnapshotsHandler(AdminContext context, SnapshotService service) implements RestHandler {
@@ -27,16 +28,22 @@ record GetSnapshotsHandler(AdminContext context, SnapshotService service) implem
         repository -> {
           ObjectNode json = Json.createObject();
           ArrayNode snapshots = json.putArray("snapshots");
-          SnapshotRoutes.selectSnapshots(repositoryName, repository.readRoot().listSnapshots(), patterns, required)
+          SnapshotRoutes.selectSnapshots(
+                  repositoryName, repository.readRoot().listSnapshots(), patterns, required)
               .forEach(entry -> snapshots.add(renderSnapshot(entry, verbose)));
           return RestResponse.ofJson(200, json);
         };
     return context.prepareAction(
-        request, (state, callback) -> service.getClient().runTask(state.backups().getRepository(repositoryName), read, callback));
+        request,
+        (state, callback) ->
+            service
+                .getClient()
+                .runTask(state.backups().getRepository(repositoryName), read, callback));
   }
 
   static ObjectNode renderSnapshot(SnapshotEntry entry, boolean verbose) {
-    ObjectNode json = Json.createObject().put("snapshot", entry.name()).put("uuid", Ids.formatId(entry.runId()));
+    ObjectNode json =
+        Json.createObject().put("snapshot", entry.name()).put("uuid", Ids.formatId(entry.runId()));
     ArrayNode indices = json.putArray("indices");
     entry.indices().stream().map(SnapshotEntry.Index::name).sorted().forEach(indices::add);
     json.putArray("data_streams");
@@ -52,7 +59,8 @@ record GetSnapshotsHandler(AdminContext context, SnapshotService service) implem
     if (!metadata.isEmpty()) {
       json.set("metadata", metadata);
     }
-    json.put("start_time", Instant.ofEpochMilli(entry.startMillis()).toString()).put("start_time_in_millis", entry.startMillis());
+    json.put("start_time", Instant.ofEpochMilli(entry.startMillis()).toString())
+        .put("start_time_in_millis", entry.startMillis());
     ArrayNode failures = json.putArray("failures");
     SnapshotEntry.Result result = entry.result();
     if (result != null) {

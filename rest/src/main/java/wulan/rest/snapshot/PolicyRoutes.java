@@ -1,28 +1,28 @@
 package wulan.rest.snapshot;
 
-import wulan.rest.http.Access;
-import wulan.rest.admin.AdminContext;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import wulan.state.backup.BackupRequest;
-import wulan.state.ClusterState;
-import java.time.Instant;
-import wulan.runtime.Json;
-import wulan.rest.admin.JsonFields;
-import java.util.List;
-import wulan.runtime.Nanos;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
+import wulan.coordinator.snapshot.SnapshotSchedules;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.JsonFields;
+import wulan.rest.admin.SettingsJson;
+import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
 import wulan.state.Setting;
 import wulan.state.Settings;
-import wulan.rest.admin.SettingsJson;
+import wulan.state.backup.BackupRequest;
 import wulan.state.backup.SnapshotPolicy;
-import wulan.coordinator.snapshot.SnapshotSchedules;
 import wulan.state.backup.SnapshotSpec;
-import wulan.runtime.WulanException;
 
 /** Snapshot policies, in the form of OpenSearch's snapshot management. */
 record PolicyRoutes(AdminContext context) {
@@ -44,12 +44,19 @@ record PolicyRoutes(AdminContext context) {
         request,
         _ -> new BackupRequest.PutPolicy(context.generateId(), name, policy, createOnly),
         (_, callback) ->
-            callback.onSuccess(RestResponse.ofJson(createOnly ? 201 : 200, renderPolicy(getPolicy(context.clusterView().getState(), name)))));
+            callback.onSuccess(
+                RestResponse.ofJson(
+                    createOnly ? 201 : 200,
+                    renderPolicy(getPolicy(context.clusterView().getState(), name)))));
   }
 
   private RestHandler.Action prepareDelete(RestRequest request) {
     String name = request.getRequiredString("policy");
-    return context.prepareUpdate(request, state -> new BackupRequest.PutPolicy(context.generateId(), getPolicy(state, name).name(), null, false));
+    return context.prepareUpdate(
+        request,
+        state ->
+            new BackupRequest.PutPolicy(
+                context.generateId(), getPolicy(state, name).name(), null, false));
   }
 
   private RestHandler.Action prepareGet(RestRequest request) {
@@ -70,21 +77,42 @@ record PolicyRoutes(AdminContext context) {
   private static SnapshotPolicy getPolicy(ClusterState state, String name) {
     SnapshotPolicy policy = state.backups().policies().get(name);
     if (policy == null) {
-      throw new WulanException(404, "resource_not_found_exception", "snapshot policy [" + name + "] is missing");
+      throw new WulanException(
+          404, "resource_not_found_exception", "snapshot policy [" + name + "] is missing");
     }
     return policy;
   }
 
   private static SnapshotPolicy parsePolicy(String name, ObjectNode body) {
-    JsonFields.checkKeys(body, "a policy", List.of("description", "creation", "deletion", "snapshot_config"));
+    JsonFields.checkKeys(
+        body, "a policy", List.of("description", "creation", "deletion", "snapshot_config"));
     ObjectNode cron =
-        requireSection(requireSection(requireSection(body, "creation", "schedule"), "schedule", "cron"), "cron", "expression", "timezone");
+        requireSection(
+            requireSection(requireSection(body, "creation", "schedule"), "schedule", "cron"),
+            "cron",
+            "expression",
+            "timezone");
     if (body.path("deletion").has("schedule")) {
-      throw WulanException.createIllegalArgument("remove [deletion.schedule]; old snapshots are deleted after each new one");
+      throw WulanException.createIllegalArgument(
+          "remove [deletion.schedule]; old snapshots are deleted after each new one");
     }
-    ObjectNode condition = requireSection(requireSection(body, "deletion", "condition"), "condition", "max_age", "max_count", "min_count");
+    ObjectNode condition =
+        requireSection(
+            requireSection(body, "deletion", "condition"),
+            "condition",
+            "max_age",
+            "max_count",
+            "min_count");
     ObjectNode config =
-        requireSection(body, "snapshot_config", "repository", "indices", "ignore_unavailable", "partial", "include_global_state", "metadata");
+        requireSection(
+            body,
+            "snapshot_config",
+            "repository",
+            "indices",
+            "ignore_unavailable",
+            "partial",
+            "include_global_state",
+            "metadata");
     Settings limits = SettingsJson.parseSettings(condition, "");
     int maxCount = Setting.ofInt("max_count", Integer.MAX_VALUE, 1).getValue(limits);
     long maxAgeNanos = limits.getNanos("max_age", -1);
@@ -109,9 +137,15 @@ record PolicyRoutes(AdminContext context) {
 
   private static ObjectNode renderPolicy(SnapshotPolicy policy) {
     ObjectNode json = Json.createObject().put("_id", policy.name() + "-sm-policy");
-    ObjectNode body = json.putObject("sm_policy").put("name", policy.name()).put("description", policy.description());
-    body.withObject("/creation/schedule/cron").put("expression", policy.cron()).put("timezone", policy.timeZone());
-    ObjectNode condition = body.withObject("/deletion/condition").put("min_count", policy.minCount());
+    ObjectNode body =
+        json.putObject("sm_policy")
+            .put("name", policy.name())
+            .put("description", policy.description());
+    body.withObject("/creation/schedule/cron")
+        .put("expression", policy.cron())
+        .put("timezone", policy.timeZone());
+    ObjectNode condition =
+        body.withObject("/deletion/condition").put("min_count", policy.minCount());
     if (policy.maxCount() != Integer.MAX_VALUE) {
       condition.put("max_count", policy.maxCount());
     }
@@ -126,7 +160,9 @@ record PolicyRoutes(AdminContext context) {
         .put("partial", spec.partial())
         .put("include_global_state", spec.includeGlobalState())
         .set("metadata", spec.metadata());
-    return json.put("next_start_time", Instant.ofEpochMilli(SnapshotSchedules.computeNextStartMillis(policy)).toString())
+    return json.put(
+            "next_start_time",
+            Instant.ofEpochMilli(SnapshotSchedules.computeNextStartMillis(policy)).toString())
         .put("last_failure", policy.lastFailure());
   }
 }

@@ -1,18 +1,20 @@
 package wulan.rest.snapshot;
 
-import wulan.rest.admin.AdminContext;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import wulan.state.backup.BackupRun;
-import wulan.runtime.Json;
-import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Objects;
+import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
+import wulan.runtime.Json;
+import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
 
-/** {@code GET /_snapshot/_progress} lists the running snapshots and restores, with the time left. */
+/**
+ * {@code GET /_snapshot/_progress} lists the running snapshots and restores, with the time left.
+ */
 record ProgressHandler(AdminContext context) implements RestHandler {
   @Override
   public Action prepareAction(RestRequest request) {
@@ -36,7 +38,11 @@ record ProgressHandler(AdminContext context) implements RestHandler {
     BackupRun run = progress.run();
     long elapsedMillis = Math.max(0, context.getScheduler().getWallMillis() - run.startMillis());
     double doneShare = progress.computeDoneShare();
-    List<String> failures = progress.outcomes().values().stream().map(ShardOutcome::failure).filter(Objects::nonNull).toList();
+    List<String> failures =
+        progress.outcomes().values().stream()
+            .map(ShardOutcome::failure)
+            .filter(Objects::nonNull)
+            .toList();
     json.put("type", run instanceof BackupRun.Snapshot ? "snapshot" : "restore")
         .put("repository", run.repository())
         .put("snapshot", run.snapshotName())
@@ -47,6 +53,10 @@ record ProgressHandler(AdminContext context) implements RestHandler {
         .put("transferred_in_bytes", progress.sumMovedBytes())
         .put("percent", Math.floor(doneShare * 1000) / 10)
         .put("elapsed_in_millis", elapsedMillis)
-        .put("remaining_in_millis", doneShare == 0 ? null : Long.valueOf(Math.round(elapsedMillis * (1 - doneShare) / doneShare)));
+        .put(
+            "remaining_in_millis",
+            doneShare == 0
+                ? null
+                : Long.valueOf(Math.round(elapsedMillis * (1 - doneShare) / doneShare)));
   }
 }

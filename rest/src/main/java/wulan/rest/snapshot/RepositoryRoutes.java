@@ -1,25 +1,25 @@
 package wulan.rest.snapshot;
 
-import wulan.rest.http.Access;
-import wulan.rest.admin.AdminContext;
-import wulan.state.backup.BackupFailures;
-import wulan.state.backup.BackupRequest;
-import wulan.runtime.Callback;
-import wulan.rest.indices.IndexParameters;
-import wulan.runtime.Json;
-import wulan.rest.admin.JsonFields;
-import java.util.List;
-import wulan.state.NodeInfo;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import wulan.state.backup.RepositoryDefinition;
+import java.util.List;
+import wulan.coordinator.snapshot.SnapshotService;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.JsonFields;
+import wulan.rest.admin.SettingsJson;
+import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
-import wulan.state.Settings;
-import wulan.rest.admin.SettingsJson;
-import wulan.coordinator.snapshot.SnapshotService;
+import wulan.rest.indices.IndexParameters;
+import wulan.runtime.Callback;
+import wulan.runtime.Json;
 import wulan.runtime.Unit;
+import wulan.state.NodeInfo;
+import wulan.state.Settings;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.RepositoryDefinition;
 
 /** Registers, lists, verifies, cleans up and unregisters repositories. */
 record RepositoryRoutes(AdminContext context, SnapshotService service) {
@@ -43,11 +43,13 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
             Settings.EMPTY.applyChanges(SettingsJson.parseSettings(body.path("settings"), "")));
     boolean verify = request.getBoolean("verify", SnapshotRoutes.getBoolean(body, "verify", true));
     RestHandler.Action register =
-        context.prepareUpdate(request, _ -> new BackupRequest.PutRepository(context.generateId(), name, definition));
+        context.prepareUpdate(
+            request, _ -> new BackupRequest.PutRepository(context.generateId(), name, definition));
     return context.prepareAction(
         request,
         (state, callback) -> {
-          Callback<List<NodeInfo>> verified = callback.onResult(_ -> register.executeAction(callback));
+          Callback<List<NodeInfo>> verified =
+              callback.onResult(_ -> register.executeAction(callback));
           // Opening the store checks the settings, so that no refused one reaches another node.
           service
               .getClient()
@@ -87,7 +89,9 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
     String name = request.getRequiredString("repository");
     return context.prepareUpdate(
         request,
-        state -> new BackupRequest.PutRepository(context.generateId(), state.backups().getRepository(name).name(), null));
+        state ->
+            new BackupRequest.PutRepository(
+                context.generateId(), state.backups().getRepository(name).name(), null));
   }
 
   private RestHandler.Action prepareVerify(RestRequest request) {
@@ -104,7 +108,11 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
                         nodes -> {
                           ObjectNode json = Json.createObject();
                           ObjectNode nodesJson = json.putObject("nodes");
-                          nodes.forEach(node -> nodesJson.putObject(node.getId().toString()).put("name", node.name()));
+                          nodes.forEach(
+                              node ->
+                                  nodesJson
+                                      .putObject(node.getId().toString())
+                                      .put("name", node.name()));
                           callback.onSuccess(RestResponse.ofJson(200, json));
                         })));
   }

@@ -1,39 +1,49 @@
 package wulan.rest.snapshot;
 
-import wulan.rest.admin.AdminContext;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import wulan.state.backup.BackupRun;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
-import wulan.rest.indices.IndexParameters;
-import wulan.runtime.Json;
-import wulan.rest.admin.JsonFields;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import wulan.coordinator.snapshot.RestoreSpec;
+import wulan.coordinator.snapshot.SnapshotService;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.JsonFields;
+import wulan.rest.admin.SettingsJson;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
-import wulan.coordinator.snapshot.RestoreSpec;
-import wulan.state.Settings;
-import wulan.rest.admin.SettingsJson;
+import wulan.rest.indices.IndexParameters;
+import wulan.runtime.Callback;
+import wulan.runtime.Json;
 import wulan.runtime.ShardId;
-import wulan.state.backup.ShardOutcome;
-import wulan.coordinator.snapshot.SnapshotService;
-import java.util.SortedMap;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import wulan.runtime.WulanException;
-import static java.util.Objects.requireNonNull;
+import wulan.state.ClusterState;
+import wulan.state.Settings;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.ShardOutcome;
 
 /** {@code POST /_snapshot/{repository}/{snapshot}/_restore}. */
 record RestoreHandler(AdminContext context, SnapshotService service) implements RestHandler {
   private static final List<String> KEYS =
       List.of(
-          "indices", "ignore_unavailable", "partial", "include_global_state", "include_aliases", "rename_pattern", "rename_replacement",
-          "rename_alias_pattern", "rename_alias_replacement", "index_settings", "ignore_index_settings");
+          "indices",
+          "ignore_unavailable",
+          "partial",
+          "include_global_state",
+          "include_aliases",
+          "rename_pattern",
+          "rename_replacement",
+          "rename_alias_pattern",
+          "rename_alias_replacement",
+          "index_settings",
+          "ignore_index_settings");
 
   @Override
   public Action prepareAction(RestRequest request) {
@@ -54,36 +64,54 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
                       if (waits) {
                         awaitEnd(request, run, callback);
                       } else {
-                        callback.onSuccess(RestResponse.ofJson(200, Json.createObject().put("accepted", true)));
+                        callback.onSuccess(
+                            RestResponse.ofJson(200, Json.createObject().put("accepted", true)));
                       }
                     })));
   }
 
-  private void awaitEnd(RestRequest request, BackupRun.Restore run, Callback<RestResponse> callback) {
+  private void awaitEnd(
+      RestRequest request, BackupRun.Restore run, Callback<RestResponse> callback) {
     SnapshotRoutes.awaitState(
         context,
         request,
         state -> !state.backups().runs().containsKey(run.id()) || state.backups().isFinished(run),
-        callback.onResult(state -> callback.onSuccess(RestResponse.ofJson(200, renderResult(state, run)))));
+        callback.onResult(
+            state -> callback.onSuccess(RestResponse.ofJson(200, renderResult(state, run)))));
   }
 
   private static JsonNode renderResult(ClusterState state, BackupRun.Restore run) {
     ObjectNode json = Json.createObject();
     ObjectNode snapshot = json.putObject("snapshot").put("snapshot", run.snapshotName());
     ArrayNode indices = snapshot.putArray("indices");
-    run.indices().values().stream().map(BackupRun.RestoredIndex::name).sorted().forEach(indices::add);
+    run.indices().values().stream()
+        .map(BackupRun.RestoredIndex::name)
+        .sorted()
+        .forEach(indices::add);
     ArrayNode failures = Json.MAPPER.createArrayNode();
     for (ShardId shardId : run.listShardIds()) {
       BackupRun.RestoredIndex index = requireNonNull(run.indices().get(shardId.index()));
       // A run that has left the state has no shard that failed during the restore itself.
-      ShardOutcome outcome = state.backups().getOutcomes(run.id()).getOrDefault(shardId, index.shards().get(shardId.number()));
+      ShardOutcome outcome =
+          state
+              .backups()
+              .getOutcomes(run.id())
+              .getOrDefault(shardId, index.shards().get(shardId.number()));
       String reason = state.getShard(shardId) == null ? "the index was deleted" : outcome.failure();
       if (reason != null) {
-        failures.addObject().put("index", index.name()).put("shard", shardId.number()).put("reason", reason);
+        failures
+            .addObject()
+            .put("index", index.name())
+            .put("shard", shardId.number())
+            .put("reason", reason);
       }
     }
     ObjectNode shards =
-        snapshot.putObject("shards").put("total", run.countShards()).put("failed", failures.size()).put("successful", run.countShards() - failures.size());
+        snapshot
+            .putObject("shards")
+            .put("total", run.countShards())
+            .put("failed", failures.size())
+            .put("successful", run.countShards() - failures.size());
     if (!failures.isEmpty()) {
       shards.set("failures", failures);
     }
@@ -94,14 +122,20 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
     JsonFields.checkKeys(body, "a restore", KEYS);
     List<String> listed = SnapshotRoutes.parseList(body, "indices");
     List<String> patterns =
-        !listed.isEmpty() && listed.getFirst().startsWith("-") ? Stream.concat(Stream.of("*"), listed.stream()).toList() : listed;
+        !listed.isEmpty() && listed.getFirst().startsWith("-")
+            ? Stream.concat(Stream.of("*"), listed.stream()).toList()
+            : listed;
     SortedMap<String, JsonNode> settingChanges = new TreeMap<>();
-    SnapshotRoutes.parseList(body, "ignore_index_settings").forEach(key -> settingChanges.put(key, NullNode.getInstance()));
-    settingChanges.putAll(SettingsJson.parseSettings(body.path("index_settings"), "index.").values());
+    SnapshotRoutes.parseList(body, "ignore_index_settings")
+        .forEach(key -> settingChanges.put(key, NullNode.getInstance()));
+    settingChanges.putAll(
+        SettingsJson.parseSettings(body.path("index_settings"), "index.").values());
     return new RestoreSpec(
         snapshotName,
         name -> IndexParameters.matchName(patterns, name),
-        SnapshotRoutes.getBoolean(body, "ignore_unavailable", false) ? List.of() : SnapshotRoutes.listNames(patterns),
+        SnapshotRoutes.getBoolean(body, "ignore_unavailable", false)
+            ? List.of()
+            : SnapshotRoutes.listNames(patterns),
         SnapshotRoutes.getBoolean(body, "partial", false),
         SnapshotRoutes.getBoolean(body, "include_global_state", false),
         JsonFields.findBoolean(body, "include_aliases"),
@@ -116,14 +150,16 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
     if (pattern == null && replacement == null) {
       return UnaryOperator.identity();
     } else if (pattern == null || replacement == null) {
-      throw WulanException.createValidationError("[%s_pattern] and [%s_replacement] need each other".formatted(prefix, prefix));
+      throw WulanException.createValidationError(
+          "[%s_pattern] and [%s_replacement] need each other".formatted(prefix, prefix));
     }
     return name -> {
       try {
         return name.replaceAll(pattern, replacement);
       } catch (IllegalArgumentException | IndexOutOfBoundsException exception) {
         throw WulanException.createIllegalArgument(
-            "invalid [%s_pattern] or [%s_replacement]: %s".formatted(prefix, prefix, exception.getMessage()));
+            "invalid [%s_pattern] or [%s_replacement]: %s"
+                .formatted(prefix, prefix, exception.getMessage()));
       }
     };
   }

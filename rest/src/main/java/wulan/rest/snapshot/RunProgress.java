@@ -1,30 +1,37 @@
 package wulan.rest.snapshot;
 
-import wulan.rest.admin.AdminContext;
 import java.util.ArrayList;
-import wulan.state.backup.BackupRun;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import wulan.coordinator.snapshot.ShardTransfers;
+import wulan.coordinator.snapshot.ShardTransfers.Progress;
+import wulan.rest.admin.AdminContext;
+import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
-import wulan.coordinator.snapshot.ShardTransfers;
 
-import wulan.coordinator.snapshot.ShardTransfers.Progress;
 /**
  * A snapshot or a restore, with the outcomes of its finished shards and the progress of those that
  * are being transferred.
  */
-record RunProgress(BackupRun run, Map<ShardId, ShardOutcome> outcomes, Map<ShardId, Progress> transfers) {
+record RunProgress(
+    BackupRun run, Map<ShardId, ShardOutcome> outcomes, Map<ShardId, Progress> transfers) {
   private static final long NODE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   /** Asks the data nodes about {@code runs}. A node that does not answer adds no progress. */
-  static void collectProgress(AdminContext context, ClusterState state, List<? extends BackupRun> runs, Callback<List<RunProgress>> callback) {
+  static void collectProgress(
+      AdminContext context,
+      ClusterState state,
+      List<? extends BackupRun> runs,
+      Callback<List<RunProgress>> callback) {
     context.collectResponses(
-        state.nodes().values().stream().filter(node -> !runs.isEmpty() && node.online() && node.dataNode()).toList(),
+        state.nodes().values().stream()
+            .filter(node -> !runs.isEmpty() && node.online() && node.dataNode())
+            .toList(),
         new ShardTransfers.ProgressRequest(),
         NODE_TIMEOUT_NANOS,
         callback.onResult(
@@ -35,7 +42,10 @@ record RunProgress(BackupRun run, Map<ShardId, ShardOutcome> outcomes, Map<Shard
                 Map<ShardId, Progress> transfers = new HashMap<>();
                 responses.values().stream()
                     .flatMap(response -> response.transfers().stream())
-                    .filter(transfer -> transfer.runId() == run.id() && !outcomes.containsKey(transfer.shardId()))
+                    .filter(
+                        transfer ->
+                            transfer.runId() == run.id()
+                                && !outcomes.containsKey(transfer.shardId()))
                     .forEach(transfer -> transfers.put(transfer.shardId(), transfer));
                 progress.add(new RunProgress(run, outcomes, transfers));
               }
@@ -46,7 +56,10 @@ record RunProgress(BackupRun run, Map<ShardId, ShardOutcome> outcomes, Map<Shard
   /** Returns the share of the shards that is done. Each counts the same, whatever its size. */
   double computeDoneShare() {
     double partialCount =
-        transfers.values().stream().mapToDouble(transfer -> (double) transfer.movedBytes() / Math.max(1, transfer.plannedBytes())).sum();
+        transfers.values().stream()
+            .mapToDouble(
+                transfer -> (double) transfer.movedBytes() / Math.max(1, transfer.plannedBytes()))
+            .sum();
     return run.countShards() == 0 ? 1 : (outcomes.size() + partialCount) / run.countShards();
   }
 

@@ -1,30 +1,30 @@
 package wulan.rest.snapshot;
 
-import wulan.rest.http.Access;
-import wulan.rest.admin.AdminContext;
-import java.util.Arrays;
-import wulan.state.backup.BackupFailures;
-import wulan.runtime.Callback;
-import wulan.state.ClusterState;
-import wulan.state.IndexNames;
-import wulan.rest.indices.IndexParameters;
-import wulan.runtime.Json;
-import wulan.rest.admin.JsonFields;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Objects;
 import java.util.function.Predicate;
+import wulan.coordinator.repository.SnapshotEntry;
+import wulan.coordinator.snapshot.SnapshotService;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.JsonFields;
+import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestRouter;
-import wulan.coordinator.repository.SnapshotEntry;
-import wulan.coordinator.snapshot.SnapshotService;
-import wulan.state.backup.SnapshotSpec;
+import wulan.rest.indices.IndexParameters;
+import wulan.runtime.Callback;
+import wulan.runtime.Json;
 import wulan.runtime.Units;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexNames;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.SnapshotSpec;
 
 /** The endpoints of repositories, snapshots, restores and snapshot policies. */
 public final class SnapshotRoutes {
@@ -33,14 +33,19 @@ public final class SnapshotRoutes {
   private SnapshotRoutes() {}
 
   /** A snapshot can hold every index, so each route needs its privilege on all of them. */
-  public static void registerRoutes(RestRouter router, AdminContext context, SnapshotService service) {
+  public static void registerRoutes(
+      RestRouter router, AdminContext context, SnapshotService service) {
     new RepositoryRoutes(context, service).registerRoutes(router);
     new PolicyRoutes(context).registerRoutes(router);
     String snapshotPath = "/_snapshot/{repository}/{snapshot}";
-    router.registerRoute("PUT,POST", Access.ADMIN, new CreateSnapshotHandler(context, service), snapshotPath);
-    router.registerRoute("GET", Access.READ, new GetSnapshotsHandler(context, service), snapshotPath);
-    router.registerRoute("DELETE", Access.ADMIN, request -> prepareDelete(context, service, request), snapshotPath);
-    router.registerRoute("POST", Access.ADMIN, new RestoreHandler(context, service), snapshotPath + "/_restore");
+    router.registerRoute(
+        "PUT,POST", Access.ADMIN, new CreateSnapshotHandler(context, service), snapshotPath);
+    router.registerRoute(
+        "GET", Access.READ, new GetSnapshotsHandler(context, service), snapshotPath);
+    router.registerRoute(
+        "DELETE", Access.ADMIN, request -> prepareDelete(context, service, request), snapshotPath);
+    router.registerRoute(
+        "POST", Access.ADMIN, new RestoreHandler(context, service), snapshotPath + "/_restore");
     router.registerRoute(
         "GET",
         Access.READ,
@@ -63,7 +68,8 @@ public final class SnapshotRoutes {
         .filter(
             entry ->
                 IndexParameters.matchName(patterns, entry.name())
-                    || (patterns.contains("_current") && entry.getState() == SnapshotEntry.State.IN_PROGRESS))
+                    || (patterns.contains("_current")
+                        && entry.getState() == SnapshotEntry.State.IN_PROGRESS))
         .toList();
   }
 
@@ -78,11 +84,14 @@ public final class SnapshotRoutes {
   static String requireNewName(RestRequest request, String key, String failureType) {
     String name = request.getRequiredString(key);
     String violation = IndexNames.findViolation(name);
-    if (violation == null && key.equals("snapshot") && !name.equals(name.toLowerCase(Locale.ROOT))) {
+    if (violation == null
+        && key.equals("snapshot")
+        && !name.equals(name.toLowerCase(Locale.ROOT))) {
       violation = "must be lowercase";
     }
     if (violation != null) {
-      throw new WulanException(400, failureType, "Invalid %s name [%s], %s".formatted(key, name, violation));
+      throw new WulanException(
+          400, failureType, "Invalid %s name [%s], %s".formatted(key, name, violation));
     }
     return name;
   }
@@ -91,7 +100,8 @@ public final class SnapshotRoutes {
   static SnapshotSpec parseSpec(JsonNode body, String repository) {
     ObjectNode metadata = JsonFields.requireObject(body.path("metadata"), "metadata");
     if (Json.toBytes(metadata).length > MAX_METADATA_BYTES) {
-      throw WulanException.createValidationError("[metadata] must have at most " + MAX_METADATA_BYTES + " bytes");
+      throw WulanException.createValidationError(
+          "[metadata] must have at most " + MAX_METADATA_BYTES + " bytes");
     }
     return new SnapshotSpec(
         repository,
@@ -116,12 +126,20 @@ public final class SnapshotRoutes {
   }
 
   /** Waits for as long as the client stays connected. */
-  static void awaitState(AdminContext context, RestRequest request, Predicate<ClusterState> condition, Callback<ClusterState> callback) {
+  static void awaitState(
+      AdminContext context,
+      RestRequest request,
+      Predicate<ClusterState> condition,
+      Callback<ClusterState> callback) {
     AdminContext.awaitUnlessCancelled(
-        request, Units.MAX_NANOS, (timeoutNanos, done) -> context.clusterView().awaitState(condition, timeoutNanos, done), callback);
+        request,
+        Units.MAX_NANOS,
+        (timeoutNanos, done) -> context.clusterView().awaitState(condition, timeoutNanos, done),
+        callback);
   }
 
-  private static RestHandler.Action prepareDelete(AdminContext context, SnapshotService service, RestRequest request) {
+  private static RestHandler.Action prepareDelete(
+      AdminContext context, SnapshotService service, RestRequest request) {
     String repository = request.getRequiredString("repository");
     List<String> patterns = request.getList("snapshot");
     if (patterns.isEmpty()) {
@@ -136,6 +154,9 @@ public final class SnapshotRoutes {
                 repository,
                 snapshots -> selectSnapshots(repository, snapshots, patterns, true),
                 timeoutNanos,
-                callback.onResult(_ -> callback.onSuccess(AdminContext.createAcknowledgement(true, Json.createObject())))));
+                callback.onResult(
+                    _ ->
+                        callback.onSuccess(
+                            AdminContext.createAcknowledgement(true, Json.createObject())))));
   }
 }

@@ -1,14 +1,16 @@
 package wulan.server.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
 import picocli.CommandLine.Mixin;
 import wulan.rest.cat.Quantity;
 
 /** Shows the running snapshots and restores. */
-@Command(name = "snapshots", description = "Shows the progress of the running snapshots and restores, with the time left.")
+@Command(
+    name = "snapshots",
+    description = "Shows the progress of the running snapshots and restores, with the time left.")
 final class SnapshotsCommand implements Callable<Integer> {
   @Mixin private AdminClient client = new AdminClient();
 
@@ -33,9 +35,13 @@ final class SnapshotsCommand implements Callable<Integer> {
             run.path("done_shards").asInt(),
             run.path("total_shards").asInt(),
             Quantity.formatBytes(run.path("transferred_in_bytes").asLong()),
-            remainingMillis.isNumber() ? Quantity.formatMillis(remainingMillis.asLong()) : "an unknown time",
+            remainingMillis.isNumber()
+                ? Quantity.formatMillis(remainingMillis.asLong())
+                : "an unknown time",
             run.path("failed_shards").asInt() == 0
                 ? ""
-                : "; %d failed, the first because %s".formatted(run.path("failed_shards").asInt(), run.path("first_failure").asText()));
+                : "; %d failed, the first because %s"
+                    .formatted(
+                        run.path("failed_shards").asInt(), run.path("first_failure").asText()));
   }
 }

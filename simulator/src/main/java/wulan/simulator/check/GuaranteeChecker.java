@@ -12,9 +12,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
+import wulan.replication.testing.MemoryStore;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
-import wulan.replication.testing.MemoryStore;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterObserver;
 import wulan.simulator.cluster.NodeProcess;
@@ -178,11 +178,14 @@ public final class GuaranteeChecker implements ClusterObserver {
    * Checks that a restored copy on {@code process} has the documents and the tombstones that {@code
    * source} had after some operation from {@code minSeqNo} on.
    */
-  public void checkRestoredCopy(NodeProcess process, ShardId restored, ShardId source, long minSeqNo) {
+  public void checkRestoredCopy(
+      NodeProcess process, ShardId restored, ShardId source, long minSeqNo) {
     MemoryStore store = requireNonNull(process.engine().findStore(restored));
     long seqNo = store.getLastCommit().seqNo();
     Map<String, Long> expected = new TreeMap<>();
-    getHistory(source).getOperations().stream().limit(seqNo + 1).forEach(operation -> expected.put(operation.id(), operation.seqNo()));
+    getHistory(source).getOperations().stream()
+        .limit(seqNo + 1)
+        .forEach(operation -> expected.put(operation.id(), operation.seqNo()));
     Map<String, Long> actual = new TreeMap<>();
     store.getAppliedDocuments().forEach((id, document) -> actual.put(id, document.seqNo()));
     checkCondition(

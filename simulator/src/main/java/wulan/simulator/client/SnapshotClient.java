@@ -1,56 +1,58 @@
 package wulan.simulator.client;
 
+import static java.util.Objects.requireNonNull;
+import static wulan.simulator.check.Checks.checkCondition;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import wulan.api.write.WriteResult;
+import wulan.coordinator.repository.Repository;
+import wulan.coordinator.repository.RepositoryRoot;
+import wulan.coordinator.repository.SnapshotEntry;
+import wulan.coordinator.snapshot.RestoreSpec;
+import wulan.runtime.Callback;
+import wulan.runtime.Ids;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
+import wulan.runtime.codec.FormatVersions;
+import wulan.simulator.check.GuaranteeChecker;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.history.ClientHistory;
+import wulan.simulator.history.WriteCall;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.MasterClient;
+import wulan.state.MasterRequest;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.BackupState;
-import wulan.runtime.Callback;
-import wulan.simulator.history.ClientHistory;
-import wulan.state.ClusterState;
-import wulan.runtime.codec.FormatVersions;
-import wulan.simulator.check.GuaranteeChecker;
-import java.io.IOException;
-import wulan.runtime.Ids;
-import wulan.state.IndexMetadata;
-import wulan.runtime.Json;
-import java.util.List;
-import java.util.Map;
-import wulan.state.MasterClient;
-import wulan.state.MasterRequest;
-import wulan.state.admin.MetadataRequest;
-import wulan.runtime.Nanos;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-import wulan.coordinator.repository.Repository;
 import wulan.state.backup.RepositoryDefinition;
-import wulan.coordinator.repository.RepositoryRoot;
-import wulan.coordinator.snapshot.RestoreSpec;
-import java.util.Set;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
-import wulan.runtime.ShardId;
-import wulan.state.ShardRouting;
-import wulan.simulator.cluster.SimulatedCluster;
-import wulan.coordinator.repository.SnapshotEntry;
 import wulan.state.backup.SnapshotSpec;
-import java.util.function.Supplier;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.UnaryOperator;
-import java.io.UncheckedIOException;
-import wulan.runtime.Unit;
-import wulan.api.write.WriteResult;
-import static java.util.Objects.requireNonNull;
 
-import static wulan.simulator.check.Checks.checkCondition;
-import wulan.simulator.cluster.NodeProcess;
-import wulan.simulator.history.WriteCall;
 /**
- * Takes, deletes and restores snapshots through random nodes. It checks that each restored shard
- * is a state of its source that has every write acknowledged before the snapshot was requested.
+ * Takes, deletes and restores snapshots through random nodes. It checks that each restored shard is
+ * a state of its source that has every write acknowledged before the snapshot was requested.
  */
 public final class SnapshotClient {
-  private static final RepositoryDefinition DEFINITION = new RepositoryDefinition("backups", "memory", Settings.EMPTY);
+  private static final RepositoryDefinition DEFINITION =
+      new RepositoryDefinition("backups", "memory", Settings.EMPTY);
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(30);
   private static final int MAX_RESTORE_COUNT = 3;
 
@@ -68,11 +70,14 @@ public final class SnapshotClient {
   /** The restores that started after the last fault, none of whose shards may fail. */
   private final Set<Long> finalRunIds = new TreeSet<>();
 
-  private boolean started;
   private boolean stopped;
   private int restoreCount;
 
-  public SnapshotClient(SimulatedCluster cluster, ClientHistory history, GuaranteeChecker checker, Supplier<List<IndexMetadata>> indices) {
+  public SnapshotClient(
+      SimulatedCluster cluster,
+      ClientHistory history,
+      GuaranteeChecker checker,
+      Supplier<List<IndexMetadata>> indices) {
     this.cluster = cluster;
     this.random = cluster.getSimulation().getRandom();
     this.history = history;
@@ -81,9 +86,11 @@ public final class SnapshotClient {
   }
 
   public void startClient() {
-    started = true;
-    cluster.getRepository().setFailureProbability(cluster.drawElement(List.of(0.0, 0.0, 0.01, 0.05)));
+    cluster
+        .getRepository()
+        .setFailureProbability(cluster.drawElement(List.of(0.0, 0.0, 0.01, 0.05)));
     runStep();
+    deleteFailedRestores();
   }
 
   public void stopClient() {
@@ -91,25 +98,18 @@ public final class SnapshotClient {
     cluster.getRepository().setFailureProbability(0);
   }
 
-  /** Finds a request or a run that has not ended. It deletes the indices of failed restores. */
   public @Nullable String findRemainingRun() {
     BackupState backups = checker.getLatestState().backups();
-    String request = history.findUnansweredRequest();
-    if (!started || request != null || backups.runs().isEmpty()) {
-      return started ? request : null;
-    }
-    BackupRun run = backups.runs().get(backups.runs().firstKey());
-    if (run instanceof BackupRun.Restore && backups.isFinished(run)) {
-      checkCondition(!finalRunIds.contains(run.id()), () -> "a restore failed without a fault: " + backups.getOutcomes(run.id()));
-      submitRequest(cluster.drawElement(cluster.listProcesses()), new MetadataRequest.DeleteIndices(List.copyOf(run.indices().keySet())));
-    }
-    return "a run has not ended: " + run + ", " + backups.getOutcomes(run.id());
+    return backups.runs().isEmpty()
+        ? history.findUnansweredRequest()
+        : "runs have not ended: " + backups.runs() + ", " + backups.outcomes();
   }
 
   /** Restores each successful snapshot that the deletions of the others have left. */
   public void restoreRemainingSnapshots() {
     for (SnapshotEntry entry : readRoot().listSnapshots()) {
-      if (entry.getState() == SnapshotEntry.State.SUCCESS && checker.getDamage().getRolledBackShards().isEmpty()) {
+      if (entry.getState() == SnapshotEntry.State.SUCCESS
+          && checker.getDamage().getRolledBackShards().isEmpty()) {
         restoreSnapshot(cluster.drawElement(cluster.listProcesses()), entry.name(), true);
       }
     }
@@ -120,7 +120,9 @@ public final class SnapshotClient {
     ClusterState state = checker.getLatestState();
     for (BackupRun.Restore run : restores) {
       for (ShardId shardId : run.listShardIds()) {
-        ShardId source = new ShardId(requireNonNull(run.indices().get(shardId.index())).source(), shardId.number());
+        ShardId source =
+            new ShardId(
+                requireNonNull(run.indices().get(shardId.index())).source(), shardId.number());
         ShardRouting routing = state.getShard(shardId);
         if (routing == null || !checker.isChecked(shardId) || !checker.isChecked(source)) {
           continue;
@@ -134,7 +136,11 @@ public final class SnapshotClient {
           } else if (process.engine().findStore(shardId) == null) {
             return process.node() + " has not opened the restored shard " + shardId;
           }
-          checker.checkRestoredCopy(process, shardId, source, requireNonNull(requiredSeqNos.get(run.snapshotName())).getOrDefault(source, -1L));
+          checker.checkRestoredCopy(
+              process,
+              shardId,
+              source,
+              requireNonNull(requiredSeqNos.get(run.snapshotName())).getOrDefault(source, -1L));
           history.countEvent("checks of restored copies");
         }
       }
@@ -151,7 +157,26 @@ public final class SnapshotClient {
   /** An upload that outlived its snapshot can leave blobs, but a listed snapshot leaves none. */
   public @Nullable String findRemainingBlob() {
     RepositoryRoot root = readRoot();
-    return root.entries().isEmpty() ? history.findUnansweredRequest() : "the repository still has " + root;
+    return root.entries().isEmpty()
+        ? history.findUnansweredRequest()
+        : "the repository still has " + root;
+  }
+
+  /** Acts as the operator, from now on. */
+  private void deleteFailedRestores() {
+    BackupState backups = checker.getLatestState().backups();
+    for (BackupRun run : backups.listRuns(BackupRun.Restore.class)) {
+      if (backups.isFinished(run) && !cluster.listProcesses().isEmpty()) {
+        checkCondition(
+            !finalRunIds.contains(run.id()),
+            () -> "a restore failed without a fault: " + backups.getOutcomes(run.id()));
+        history.countEvent("deletions of failed restores");
+        submitRequest(
+            cluster.drawElement(cluster.listProcesses()),
+            new MetadataRequest.DeleteIndices(List.copyOf(run.indices().keySet())));
+      }
+    }
+    cluster.getSimulation().scheduleEvent(Nanos.ofSeconds(5), this::deleteFailedRestores);
   }
 
   private void runStep() {
@@ -165,12 +190,15 @@ public final class SnapshotClient {
     if (process == null || indices.get().isEmpty()) {
       return;
     } else if (process.getState().backups().repositories().isEmpty()) {
-      submitRequest(process, new BackupRequest.PutRepository(Ids.generateId(random), DEFINITION.name(), DEFINITION));
+      submitRequest(
+          process,
+          new BackupRequest.PutRepository(Ids.generateId(random), DEFINITION.name(), DEFINITION));
     } else if (choice < 3 || names.isEmpty()) {
       takeSnapshot(process);
     } else if (choice < 5) {
       String name = cluster.drawElement(names);
-      deleteSnapshots(process, entries -> entries.stream().filter(entry -> entry.name().equals(name)).toList());
+      deleteSnapshots(
+          process, entries -> entries.stream().filter(entry -> entry.name().equals(name)).toList());
     } else if (restoreCount < MAX_RESTORE_COUNT) {
       restoreSnapshot(process, cluster.drawElement(names), false);
     }
@@ -186,7 +214,8 @@ public final class SnapshotClient {
     }
     requiredSeqNos.put(name, seqNos);
     List<String> indexNames = indices.get().stream().map(IndexMetadata::name).toList();
-    SnapshotSpec spec = new SnapshotSpec(DEFINITION.name(), indexNames, false, false, true, Json.createObject());
+    SnapshotSpec spec =
+        new SnapshotSpec(DEFINITION.name(), indexNames, false, false, true, Json.createObject());
     submitRequest(process, new BackupRequest.StartSnapshot(Ids.generateId(random), name, spec));
   }
 
@@ -194,18 +223,36 @@ public final class SnapshotClient {
     history.<Unit>sendRequest(
         process,
         "snapshot deletion",
-        callback -> process.services().getSnapshotService().deleteSnapshots(process.getState(), DEFINITION.name(), select, TIMEOUT_NANOS, callback),
+        callback ->
+            process
+                .services()
+                .getSnapshotService()
+                .deleteSnapshots(
+                    process.getState(), DEFINITION.name(), select, TIMEOUT_NANOS, callback),
         Callback.createCallback(_ -> {}, _ -> {}));
   }
 
   private void restoreSnapshot(NodeProcess process, String name, boolean mustSucceed) {
     String suffix = "-restored-" + restoreCount++;
     RestoreSpec spec =
-        new RestoreSpec(name, _ -> true, List.of(), false, false, false, index -> index + suffix, UnaryOperator.identity(), Settings.EMPTY);
+        new RestoreSpec(
+            name,
+            _ -> true,
+            List.of(),
+            false,
+            false,
+            false,
+            index -> index + suffix,
+            UnaryOperator.identity(),
+            Settings.EMPTY);
     history.<BackupRun.Restore>sendRequest(
         process,
         "restore",
-        callback -> process.services().getSnapshotService().startRestore(process.getState(), DEFINITION.name(), spec, TIMEOUT_NANOS, callback),
+        callback ->
+            process
+                .services()
+                .getSnapshotService()
+                .startRestore(process.getState(), DEFINITION.name(), spec, TIMEOUT_NANOS, callback),
         Callback.createCallback(
             run -> {
               restores.add(run);
@@ -213,14 +260,20 @@ public final class SnapshotClient {
                 finalRunIds.add(run.id());
               }
             },
-            failure -> checkCondition(!mustSucceed, () -> "cannot restore " + name + ": " + failure.getMessage())));
+            failure ->
+                checkCondition(
+                    !mustSucceed, () -> "cannot restore " + name + ": " + failure.getMessage())));
   }
 
   private void submitRequest(NodeProcess process, MasterRequest request) {
     history.<ClusterState>sendRequest(
         process,
         request.getClass().getSimpleName(),
-        callback -> process.getMasterClient().submitRequest(request, MasterClient.Completion.APPLIED_LOCALLY, TIMEOUT_NANOS, callback),
+        callback ->
+            process
+                .getMasterClient()
+                .submitRequest(
+                    request, MasterClient.Completion.APPLIED_LOCALLY, TIMEOUT_NANOS, callback),
         Callback.createCallback(_ -> {}, _ -> {}));
   }
 

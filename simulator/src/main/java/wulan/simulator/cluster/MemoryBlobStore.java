@@ -1,20 +1,20 @@
 package wulan.simulator.cluster;
 
-import java.util.Arrays;
-import wulan.coordinator.repository.BlobStore;
-import wulan.simulator.check.Checks;
-import java.util.Collections;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.random.RandomGenerator;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.repository.BlobStore;
+import wulan.simulator.check.Checks;
 
 /** The repository of a simulated cluster. A call can fail before or after it takes effect. */
 public final class MemoryBlobStore implements BlobStore {
@@ -40,7 +40,8 @@ public final class MemoryBlobStore implements BlobStore {
   public void writeBlob(String name, byte[] bytes, int length) throws IOException {
     injectFailure();
     byte[] previous = blobs.put(name, Arrays.copyOf(bytes, length));
-    Checks.checkCondition(previous == null || length == 0, () -> "blob " + name + " was written twice");
+    Checks.checkCondition(
+        previous == null || length == 0, () -> "blob " + name + " was written twice");
     injectFailure();
   }
 
@@ -65,7 +66,9 @@ public final class MemoryBlobStore implements BlobStore {
     SortedMap<String, Long> lengths = new TreeMap<>();
     blobs
         .subMap(directory + "/", directory + "/" + Character.MAX_VALUE)
-        .forEach((name, bytes) -> lengths.put(name.substring(directory.length() + 1), (long) bytes.length));
+        .forEach(
+            (name, bytes) ->
+                lengths.put(name.substring(directory.length() + 1), (long) bytes.length));
     return lengths;
   }
 
@@ -84,7 +87,8 @@ public final class MemoryBlobStore implements BlobStore {
   }
 
   @Override
-  public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes) throws IOException {
+  public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes)
+      throws IOException {
     Register current = readRegister(name);
     if (!Objects.equals(expectedTag, current == null ? null : current.tag())) {
       return false;

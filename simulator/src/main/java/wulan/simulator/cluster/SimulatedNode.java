@@ -146,7 +146,7 @@ public final class SimulatedNode {
                 _ -> {},
                 _ -> Query.MATCH_ALL,
                 4 * shape.replication().maxInFlightBytes(),
- _ -> cluster.getRepository(),
+                _ -> cluster.getRepository(),
                 dataNode
                     ? new NodeServices.Storage(
                         engine,
@@ -154,7 +154,7 @@ public final class SimulatedNode {
                         new TermFilterCompiler(),
                         searcher,
                         shape.replication(),
- Long.MAX_VALUE)
+                        Long.MAX_VALUE)
                     : null));
     services.getClusterService().getClusterView().addListener(observer::onStateApplied);
     return new NodeProcess(this, services, engine, searcher);

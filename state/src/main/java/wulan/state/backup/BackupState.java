@@ -118,6 +118,12 @@ public record BackupState(
     return null;
   }
 
+  /** Returns whether a shard stays without a store, because its restore has failed. */
+  public boolean hasFailedRestore(ShardId shardId, ShardRouting routing) {
+    BackupRun restore = findAwaitedRestore(shardId, routing);
+    return restore != null && getOutcomes(restore.id()).containsKey(shardId);
+  }
+
   private static <V> PSortedMap<String, V> replaceEntry(
       PSortedMap<String, V> map, String key, @Nullable V value) {
     return value == null ? map.minus(key) : map.plus(key, value);

@@ -41,6 +41,7 @@ public record ShardOutcome(
   }
 
   public ShardOutcome withTimes(long newStartMillis, long newElapsedMillis) {
-    return new ShardOutcome(manifestName, lastTerm, total, transferred, newStartMillis, newElapsedMillis, failure);
+    return new ShardOutcome(
+        manifestName, lastTerm, total, transferred, newStartMillis, newElapsedMillis, failure);
   }
 }

@@ -1,13 +1,12 @@
 package wulan.engine.store.transfer;
 
-import java.util.regex.Pattern;
-
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.IOUtils;
 import wulan.engine.store.file.StoreDirectory;
 

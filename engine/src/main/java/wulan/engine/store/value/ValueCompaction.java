@@ -5,10 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.StoreFiles;
 
 /**
@@ -49,7 +47,8 @@ public final class ValueCompaction {
     try (ValueFileWriter writer = new ValueFileWriter(files)) {
       for (LiveValue value : valuesById.values()) {
         abortCheck.run();
-        writer.addFrame(value.reference(), value.file().readFrame(value.reference(), value.documentId()));
+        writer.addFrame(
+            value.reference(), value.file().readFrame(value.reference(), value.documentId()));
       }
       return writer.finishFile();
     }

@@ -69,10 +69,12 @@ public final class ValueFileSet implements AutoCloseable {
   }
 
   /** Copies the verified bytes of a value, as they are stored, to {@code target}. */
-  public void copyCompressedBytes(ValueReference reference, byte[] target, int offset) throws IOException {
+  public void copyCompressedBytes(ValueReference reference, byte[] target, int offset)
+      throws IOException {
     String documentId = "unknown";
     byte[] frame = getFile(reference, documentId).readFrame(reference, documentId);
-    System.arraycopy(frame, ValueFile.CHECKSUM_LENGTH, target, offset, reference.getCompressedLength());
+    System.arraycopy(
+        frame, ValueFile.CHECKSUM_LENGTH, target, offset, reference.getCompressedLength());
   }
 
   /** Adds a reference; the caller already holds one. */

@@ -1,18 +1,18 @@
 package wulan.engine.store.value;
 
-import wulan.engine.store.file.BlockFileWriter;
-import java.nio.ByteBuffer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import wulan.engine.store.file.StoreFiles;
 import java.util.TreeMap;
 import java.util.TreeSet;
-
 import org.apache.lucene.store.IndexOutput;
+import wulan.engine.store.file.BlockFileWriter;
+import wulan.engine.store.file.StoreFiles;
+
 /**
  * Writes a compacted {@link ValueFile}, in which values keep the IDs that they had elsewhere.
  * Closing it before {@link #finishFile} deletes the file. One thread.
@@ -56,7 +56,9 @@ public final class ValueFileWriter implements Closeable {
       }
     }
     return writer.finishFile(
-        new byte[0], length -> new ValueFile(files, new ValueFileEntry(name, length, List.copyOf(origins), true)));
+        new byte[0],
+        length ->
+            new ValueFile(files, new ValueFileEntry(name, length, List.copyOf(origins), true)));
   }
 
   @Override
