@@ -1,5 +1,8 @@
 package wulan.engine.aggregation;
 
+import wulan.api.aggregation.TermsRefinement;
+import java.util.Arrays;
+import wulan.api.aggregation.AggregationType;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -26,16 +29,35 @@ final class KeywordCounter {
   private final TermIds termIds;
   private final BucketTable table;
 
+  /** In key order, only this many terms of a segment can be among the top buckets. */
+  private final int maxBucketCount;
+
+  private final boolean isDescending;
+  private long skippedDocCount;
+
   /** By the current segment's ordinal; all zero between calls. */
   private int[] ordinalCounts = {};
 
   /** Adds the counts to the buckets of {@code table} under parent 0, by ID of {@code termIds}. */
   KeywordCounter(
-      AggregationContext context, SchemaField field, TermIds termIds, BucketTable table) {
+      AggregationContext context,
+      AggregationType.Terms type,
+      SchemaField field,
+      TermIds termIds,
+      BucketTable table) {
+    boolean keepsFirstKeys =
+        TermsRefinement.isOrderedByKey(type) && type.minDocCount() == 1 && type.filter() == null;
+    maxBucketCount = keepsFirstKeys ? type.nodeSize() : Integer.MAX_VALUE;
+    isDescending = keepsFirstKeys && !type.order().getFirst().ascending();
     this.context = context;
     this.field = field;
     this.termIds = termIds;
     this.table = table;
+  }
+
+  /** Returns the sum of the counts that are in no bucket of the table. */
+  long getSkippedDocCount() {
+    return skippedDocCount;
   }
 
   /** Counts {@code docs}, or returns false without counting if batches cost less. */
@@ -67,12 +89,16 @@ final class KeywordCounter {
     }
     context.workspace.returnSet(copy);
     termIds.bindTable(terms);
-    for (int ordinal = 0; ordinal < termCount; ordinal++) {
-      if (ordinalCounts[ordinal] > 0) {
+    for (int step = 0, bucketCount = 0; step < termCount; step++) {
+      int ordinal = isDescending ? termCount - 1 - step : step;
+      if (bucketCount == maxBucketCount) {
+        skippedDocCount += ordinalCounts[ordinal];
+      } else if (ordinalCounts[ordinal] > 0) {
         table.addDocuments(0, termIds.convertOrdinal(ordinal), ordinalCounts[ordinal]);
-        ordinalCounts[ordinal] = 0;
+        bucketCount++;
       }
     }
+    Arrays.fill(ordinalCounts, 0, termCount, 0);
     return true;
   }
 }

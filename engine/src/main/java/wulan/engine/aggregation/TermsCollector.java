@@ -64,7 +64,7 @@ final class TermsCollector implements BucketCollector {
     SchemaField field = reader.findPlainField();
     counter =
         field != null && field.getType() == FieldType.KEYWORD && children.isEmpty()
-            ? new KeywordCounter(context, field, reader.getTermIds(), table)
+            ? new KeywordCounter(context, type, field, reader.getTermIds(), table)
             : null;
   }
 
@@ -136,7 +136,8 @@ final class TermsCollector implements BucketCollector {
     return new AggregationResult.TermBuckets(
         reader.format,
         buckets,
-        selection.getOtherDocCount(),
+        selection.getOtherDocCount()
+            + (counter == null || parent != 0 ? 0 : counter.getSkippedDocCount()),
         countError,
         omittedCounts,
         selection.findOmission());

@@ -1,5 +1,7 @@
 package wulan.engine.column;
 
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -22,6 +24,11 @@ public final class ColumnQuery extends Query {
 
   /** Any of at least one sortable long. */
   public record ValueSet(List<Long> values) implements Condition {}
+
+  /** A range of terms, in which a null bound is open. */
+  public record TermRange(
+      @Nullable BytesRef lower, @Nullable BytesRef upper, boolean includeLower, boolean includeUpper)
+      implements Condition {}
 
   /** The encoded points within a distance. */
   public record Circle(double latitude, double longitude, double meters) implements Condition {}

@@ -1,5 +1,6 @@
 package wulan.engine.index;
 
+import org.apache.lucene.index.TermsEnum;
 import java.io.IOException;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
@@ -8,6 +9,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SlowImpactsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.apache.lucene.util.IOBooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,14 @@ public abstract class FieldTerms extends Terms {
   protected FieldTerms(IndexOptions options, Statistics statistics) {
     this.options = options;
     this.statistics = statistics;
+  }
+
+  @Override
+  public final TermsEnum intersect(CompiledAutomaton compiled, @Nullable BytesRef startTerm)
+      throws IOException {
+    return compiled.runAutomaton == null
+        ? super.intersect(compiled, startTerm)
+        : new AutomatonScan(iterator(), compiled, startTerm);
   }
 
   @Override

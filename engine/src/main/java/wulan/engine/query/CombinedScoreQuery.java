@@ -1,5 +1,6 @@
 package wulan.engine.query;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -35,6 +36,7 @@ public final class CombinedScoreQuery extends Query {
   record WeightedFunction(
       @Nullable Query filter,
       ScoreFunction request,
+      Supplier<String> description,
       SegmentFunction values,
       @Nullable DecayWindow window) {}
 

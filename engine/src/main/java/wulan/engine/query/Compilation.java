@@ -117,11 +117,7 @@ final class Compilation {
       case DisMax disMax ->
           new DisjunctionMaxQuery(
               disMax.queries().stream().map(this::compileQuery).toList(), disMax.tieBreaker());
-      case Boosting boosting ->
-          FunctionScoreQuery.boostByQuery(
-              compileQuery(boosting.positive()),
-              compileQuery(boosting.negative()),
-              boosting.negativeBoost());
+      case Boosting boosting -> ScoreFunctions.compileBoosting(this, boosting);
       case Nested nested -> compileNested(nested);
       case FunctionScore functionScore -> ScoreFunctions.compileQuery(this, functionScore);
       case Term term -> compileTerm(term);

@@ -244,7 +244,7 @@ public final class ScoreCombination {
 
     private static Explanation explainFunction(WeightedFunction function, float value) {
       ScoreFunction request = function.request();
-      Explanation explanation = Explanation.match(value, ScoreFunctions.describeFunction(request));
+      Explanation explanation = Explanation.match(value, function.description().get());
       if (request.weight() != 1 || request.formula() instanceof ScoreFunction.Constant) {
         explanation =
             Explanation.match(

@@ -1,5 +1,8 @@
 package wulan.engine.query;
 
+import org.apache.lucene.search.FieldExistsQuery;
+import wulan.engine.column.ColumnQuery;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -20,6 +23,7 @@ import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DistinctCounter;
 import wulan.api.query.Distances;
+import wulan.api.query.Query.Boosting;
 import wulan.api.query.Query.DistanceFeature;
 import wulan.api.query.Query.FunctionScore;
 import wulan.api.query.ScoreFunction;
@@ -37,7 +41,7 @@ import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.GeoPoint;
 
-/** Compiles function_score with its functions, and distance_feature. */
+/** Compiles function_score with its functions, and boosting and distance_feature as such. */
 final class ScoreFunctions {
   private ScoreFunctions() {}
 
@@ -61,10 +65,30 @@ final class ScoreFunctions {
           new CombinedScoreQuery.WeightedFunction(
               filter == Compilation.MATCH_ALL ? null : filter,
               function,
+              () -> describeFunction(function),
               values,
               function.formula() instanceof Decay decay ? findWindow(compilation, decay) : null));
     }
     return new CombinedScoreQuery(query, new ScoreCombination(functions, request));
+  }
+
+  static Query compileBoosting(Compilation compilation, Boosting boosting) {
+    return compileQuery(
+        compilation,
+        multiplyScores(
+            boosting.positive(),
+            new ScoreFunction(
+                boosting.negative(), boosting.negativeBoost(), new ScoreFunction.Constant(), null)));
+  }
+
+  private static FunctionScore multiplyScores(wulan.api.query.Query query, ScoreFunction function) {
+    return new FunctionScore(
+        query,
+        List.of(function),
+        ScoreFunction.ScoreMode.MULTIPLY,
+        ScoreFunction.BoostMode.MULTIPLY,
+        Float.MAX_VALUE,
+        null);
   }
 
   static Query compileDistanceFeature(
@@ -83,15 +107,51 @@ final class ScoreFunctions {
       long origin =
           compilation.compiler.parseDate(
               feature.origin().asText(), field.getDateFormat(), null, true);
-      return new DistanceFeatureQuery(
+      return createDistanceFeature(
+          feature,
           field.getPath(), Math.floor(pivot), value -> Math.abs((double) value - (double) origin));
     }
-    return new DistanceFeatureQuery(
+    return createDistanceFeature(
+        feature,
         field.getPath(), pivot, createPointDistance(GeoPoint.parsePoint(feature.origin())));
   }
 
+  /**
+   * Matches the documents with a value, and scores them {@code pivot / (pivot + distance)} by their
+   * nearest one. {@code distance} takes a doc value, and has the unit of {@code pivot}.
+   */
+  private static Query createDistanceFeature(
+      DistanceFeature feature, String path, double pivot, LongToDoubleFunction distance) {
+    if (!(pivot > 0)) {
+      throw WulanException.createIllegalArgument("[pivot] must be positive, but was " + pivot);
+    }
+    SegmentFunction proximity =
+        reader -> {
+          SortedNumericDocValues values = DocValues.getSortedNumeric(reader, path);
+          return doc -> {
+            double nearest = Double.POSITIVE_INFINITY;
+            for (int i = values.advanceExact(doc) ? values.docValueCount() : 0; i > 0; i--) {
+              nearest = Math.min(nearest, distance.applyAsDouble(values.nextValue()));
+            }
+            return pivot / (pivot + nearest);
+          };
+        };
+    ScoreFunction weight = new ScoreFunction(null, 1, new ScoreFunction.Constant(), null);
+    Supplier<String> description =
+        () -> "pivot / (pivot + distance), for field " + path + " and pivot " + pivot;
+    return new CombinedScoreQuery(
+        new ColumnQuery(
+            path,
+            new ColumnQuery.Range(Long.MIN_VALUE, Long.MAX_VALUE),
+            () -> new FieldExistsQuery(path)),
+        new ScoreCombination(
+            List.of(
+                new CombinedScoreQuery.WeightedFunction(null, weight, description, proximity, null)),
+            multiplyScores(feature, weight)));
+  }
+
   /** Describes a function's value for {@code explain}, in the words of OpenSearch. */
-  static String describeFunction(ScoreFunction function) {
+  private static String describeFunction(ScoreFunction function) {
     String name = function.name() == null ? "" : "(_name: " + function.name() + ")";
     return switch (function.formula()) {
       case ScoreFunction.Constant _ -> "constant score 1.0" + name + " - no function provided";
@@ -271,8 +331,9 @@ final class ScoreFunctions {
     String path = Objects.requireNonNullElse(random.field(), MetaFields.ID);
     if (path.equals(MetaFields.ID)) {
       return reader -> {
-        int[] hashes = IdHashes.getHashes(reader);
-        return doc -> toUnitInterval(seed, hashes[doc]);
+        int[] hashes = DocumentHashes.getIdHashes(reader);
+        // The lowest bit is set so that a seed keeps the order that it had in release 0.1.0.
+        return doc -> toUnitInterval(seed, hashes[doc] | 1);
       };
     }
     SchemaField field = path.equals(MetaFields.SEQ_NO) ? null : compilation.findLeafField(path);
@@ -281,12 +342,20 @@ final class ScoreFunctions {
         && field.hasDocValues()) {
       return reader -> {
         SortedSetDocValues values = DocValues.getSortedSet(reader, field.getPath());
-        return doc ->
-            toUnitInterval(
-                seed,
-                values.advanceExact(doc)
-                    ? StringHelper.murmurhash3_x86_32(values.lookupOrd(values.nextOrd()), 0)
-                    : 0);
+        int[] hashes =
+            DocumentHashes.getTermHashes(reader, field.getPath(), (int) values.getValueCount());
+        return doc -> {
+          if (!values.advanceExact(doc)) {
+            return toUnitInterval(seed, 0);
+          }
+          int ordinal = (int) values.nextOrd();
+          int hash = hashes[ordinal];
+          if (hash == 0) {
+            hash = DocumentHashes.computeHash(values.lookupOrd(ordinal));
+            hashes[ordinal] = hash;
+          }
+          return toUnitInterval(seed, hash);
+        };
       };
     }
     String numericPath =

@@ -1,36 +1,55 @@
 package wulan.engine.query;
 
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.search.ConstantScoreScorer;
+import org.apache.lucene.search.ScorerSupplier;
 import java.io.IOException;
-import org.apache.lucene.index.FilteredTermsEnum;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.MultiTermQuery;
-import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.util.AttributeSource;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
+import org.apache.lucene.search.TwoPhaseIterator;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ConstantScoreWeight;
+import org.apache.lucene.search.ScoreMode;
 import wulan.api.query.Query.Slice;
-import wulan.engine.store.MetaFields;
+import org.apache.lucene.search.Query;
 
 /** Matches one slice of a scroll or point in time, by the hash of each document's ID. */
-final class SliceQuery extends MultiTermQuery {
+final class SliceQuery extends Query {
   private final Slice slice;
 
   SliceQuery(Slice slice) {
-    super(MetaFields.ID, CONSTANT_SCORE_REWRITE);
     this.slice = slice;
   }
 
   @Override
-  protected TermsEnum getTermsEnum(Terms terms, AttributeSource attributes) throws IOException {
-    return new FilteredTermsEnum(terms.iterator(), false) {
+  public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) {
+    return new ConstantScoreWeight(this, boost) {
       @Override
-      protected AcceptStatus accept(BytesRef id) {
-        return Math.floorMod(StringHelper.murmurhash3_x86_32(id, 0), slice.sliceCount())
-                == slice.sliceIndex()
-            ? AcceptStatus.YES
-            : AcceptStatus.NO;
+      public ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
+        return new DefaultScorerSupplier(
+            new ConstantScoreScorer(score(), scoreMode, filterDocs(DocumentHashes.getIdHashes(leaf.reader()))));
+      }
+
+      @Override
+      public boolean isCacheable(LeafReaderContext leaf) {
+        return false;
+      }
+    };
+  }
+
+  private TwoPhaseIterator filterDocs(int[] hashes) {
+    return new TwoPhaseIterator(DocIdSetIterator.all(hashes.length)) {
+      @Override
+      public boolean matches() {
+        return Math.floorMod(hashes[approximation.docID()], slice.sliceCount())
+            == slice.sliceIndex();
+      }
+
+      @Override
+      public float matchCost() {
+        return 1;
       }
     };
   }

@@ -1,5 +1,7 @@
 package wulan.engine.query;
 
+import org.apache.lucene.search.IndexOrDocValuesQuery;
+import wulan.engine.column.ColumnQuery;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.apache.lucene.document.KeywordField;
@@ -129,13 +131,23 @@ final class ValueQueries {
       boolean includeLower,
       boolean includeUpper) {
     String path = field.getPath();
-    if (field.isIndexed() && field.getType() != FieldType.IP) {
-      PatternQueries.checkLength(
-          Math.max(lower == null ? 0 : lower.length, upper == null ? 0 : upper.length));
-      return new TermRangeQuery(path, lower, upper, includeLower, includeUpper);
+    Query columnQuery =
+        new ColumnQuery(
+            path,
+            new ColumnQuery.TermRange(lower, upper, includeLower, includeUpper),
+            () ->
+                SortedSetDocValuesField.newSlowRangeQuery(
+                    path, lower, upper, includeLower, includeUpper));
+    if (!field.isIndexed() || field.getType() == FieldType.IP) {
+      return columnQuery;
     }
-    return SortedSetDocValuesField.newSlowRangeQuery(
-        path, lower, upper, includeLower, includeUpper);
+    PatternQueries.checkLength(
+        Math.max(lower == null ? 0 : lower.length, upper == null ? 0 : upper.length));
+    Query postingsQuery = new TermRangeQuery(path, lower, upper, includeLower, includeUpper);
+    // The executor filters the column, and highlighters need the terms.
+    return field.getType() == FieldType.KEYWORD && field.hasDocValues()
+        ? new ConstantScoreQuery(new IndexOrDocValuesQuery(postingsQuery, columnQuery))
+        : postingsQuery;
   }
 
   /** Matches one address, or a block in CIDR notation. */

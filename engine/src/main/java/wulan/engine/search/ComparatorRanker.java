@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -64,6 +65,11 @@ final class ComparatorRanker implements MatchRanker {
     LeafCollector collector = requireNonNull(shardCollector).getLeafCollector(requireNonNull(leaf));
     collector.setScorer(score);
     DocIdSetIterator competitive = collector.competitiveIterator();
+    if (competitive != null && !needsScores()) {
+      collectCompetitive(collector, competitive, docs);
+      collector.finish();
+      return;
+    }
     plan.scoreInOrder(
         docs,
         (batch, scores, batchSize) -> {
@@ -78,6 +84,21 @@ final class ComparatorRanker implements MatchRanker {
           }
         });
     collector.finish();
+  }
+
+  /** Skips the matches that {@code competitive} lacks, which are soon nearly all. */
+  private static void collectCompetitive(
+      LeafCollector collector, DocIdSetIterator competitive, DocSet docs) throws IOException {
+    Cancellation cancellation = Cancellation.getCurrent();
+    for (int doc = docs.findNextDoc(0); doc != DocIdSetIterator.NO_MORE_DOCS; ) {
+      cancellation.countSteps(1);
+      int next = competitive.docID() < doc ? competitive.advance(doc) : competitive.docID();
+      if (next == doc) {
+        collector.collect(doc);
+        next++;
+      }
+      doc = docs.findNextDoc(next);
+    }
   }
 
   @Override
