@@ -7,13 +7,18 @@ import java.util.function.IntConsumer;
  * Assigns consecutive ordinals to pairs of a parent bucket and a key, and counts their documents.
  */
 final class BucketTable {
-  /** The direct index has at most this many elements for each bucket. */
-  private static final int MAX_DIRECT_LENGTH_PER_BUCKET = 64;
+  /** The direct index has at most about this many elements for each bucket. */
+  private static final int MAX_DIRECT_LENGTH_PER_BUCKET = 32;
 
   private final AggregationContext context;
 
-  /** By key, the ordinal + 1 of parent 0's buckets with small keys, such as term IDs. */
+  /**
+   * By {@code parent << keyBits | key}, the ordinal + 1 of the buckets with small parents and keys,
+   * such as term IDs.
+   */
   private int[] direct = new int[64];
+
+  private int keyBits = 6;
 
   /** An open-addressing table of ordinal + 1, for all other buckets. */
   private int[] slots = new int[16];
@@ -46,9 +51,17 @@ final class BucketTable {
     return ordinal;
   }
 
+  /** Adds each document of {@code batch} with its one key, and sets its bucket's ordinal. */
+  void addBatch(DocumentBatch batch, long[] batchKeys, int[] ordinals) {
+    int[] batchParents = batch.buckets;
+    for (int i = 0; i < batch.size; i++) {
+      ordinals[i] = addDocuments(batchParents[i], batchKeys[i], 1);
+    }
+  }
+
   /** Returns -1 if there is no such bucket. */
   int findOrdinal(int parent, long key) {
-    return (isDirect(parent, key) ? direct[(int) key] : slots[findSlot(parent, key)]) - 1;
+    return (isDirect(parent, key) ? direct[parent << keyBits | (int) key] : slots[findSlot(parent, key)]) - 1;
   }
 
   void clearBuckets() {
@@ -111,7 +124,7 @@ final class BucketTable {
   }
 
   private boolean isDirect(int parent, long key) {
-    return parent == 0 && key >= 0 && key < direct.length;
+    return key >>> keyBits == 0 && parent < direct.length >> keyBits;
   }
 
   private int findSlot(int parent, long key) {
@@ -146,7 +159,7 @@ final class BucketTable {
 
   private void indexBucket(int ordinal) {
     if (isDirect(parents[ordinal], keys[ordinal])) {
-      direct[(int) keys[ordinal]] = ordinal + 1;
+      direct[parents[ordinal] << keyBits | (int) keys[ordinal]] = ordinal + 1;
     } else {
       slots[findSlot(parents[ordinal], keys[ordinal])] = ordinal + 1;
       hashedCount++;
@@ -155,16 +168,17 @@ final class BucketTable {
 
   /** Extends the direct index as far as the number of buckets justifies, and the hash table. */
   private void rebuildIndex() {
-    long limit = Math.min(Integer.MAX_VALUE / 2, (long) MAX_DIRECT_LENGTH_PER_BUCKET * size);
-    int directLength = direct.length;
+    long limit = Math.min(Integer.MAX_VALUE / 8, (long) MAX_DIRECT_LENGTH_PER_BUCKET * size);
+    long maxKey = (1L << keyBits) - 1;
     for (int ordinal = 0; ordinal < size; ordinal++) {
-      if (parents[ordinal] == 0 && keys[ordinal] >= directLength && keys[ordinal] < limit) {
-        directLength = 2 * Integer.highestOneBit((int) keys[ordinal]);
-      }
+      maxKey = keys[ordinal] < limit / parentCount ? Math.max(maxKey, keys[ordinal]) : maxKey;
     }
-    if (directLength > direct.length) {
-      context.reserveBytes((long) Integer.BYTES * (directLength - direct.length));
-      direct = new int[directLength];
+    int newKeyBits = Long.SIZE - Long.numberOfLeadingZeros(maxKey);
+    long directLength = Long.highestOneBit(2L * parentCount - 1) << newKeyBits;
+    if (directLength > direct.length && directLength <= 4 * limit) {
+      context.reserveBytes(Integer.BYTES * (directLength - direct.length));
+      direct = new int[(int) directLength];
+      keyBits = newKeyBits;
       Arrays.fill(slots, 0);
     } else {
       context.reserveBytes(3L * slots.length * Integer.BYTES);
@@ -173,6 +187,11 @@ final class BucketTable {
     hashedCount = 0;
     for (int ordinal = 0; ordinal < size; ordinal++) {
       indexBucket(ordinal);
+      if (hashedCount > slots.length / 2) {
+        // Longer keys have left room for fewer parents in the direct index.
+        rebuildIndex();
+        return;
+      }
     }
   }
 }

@@ -17,6 +17,8 @@ final class CollectorGroup {
   private final List<BucketCollector> collectors = new ArrayList<>();
   private final boolean isEmpty;
   private final DocumentBatch pending = new DocumentBatch();
+  private final DocumentBatch setBatch = new DocumentBatch();
+  private @Nullable Segment currentSegment;
 
   /**
    * @param nestedPath the level of the documents that are collected; null for the top level
@@ -36,6 +38,7 @@ final class CollectorGroup {
   }
 
   void beginSegment(Segment segment) throws IOException {
+    currentSegment = segment;
     for (BucketCollector collector : collectors) {
       collector.beginSegment(segment);
     }
@@ -80,7 +83,16 @@ final class CollectorGroup {
       }
     }
     if (!remaining.isEmpty()) {
-      pending.passSet(context, docs, remaining);
+      setBatch.passSet(context, docs, 0, remaining);
+    }
+  }
+
+  /** Collects all documents that the current segment has in one of several buckets. */
+  void collectBucket(DocSet docs, int bucket) throws IOException {
+    if (!isEmpty && docs.trimSpan()) {
+      // The doc IDs start again.
+      beginSegment(requireNonNull(currentSegment));
+      setBatch.passSet(context, docs, bucket, collectors);
     }
   }
 

@@ -86,7 +86,7 @@ final class CompositeCollector implements BucketCollector {
           window,
           afterKey.isEmpty() ? null : afterKey.getFirst(),
           ordinals.size() < type.size() ? null : ordinals.lastKey().getFirst());
-      setBatch.passSet(context, window, List.of(this));
+      setBatch.passSet(context, window, 0, List.of(this));
     }
     context.workspace.returnSet(window);
     return true;

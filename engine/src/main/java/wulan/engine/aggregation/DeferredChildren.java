@@ -49,6 +49,17 @@ final class DeferredChildren {
     children.beginSegment(newSegment);
   }
 
+  /** Adds all entries of {@code source}, whose buckets {@code ordinals} has. */
+  void addBatch(DocumentBatch source, int[] ordinals, int bucketCount) throws IOException {
+    if (bucketCount <= firstDeferred) {
+      children.collectBatch(source.withBuckets(ordinals, bucketCount));
+      return;
+    }
+    for (int entry = 0; entry < source.size; entry++) {
+      addEntry(source, entry, ordinals[entry]);
+    }
+  }
+
   void addEntry(DocumentBatch source, int entry, int ordinal) {
     if (ordinal < firstDeferred) {
       children.addEntry(source, entry, ordinal);

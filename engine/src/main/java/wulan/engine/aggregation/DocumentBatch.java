@@ -14,6 +14,7 @@ import wulan.engine.index.Workspace;
  */
 final class DocumentBatch {
   static final int TARGET_SIZE = 1024;
+  static final int MIXED = -1;
   static final int BYTES_PER_ENTRY = 2 * Integer.BYTES + Float.BYTES;
 
   /** The score of the documents of a set, as under {@code global}. */
@@ -30,13 +31,18 @@ final class DocumentBatch {
   /** The set that the documents are from, if there is one. */
   @Nullable DocSet superset;
 
-  /**
-   * Passes {@code set} to {@code collectors} in batches. This batch must be empty, and must never
-   * have had another bucket than 0.
-   */
-  void passSet(AggregationContext context, DocSet set, List<BucketCollector> collectors)
+  /** The bucket of all entries, if they are known to have the same, or else {@link #MIXED}. */
+  private int commonBucket = MIXED;
+
+  /** Passes {@code set} to {@code collectors} in batches for {@code bucket}. This batch is empty. */
+  void passSet(AggregationContext context, DocSet set, int bucket, List<BucketCollector> collectors)
       throws IOException {
     ensureCapacity(TARGET_SIZE);
+    if (commonBucket != bucket) {
+      Arrays.fill(buckets, bucket);
+      commonBucket = bucket;
+      bucketCount = Math.max(bucketCount, bucket + 1);
+    }
     if (context.needsScores) {
       Arrays.fill(scores, CONSTANT_SCORE);
     }
@@ -56,6 +62,23 @@ final class DocumentBatch {
     }
     context.workspace.returnBatch(scratch);
     superset = null;
+  }
+
+  /** Returns the bucket of all entries, or {@link #MIXED}. */
+  int findCommonBucket() {
+    return bucketCount == 1 ? 0 : commonBucket;
+  }
+
+  /** Returns the same entries with other buckets, valid while this batch is. */
+  DocumentBatch withBuckets(int[] newBuckets, int newBucketCount) {
+    DocumentBatch view = new DocumentBatch();
+    view.docs = docs;
+    view.buckets = newBuckets;
+    view.scores = scores;
+    view.size = size;
+    view.bucketCount = newBucketCount;
+    view.superset = superset;
+    return view;
   }
 
   void ensureCapacity(int capacity) {

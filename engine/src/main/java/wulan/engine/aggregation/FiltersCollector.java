@@ -48,12 +48,8 @@ final class FiltersCollector extends FixedBucketsCollector {
 
   @Override
   public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
-    if (bucketsPerParent > 1 && !children.isEmpty()) {
-      return false;
-    }
     DocSet filteredDocs = context.workspace.acquireSet();
     DocSet otherDocs = context.workspace.acquireCopy(docs);
-    counts = context.growArray(counts, bucketsPerParent);
     for (int i = 0; i < bucketsPerParent; i++) {
       DocSet bucketDocs = otherDocs;
       if (i < setFilters.size()) {
@@ -64,9 +60,7 @@ final class FiltersCollector extends FixedBucketsCollector {
             .retainMatches(segment.getLeaf().ord, bucketDocs);
         otherDocs.subtractSet(bucketDocs);
       }
-      int count = bucketDocs.countDocs();
-      counts[i] += count;
-      children.collectSet(segment, bucketDocs, count);
+      addSetToBucket(segment, bucketDocs, i);
     }
     context.workspace.returnSet(otherDocs);
     context.workspace.returnSet(filteredDocs);

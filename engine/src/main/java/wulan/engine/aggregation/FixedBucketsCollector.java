@@ -43,6 +43,18 @@ abstract class FixedBucketsCollector implements BucketCollector {
     children.addDocument(doc, ordinal, batch.scores[entry]);
   }
 
+  /** Adds all documents that a segment has in bucket {@code index} under parent 0. */
+  final void addSetToBucket(SearchSegment segment, DocSet docs, int index) throws IOException {
+    int count = docs.countDocs();
+    counts = context.growArray(counts, bucketsPerParent);
+    counts[index] += count;
+    if (bucketsPerParent == 1) {
+      children.collectSet(segment, docs, count);
+    } else {
+      children.collectBucket(docs, index);
+    }
+  }
+
   final List<Bucket> buildBuckets(int parent) throws IOException {
     List<Bucket> buckets = new ArrayList<>(bucketsPerParent);
     int emptyOrdinal = parent == GAP_BUCKET ? GAP_BUCKET : EMPTY_BUCKET;

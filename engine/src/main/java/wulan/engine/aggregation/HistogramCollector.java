@@ -12,6 +12,9 @@ import wulan.runtime.WulanException;
 
 /** Computes {@code histogram} and {@code date_histogram}. */
 final class HistogramCollector implements BucketCollector {
+  /** Computing one bucket of an index costs as much as rounding this many values. */
+  private static final int VALUES_PER_INDEXED_BUCKET = 8;
+
   private final AggregationContext context;
   private final CollectorGroup children;
 
@@ -22,13 +25,26 @@ final class HistogramCollector implements BucketCollector {
   private final double minKey;
   private final double maxKey;
 
+  private final Rounding rounding;
   private final RoundingCache keys;
+
+  /** Covers the values of the last batch, if they are integers and an index has paid off. */
+  private @Nullable BucketIndex index;
+
+  /** By bucket of {@link #index}, documents of parent 0 that {@link #table} does not have yet. */
+  private long[] indexedCounts = {};
+
+  private long minValue = Long.MAX_VALUE;
+  private long maxValue = Long.MIN_VALUE;
+
+  /** The number of values since the last attempt to build an index. */
+  private long unindexedCount;
 
   HistogramCollector(
       AggregationContext context, AggregationType.Histogram type, CollectorGroup children) {
     this.context = context;
     this.children = children;
-    Rounding rounding = type.rounding();
+    rounding = type.rounding();
     keys = new RoundingCache(context, rounding);
     boolean isDate = rounding instanceof Rounding.Date;
     reader =
@@ -66,12 +82,22 @@ final class HistogramCollector implements BucketCollector {
   @Override
   public void collectBatch(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
-    double[] values = reader.getDoubles(valueCount);
+    long[] values = reader.getValues();
+    BucketIndex buckets = reader.hasIntegerValues() ? findIndex(values, valueCount) : null;
+    if (buckets != null && batch.bucketCount == 1 && children.isEmpty() && reader.isSingleValued()) {
+      for (int i = 0; i < valueCount; i++) {
+        indexedCounts[buckets.findBucket(values[i])]++;
+      }
+      return;
+    }
     int[] entries = reader.getEntries();
     double previousKey = Double.NaN;
     for (int i = 0; i < valueCount; i++) {
       int entry = entries[i];
-      double key = keys.computeKey(values[i]);
+      double key =
+          buckets != null
+              ? buckets.getKey(buckets.findBucket(values[i]))
+              : keys.computeKey(reader.toDouble(values[i]));
       boolean isRepeated = i > 0 && entries[i - 1] == entry && key == previousKey;
       if (!isRepeated && key >= minKey && key <= maxKey) {
         children.addEntry(
@@ -84,8 +110,46 @@ final class HistogramCollector implements BucketCollector {
     children.flushEntries();
   }
 
+  /** Returns an index that covers the first {@code count} values, or null. */
+  private @Nullable BucketIndex findIndex(long[] values, int count) {
+    long min = minValue;
+    long max = maxValue;
+    for (int i = 0; i < count; i++) {
+      min = Math.min(min, values[i]);
+      max = Math.max(max, values[i]);
+    }
+    minValue = min;
+    maxValue = max;
+    unindexedCount += count;
+    if (count == 0 || (index != null && index.containsRange(min, max))) {
+      return index;
+    }
+    flushCounts();
+    index = null;
+    if (unindexedCount > VALUES_PER_INDEXED_BUCKET * BucketIndex.estimateBucketCount(rounding, min, max)) {
+      // The margins make the next rebuild rare.
+      double margin = ((double) max - (double) min) / 2;
+      index = BucketIndex.createIndex(rounding, (long) ((double) min - margin), (long) ((double) max + margin));
+      indexedCounts = context.growArray(indexedCounts, index == null ? 0 : index.getBucketCount());
+      unindexedCount = 0;
+    }
+    return index;
+  }
+
+  private void flushCounts() {
+    for (int bucket = 0; index != null && bucket < index.getBucketCount(); bucket++) {
+      double key = index.getKey(bucket);
+      if (indexedCounts[bucket] > 0 && key >= minKey && key <= maxKey) {
+        table.addDocuments(0, Double.doubleToRawLongBits(key), indexedCounts[bucket]);
+      }
+      indexedCounts[bucket] = 0;
+    }
+  }
+
   @Override
   public AggregationResult buildResult(int parent) throws IOException {
+    flushCounts();
+    index = null;
     List<Bucket> buckets = new ArrayList<>();
     List<Integer> ordinals = new ArrayList<>();
     table.visitOrdinals(parent, ordinals::add);

@@ -38,8 +38,8 @@ abstract class MetricCollector<S> implements BucketCollector {
     }
     int valueCount = reader.readValues(batch);
     long[] values = reader.getValues();
-    if (batch.bucketCount == 1) {
-      addValues(states.getFirst(), values, 0, valueCount);
+    if (batch.findCommonBucket() >= 0) {
+      addValues(states.get(batch.findCommonBucket()), values, 0, valueCount);
       return;
     }
     int[] entries = reader.getEntries();

@@ -36,10 +36,7 @@ final class MissingCollector extends FixedBucketsCollector {
       missingDocs.subtractSet(presentDocs);
       context.workspace.returnSet(presentDocs);
     }
-    int count = missingDocs.countDocs();
-    counts = context.growArray(counts, 1);
-    counts[0] += count;
-    children.collectSet(segment, missingDocs, count);
+    addSetToBucket(segment, missingDocs, 0);
     context.workspace.returnSet(missingDocs);
     return true;
   }

@@ -81,8 +81,10 @@ final class RangeCollector extends FixedBucketsCollector {
   @Override
   public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
     SchemaField field = reader.findPlainField();
-    if (field == null || !children.isEmpty()) {
+    if (field == null) {
       return false;
+    } else if (!children.isEmpty()) {
+      return filterRanges(segment, field, docs);
     } else if (counter == null) {
       counter = new RangeCounter(field, ranges);
       counts = context.growArray(counts, bucketsPerParent);
@@ -90,9 +92,34 @@ final class RangeCollector extends FixedBucketsCollector {
     return counter.countRanges(segment, docs, counts);
   }
 
+  /** Finds each bucket's documents with a range filter, unless they are too few for that to pay. */
+  private boolean filterRanges(SearchSegment segment, SchemaField field, DocSet docs)
+      throws IOException {
+    Column column = segment.getIndex().findColumn(field.getPath());
+    if (column == null || !docs.isDense(ranges.length)) {
+      return column == null;
+    }
+    DocSet rangeDocs = context.workspace.acquireSet();
+    for (int index = 0; index < ranges.length; index++) {
+      if (ranges[index].min() <= ranges[index].max()) {
+        column.retainRange(rangeDocs.copyFrom(docs), ranges[index].min(), ranges[index].max());
+        addSetToBucket(segment, rangeDocs, index);
+      }
+    }
+    context.workspace.returnSet(rangeDocs);
+    return true;
+  }
+
   @Override
   void assignBuckets(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
+    if (children.isEmpty()
+        && batch.findCommonBucket() >= 0
+        && reader.isSingleValued()
+        && !reader.hasUnroundedValue()) {
+      countValues(valueCount, batch.findCommonBucket() * bucketsPerParent);
+      return;
+    }
     for (int i = 0; i < valueCount; i++) {
       int entry = reader.getEntries()[i];
       long value = reader.getValues()[i];
@@ -103,6 +130,16 @@ final class RangeCollector extends FixedBucketsCollector {
             && (isFirstValue || !containsValue(index, reader.getValues()[i - 1]))) {
           addToBucket(batch, entry, index, batch.docs[entry]);
         }
+      }
+    }
+  }
+
+  private void countValues(int valueCount, int firstOrdinal) {
+    for (int index = 0; index < ranges.length; index++) {
+      if (ranges[index].min() <= ranges[index].max()) {
+        counts[firstOrdinal + index] +=
+            RangeCounter.countInRange(
+                reader.getValues(), valueCount, ranges[index].min(), ranges[index].max());
       }
     }
   }

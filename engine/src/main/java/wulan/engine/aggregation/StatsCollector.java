@@ -22,11 +22,17 @@ final class StatsCollector implements BucketCollector {
   private final AggregationContext context;
   private final ValueReader reader;
   private final boolean onlyCounts;
+  private final boolean needsExtremes;
+  private final boolean needsSum;
+  private final boolean needsSquares;
   private double[] state = {};
 
   StatsCollector(AggregationContext context, ValueSource source, String typeName) {
     this.context = context;
     onlyCounts = typeName.equals("value_count");
+    needsExtremes = !typeName.equals("sum") && !typeName.equals("avg");
+    needsSum = !typeName.equals("min") && !typeName.equals("max");
+    needsSquares = typeName.equals("extended_stats");
     reader =
         new ValueReader(
             context,
@@ -45,15 +51,19 @@ final class StatsCollector implements BucketCollector {
     state = context.growArray(state, (long) batch.bucketCount * STRIDE);
     int valueCount = reader.readValues(batch);
     int[] entries = reader.getEntries();
-    if (onlyCounts) {
+    int commonBucket = batch.findCommonBucket();
+    if (onlyCounts && commonBucket >= 0) {
+      state[commonBucket * STRIDE + COUNT] += valueCount;
+      return;
+    } else if (onlyCounts) {
       for (int i = 0; i < valueCount; i++) {
         state[batch.buckets[entries[i]] * STRIDE + COUNT]++;
       }
       return;
     }
     double[] values = reader.getDoubles(valueCount);
-    if (batch.bucketCount == 1 && valueCount > 0) {
-      addToFirstBucket(values, valueCount);
+    if (commonBucket >= 0 && valueCount > 0) {
+      addToBucket(commonBucket * STRIDE, values, valueCount);
       return;
     }
     for (int i = 0; i < valueCount; i++) {
@@ -61,32 +71,41 @@ final class StatsCollector implements BucketCollector {
       int base = batch.buckets[entries[i]] * STRIDE;
       addExtremes(base, 1, value, value);
       addToSum(base + SUM, value);
-      addToSum(base + SUM_OF_SQUARES, value * value);
+      if (needsSquares) {
+        addToSum(base + SUM_OF_SQUARES, value * value);
+      }
     }
   }
 
-  /** Keeps the running numbers in registers. */
-  private void addToFirstBucket(double[] values, int count) {
+  /** Computes only what the aggregation returns, and keeps the running numbers in registers. */
+  private void addToBucket(int base, double[] values, int count) {
     double min = values[0];
     double max = values[0];
-    double sum = state[SUM];
-    double sumError = 0;
-    double squares = state[SUM_OF_SQUARES];
-    double squaresError = 0;
-    for (int i = 0; i < count; i++) {
-      double value = values[i];
-      min = value < min ? value : min;
-      max = value > max ? value : max;
-      sumError += computeRoundingError(sum, value);
-      sum += value;
-      squaresError += computeRoundingError(squares, value * value);
-      squares += value * value;
+    for (int i = 0; needsExtremes && i < count; i++) {
+      min = values[i] < min ? values[i] : min;
+      max = values[i] > max ? values[i] : max;
     }
-    addExtremes(0, count, min, max);
-    state[SUM] = sum;
-    state[SUM + 1] += sumError;
-    state[SUM_OF_SQUARES] = squares;
-    state[SUM_OF_SQUARES + 1] += squaresError;
+    addExtremes(base, count, min, max);
+    if (needsSum) {
+      addAllToSum(base + SUM, values, count);
+    }
+    if (needsSquares) {
+      for (int i = 0; i < count; i++) {
+        values[i] *= values[i];
+      }
+      addAllToSum(base + SUM_OF_SQUARES, values, count);
+    }
+  }
+
+  private void addAllToSum(int index, double[] values, int count) {
+    double sum = state[index];
+    double error = 0;
+    for (int i = 0; i < count; i++) {
+      error += computeRoundingError(sum, values[i]);
+      sum += values[i];
+    }
+    state[index] = sum;
+    state[index + 1] += error;
   }
 
   private void addExtremes(int base, int count, double min, double max) {

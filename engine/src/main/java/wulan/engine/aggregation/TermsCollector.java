@@ -43,6 +43,7 @@ final class TermsCollector implements BucketCollector {
   private final List<TermsSelection> selections = new ArrayList<>(0);
 
   private @Nullable LongPredicate isRequired;
+  private int[] ordinals = {};
 
   TermsCollector(AggregationContext context, Aggregation aggregation, CollectorGroup children) {
     this.context = context;
@@ -81,19 +82,28 @@ final class TermsCollector implements BucketCollector {
   @Override
   public void collectBatch(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
+    if (valueCount == batch.size && reader.isSingleValued()) {
+      ordinals = context.growArray(ordinals, valueCount);
+      table.addBatch(batch, reader.getValues(), ordinals);
+      if (!children.isEmpty()) {
+        deferredChildren.addBatch(batch, ordinals, table.getSize());
+      }
+    } else {
+      addValues(batch, valueCount);
+    }
+    deferredChildren.flushEntries(table.getSize(), (long) type.nodeSize() * batch.bucketCount);
+  }
+
+  private void addValues(DocumentBatch batch, int valueCount) {
     long[] values = reader.getValues();
     int[] entries = reader.getEntries();
-    boolean hasChildren = !children.isEmpty();
     for (int i = 0; i < valueCount; i++) {
       int entry = entries[i];
       if (i == 0 || entries[i - 1] != entry || values[i - 1] != values[i]) {
-        int ordinal = table.addDocuments(batch.buckets[entry], values[i], 1);
-        if (hasChildren) {
-          deferredChildren.addEntry(batch, entry, ordinal);
-        }
+        deferredChildren.addEntry(
+            batch, entry, table.addDocuments(batch.buckets[entry], values[i], 1));
       }
     }
-    deferredChildren.flushEntries(table.getSize(), (long) type.nodeSize() * batch.bucketCount);
   }
 
   @Override

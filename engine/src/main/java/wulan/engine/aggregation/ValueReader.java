@@ -146,6 +146,11 @@ final class ValueReader {
         || format.kind() == Kind.UNMAPPED;
   }
 
+  /** Returns whether {@link #isUnroundedValue} can be true. */
+  boolean hasUnroundedValue() {
+    return hasUnroundedMissingValue;
+  }
+
   /** Returns whether {@code value} is a {@code missing} number that the field cannot hold. */
   boolean isUnroundedValue(long value) {
     return hasUnroundedMissingValue && value == missingValue;
@@ -189,6 +194,11 @@ final class ValueReader {
     return hasMissingValue
         ? columnReader.insertMissingValues(length, batch.size, missingValue)
         : length;
+  }
+
+  /** Returns whether {@link #readValues} has returned at most one value for each entry. */
+  boolean isSingleValued() {
+    return column == null || column.isSingleValued();
   }
 
   /** Returns the output of {@link #readValues}; the numbers of one document ascend. */

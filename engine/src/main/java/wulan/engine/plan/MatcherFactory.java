@@ -84,6 +84,9 @@ final class MatcherFactory {
       case FieldExistsQuery exists when exists.getField().equals(MetaFields.PRIMARY_TERM) ->
           BooleanFilter.matchAll(List.of());
       case FieldExistsQuery exists -> new ExistsFilter(exists.getField());
+      case IndexOrDocValuesQuery either
+          when either.getRandomAccessQuery() instanceof ColumnQuery column ->
+          createColumnFilter(column);
       case IndexOrDocValuesQuery either when isSmallTermSet(either.getIndexQuery()) ->
           createFilter(either.getIndexQuery());
       case TermInSetQuery termSet when isSmallTermSet(termSet) -> createTermSetFilter(termSet);
@@ -94,6 +97,7 @@ final class MatcherFactory {
   static ColumnFilter createColumnFilter(ColumnQuery column) {
     return switch (column.getCondition()) {
       case ColumnQuery.Range range -> new RangeFilter(column.getField(), range);
+      case ColumnQuery.TermRange range -> new TermRangeFilter(column.getField(), range);
       case ColumnQuery.ValueSet set -> new ValueSetFilter(column.getField(), set);
       case ColumnQuery.Box box -> new BoxFilter(column.getField(), box);
       case ColumnQuery.Circle circle -> new DistanceFilter(column.getField(), circle);
