@@ -1,9 +1,10 @@
 package wulan.engine.aggregation;
 
-import org.apache.lucene.util.ArrayUtil;
 import java.util.Arrays;
-import wulan.api.aggregation.Rounding;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.Rounding;
+
 /**
  * Finds the histogram bucket of an integer with two array reads. The values from {@code min} to
  * {@code max} are divided into slots that overlap at most two buckets each. Immutable.

@@ -61,7 +61,10 @@ final class BucketTable {
 
   /** Returns -1 if there is no such bucket. */
   int findOrdinal(int parent, long key) {
-    return (isDirect(parent, key) ? direct[parent << keyBits | (int) key] : slots[findSlot(parent, key)]) - 1;
+    return (isDirect(parent, key)
+            ? direct[parent << keyBits | (int) key]
+            : slots[findSlot(parent, key)])
+        - 1;
   }
 
   void clearBuckets() {

@@ -1,5 +1,7 @@
 package wulan.engine.aggregation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,5 @@
 package wulan.engine.aggregation;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +12,8 @@ import wulan.api.aggregation.AggregationResult;
  * are collected at the end.
  */
 final class DeferredChildren {
-  private record RecordedBatch(Segment segment, DocumentBatch batch) {}
+  /** {@code newSegment} is null if the doc IDs continue those of the previous batch. */
+  private record RecordedBatch(@Nullable Segment newSegment, DocumentBatch batch) {}
 
   /** Recording ends at this many documents, unless each bucket has few of them. */
   private static final int MAX_RECORDED_COUNT = 1 << 20;
@@ -26,7 +25,10 @@ final class DeferredChildren {
   private final CollectorGroup children;
   private final List<RecordedBatch> recorded = new ArrayList<>();
   private final DocumentBatch pending = new DocumentBatch();
+
+  /** The current segment, until a batch of it has been recorded. */
   private @Nullable Segment segment;
+
   private long recordedCount;
   private boolean canDefer;
 
@@ -74,7 +76,8 @@ final class DeferredChildren {
   void flushEntries(int bucketCount, long returnedCount) throws IOException {
     children.flushEntries();
     if (pending.size > 0) {
-      recorded.add(new RecordedBatch(requireNonNull(segment), pending.copyEntries(context)));
+      recorded.add(new RecordedBatch(segment, pending.copyEntries(context)));
+      segment = null;
       recordedCount += pending.size;
       pending.size = 0;
       if (recordedCount
@@ -105,11 +108,9 @@ final class DeferredChildren {
 
   /** Passes the recorded documents of the selected buckets to the children. */
   void replayDocuments() throws IOException {
-    Segment replayedSegment = null;
     for (RecordedBatch next : recorded) {
-      if (next.segment() != replayedSegment) {
-        replayedSegment = next.segment();
-        children.beginSegment(replayedSegment);
+      if (next.newSegment() != null) {
+        children.beginSegment(next.newSegment());
       }
       DocumentBatch batch = next.batch();
       context.cancellation.countSteps(batch.size);

@@ -34,7 +34,9 @@ final class DocumentBatch {
   /** The bucket of all entries, if they are known to have the same, or else {@link #MIXED}. */
   private int commonBucket = MIXED;
 
-  /** Passes {@code set} to {@code collectors} in batches for {@code bucket}. This batch is empty. */
+  /**
+   * Passes {@code set} to {@code collectors} in batches for {@code bucket}. This batch is empty.
+   */
   void passSet(AggregationContext context, DocSet set, int bucket, List<BucketCollector> collectors)
       throws IOException {
     ensureCapacity(TARGET_SIZE);

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.Bucket;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
 
 /** The base of the aggregations that have the same buckets under every parent. */
 abstract class FixedBucketsCollector implements BucketCollector {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
@@ -84,7 +85,10 @@ final class HistogramCollector implements BucketCollector {
     int valueCount = reader.readValues(batch);
     long[] values = reader.getValues();
     BucketIndex buckets = reader.hasIntegerValues() ? findIndex(values, valueCount) : null;
-    if (buckets != null && batch.bucketCount == 1 && children.isEmpty() && reader.isSingleValued()) {
+    if (buckets != null
+        && batch.bucketCount == 1
+        && children.isEmpty()
+        && reader.isSingleValued()) {
       for (int i = 0; i < valueCount; i++) {
         indexedCounts[buckets.findBucket(values[i])]++;
       }
@@ -126,10 +130,13 @@ final class HistogramCollector implements BucketCollector {
     }
     flushCounts();
     index = null;
-    if (unindexedCount > VALUES_PER_INDEXED_BUCKET * BucketIndex.estimateBucketCount(rounding, min, max)) {
+    if (unindexedCount
+        > VALUES_PER_INDEXED_BUCKET * BucketIndex.estimateBucketCount(rounding, min, max)) {
       // The margins make the next rebuild rare.
       double margin = ((double) max - (double) min) / 2;
-      index = BucketIndex.createIndex(rounding, (long) ((double) min - margin), (long) ((double) max + margin));
+      index =
+          BucketIndex.createIndex(
+              rounding, (long) ((double) min - margin), (long) ((double) max + margin));
       indexedCounts = context.growArray(indexedCounts, index == null ? 0 : index.getBucketCount());
       unindexedCount = 0;
     }

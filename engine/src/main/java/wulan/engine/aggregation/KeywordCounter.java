@@ -1,12 +1,12 @@
 package wulan.engine.aggregation;
 
-import wulan.api.aggregation.TermsRefinement;
-import java.util.Arrays;
-import wulan.api.aggregation.AggregationType;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRefBuilder;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.TermsRefinement;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;

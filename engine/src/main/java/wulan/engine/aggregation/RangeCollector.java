@@ -8,6 +8,7 @@ import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.ValueFormat;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.query.NumericQueries.SortableRange;
 

@@ -95,7 +95,7 @@ final class RangeCounter {
   }
 
   /** Has no branch, which would be mispredicted, and which would keep the loop from vectorizing. */
-  private static long countInRange(long[] values, int length, long lowest, long highest) {
+  static long countInRange(long[] values, int length, long lowest, long highest) {
     long outsideCount = 0;
     for (int i = 0; i < length; i++) {
       outsideCount += Column.countIfOutside(values[i], lowest, highest);

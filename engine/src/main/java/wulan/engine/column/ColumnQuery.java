@@ -1,7 +1,5 @@
 package wulan.engine.column;
 
-import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -10,6 +8,8 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A constant-score query on the doc values of one field. The executor reads its parameters; Lucene
@@ -27,7 +27,10 @@ public final class ColumnQuery extends Query {
 
   /** A range of terms, in which a null bound is open. */
   public record TermRange(
-      @Nullable BytesRef lower, @Nullable BytesRef upper, boolean includeLower, boolean includeUpper)
+      @Nullable BytesRef lower,
+      @Nullable BytesRef upper,
+      boolean includeLower,
+      boolean includeUpper)
       implements Condition {}
 
   /** The encoded points within a distance. */

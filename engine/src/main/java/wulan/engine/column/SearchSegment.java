@@ -19,7 +19,7 @@ public final class SearchSegment {
   private final SegmentIndex index;
   private final int maxDoc;
   private final long @Nullable [] liveDocs;
-  private final long @Nullable [] rootDocs;
+  private final @Nullable FixedBitSet rootDocs;
 
   SearchSegment(ShardSnapshot snapshot, LeafReaderContext leaf) throws IOException {
     this.leaf = leaf;
@@ -27,8 +27,7 @@ public final class SearchSegment {
     maxDoc = index.getMaxDoc();
     FixedBitSet live = ((SegmentReader) leaf.reader()).getLiveDocs();
     liveDocs = live == null ? null : live.getBits();
-    FixedBitSet roots = snapshot.getRootDocuments(leaf);
-    rootDocs = roots == null ? null : roots.getBits();
+    rootDocs = snapshot.getRootDocuments(leaf);
   }
 
   public LeafReaderContext getLeaf() {
@@ -44,6 +43,11 @@ public final class SearchSegment {
     return requireNonNull(index.findColumn(MetaFields.SEQ_NO));
   }
 
+  /** Returns the top-level documents, deleted ones included, or null if there are no others. */
+  public @Nullable FixedBitSet findRootDocs() {
+    return rootDocs;
+  }
+
   public int getMaxDoc() {
     return maxDoc;
   }
@@ -55,7 +59,7 @@ public final class SearchSegment {
       docs.intersectWords(liveDocs);
     }
     if (rootDocs != null) {
-      docs.intersectWords(rootDocs);
+      docs.intersectWords(rootDocs.getBits());
     }
   }
 }

@@ -1,21 +1,22 @@
 package wulan.engine.index;
 
-import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.index.TermsEnum;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.apache.lucene.util.automaton.Transition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the terms that a deterministic automaton accepts. When a term leaves the automaton,
  * the scan seeks to the least string after it that the automaton can still accept. Unlike Lucene's
- * {@code AutomatonTermsEnum}, it also seeks after a loop, such as the first word of {@code [a-z]+ x}.
+ * {@code AutomatonTermsEnum}, it also seeks after a loop, such as the first word of {@code [a-z]+
+ * x}.
  */
 final class AutomatonScan extends FilterLeafReader.FilterTermsEnum {
   private static final int DEAD_STATE = -1;
@@ -115,7 +116,9 @@ final class AutomatonScan extends FilterLeafReader.FilterTermsEnum {
     }
   }
 
-  /** Returns the least byte from {@code minLabel} on with a transition from {@code state}, or -1. */
+  /**
+   * Returns the least byte from {@code minLabel} on with a transition from {@code state}, or -1.
+   */
   private int findLabel(int state, int minLabel) {
     for (int count = automaton.initTransition(state, transition); count > 0; count--) {
       automaton.getNextTransition(transition);

@@ -23,6 +23,8 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.query.CombinedScoreQuery;
+import wulan.engine.query.NestedQuery;
+import wulan.engine.query.TermUnionQuery;
 import wulan.engine.store.MetaFields;
 
 /** Converts Lucene queries to matchers. One instance counts the clauses of one plan. */
@@ -30,13 +32,17 @@ final class MatcherFactory {
   /** Further clauses are left to Lucene, since each one costs a pass over the segment. */
   private static final int MAX_CLAUSE_COUNT = 512;
 
-  /** A larger {@code terms} query is one Lucene clause, which reads only the candidates' terms. */
+  /** Each {@link TermUnionFilter} keeps a bit for every document; Lucene evaluates further ones. */
+  private static final int MAX_UNION_COUNT = 16;
+
+  /** A larger {@code terms} query is one {@link TermUnionFilter}. */
   private static final int MAX_TERM_SET_SIZE = 32;
 
   private static final int MAX_MINIMUM_MATCH_COUNT = 16;
 
   private final List<GroupTerm> terms = new ArrayList<>();
   private int clauseCount;
+  private int unionCount;
 
   /** Returns the terms of the created matchers, which must be looked up before those run. */
   List<GroupTerm> getTerms() {
@@ -52,6 +58,8 @@ final class MatcherFactory {
   static boolean isReaderIndependent(Query query) {
     return switch (query) {
       case TermQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ -> true;
+      case MultiTermQuery terms -> terms.getRewriteMethod() == TermUnionQuery.REWRITE;
+      case IndexOrDocValuesQuery either -> isReaderIndependent(either.getIndexQuery());
       case BoostQuery boosted -> isReaderIndependent(boosted.getQuery());
       case CombinedScoreQuery combined -> isReaderIndependent(combined.getQuery());
       case ConstantScoreQuery constant -> isReaderIndependent(constant.getQuery());
@@ -87,9 +95,13 @@ final class MatcherFactory {
       case IndexOrDocValuesQuery either
           when either.getRandomAccessQuery() instanceof ColumnQuery column ->
           createColumnFilter(column);
-      case IndexOrDocValuesQuery either when isSmallTermSet(either.getIndexQuery()) ->
-          createFilter(either.getIndexQuery());
+      case TermUnionQuery union -> createFilter(union.getQuery());
+      case NestedQuery nested when nested.matchesTopLevel() ->
+          new NestedFilter(createFilter(nested.getChildQuery()));
       case TermInSetQuery termSet when isSmallTermSet(termSet) -> createTermSetFilter(termSet);
+      case MultiTermQuery terms
+          when terms.getRewriteMethod() == TermUnionQuery.REWRITE && admitUnion() ->
+          new TermUnionFilter(terms);
       default -> new LuceneMatcher(query, false, 1);
     };
   }
@@ -112,7 +124,11 @@ final class MatcherFactory {
     return switch (query) {
       case TermQuery term -> new TermScorer(term, addTerm(term.getTerm()), boost);
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
-      case ConstantScoreQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ ->
+      case ConstantScoreQuery _,
+          ColumnQuery _,
+          TermUnionQuery _,
+          MatchAllDocsQuery _,
+          MatchNoDocsQuery _ ->
           new ConstantScorer(createFilter(query), boost);
       case BooleanQuery bool ->
           new BooleanScorer(
@@ -192,6 +208,10 @@ final class MatcherFactory {
     return query instanceof TermInSetQuery termSet
         && termSet.getRewriteMethod() != MultiTermQuery.DOC_VALUES_REWRITE
         && termSet.getTermsCount() <= MAX_TERM_SET_SIZE;
+  }
+
+  private boolean admitUnion() {
+    return unionCount++ < MAX_UNION_COUNT;
   }
 
   /** Counts the direct clauses of {@code query}, or returns false if Lucene is to evaluate it. */

@@ -1,11 +1,13 @@
 package wulan.engine.plan;
 
-import wulan.engine.index.DocSet;
-import wulan.engine.index.Column;
-import wulan.engine.column.ColumnQuery;
-import org.apache.lucene.util.BytesRef;
-import wulan.engine.index.TermTable;
 import static java.util.Objects.requireNonNull;
+
+import org.apache.lucene.util.BytesRef;
+import wulan.engine.column.ColumnQuery;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.TermTable;
+
 /** Matches a range of terms by their ordinals. */
 final class TermRangeFilter extends ColumnFilter {
   private final ColumnQuery.TermRange range;

@@ -1,7 +1,7 @@
 package wulan.engine.query;
 
-import java.util.function.Supplier;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause.Occur;

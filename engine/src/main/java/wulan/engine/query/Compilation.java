@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import org.apache.lucene.queries.function.FunctionScoreQuery;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -280,6 +279,6 @@ final class Compilation {
           case MAX -> ScoreMode.Max;
           case NONE -> ScoreMode.None;
         };
-    return new NestedQuery(childQuery, NestedDocuments.getLevelBits(parentPath), scoreMode);
+    return new NestedQuery(childQuery, parentPath, scoreMode);
   }
 }

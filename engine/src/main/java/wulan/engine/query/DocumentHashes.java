@@ -1,23 +1,23 @@
 package wulan.engine.query;
 
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.util.FixedBitSet;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import org.apache.lucene.util.StringHelper;
-import java.util.concurrent.ConcurrentHashMap;
-import wulan.engine.index.SegmentIndex;
-import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.util.BytesRef;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
-import org.apache.lucene.index.PostingsEnum;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.StringHelper;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.store.MetaFields;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.util.IOSupplier;
-import org.apache.lucene.index.Terms;
 
 /** A hash of each document's ID or keyword, which is the same on every copy. */
 final class DocumentHashes {

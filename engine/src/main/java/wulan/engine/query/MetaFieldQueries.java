@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Set;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
 import wulan.api.query.Query.Range;
@@ -46,7 +45,7 @@ final class MetaFieldQueries {
       throw WulanException.createIllegalArgument(
           "term queries are not supported on field [" + path + "]");
     }
-    return new TermInSetQuery(
+    return TermUnionQuery.createSetQuery(
         path, values.stream().map(value -> new BytesRef(value.toString())).toList());
   }
 

@@ -1,16 +1,34 @@
 package wulan.engine.query;
 
+import java.io.IOException;
 import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.search.join.BitSetProducer;
 import org.apache.lucene.search.join.ScoreMode;
 import org.apache.lucene.search.join.ToParentBlockJoinQuery;
+import org.jspecify.annotations.Nullable;
 
 /** A block join that shows its child query to visitors, so that highlighters find its terms. */
-final class NestedQuery extends ToParentBlockJoinQuery {
-  NestedQuery(Query childQuery, BitSetProducer parents, ScoreMode scoreMode) {
-    super(childQuery, parents, scoreMode);
+public final class NestedQuery extends ToParentBlockJoinQuery {
+  private final @Nullable String parentPath;
+  private final ScoreMode scoreMode;
+
+  /** A null {@code parentPath} is the top level. */
+  NestedQuery(Query childQuery, @Nullable String parentPath, ScoreMode scoreMode) {
+    super(childQuery, NestedDocuments.getLevelBits(parentPath), scoreMode);
+    this.parentPath = parentPath;
+    this.scoreMode = scoreMode;
+  }
+
+  public boolean matchesTopLevel() {
+    return parentPath == null;
+  }
+
+  @Override
+  public Query rewrite(IndexSearcher searcher) throws IOException {
+    Query rewritten = getChildQuery().rewrite(searcher);
+    return rewritten == getChildQuery() ? this : new NestedQuery(rewritten, parentPath, scoreMode);
   }
 
   @Override

@@ -9,7 +9,6 @@ import java.util.function.Function;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
@@ -96,7 +95,7 @@ public final class NumericQueries {
     }
     return terms.size() == 1
         ? new TermQuery(new Term(field.getPath(), terms.getFirst()))
-        : new TermInSetQuery(field.getPath(), terms);
+        : TermUnionQuery.createSetQuery(field.getPath(), terms);
   }
 
   /** Returns the sortable longs of those of {@code values} whose ceiling and floor are equal. */

@@ -205,8 +205,8 @@ final class PatternQueries {
       return MultiTermQuery.DOC_VALUES_REWRITE;
     }
     return switch (name) {
-      case null -> MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE;
-      case "constant_score" -> MultiTermQuery.CONSTANT_SCORE_REWRITE;
+      case null -> TermUnionQuery.REWRITE;
+      case "constant_score" -> TermUnionQuery.REWRITE;
       case "constant_score_boolean" -> MultiTermQuery.CONSTANT_SCORE_BOOLEAN_REWRITE;
       case "scoring_boolean" -> MultiTermQuery.SCORING_BOOLEAN_REWRITE;
       default -> {

@@ -1,8 +1,5 @@
 package wulan.engine.query;
 
-import org.apache.lucene.search.FieldExistsQuery;
-import wulan.engine.column.ColumnQuery;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -13,13 +10,14 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongToDoubleFunction;
+import java.util.function.Supplier;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.SloppyMath;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DistinctCounter;
 import wulan.api.query.Distances;
@@ -31,6 +29,7 @@ import wulan.api.query.ScoreFunction.Decay;
 import wulan.api.query.ScoreFunction.FieldValueFactor;
 import wulan.api.query.ScoreFunction.MultiValueMode;
 import wulan.api.query.ScoreFunction.RandomScore;
+import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
 import wulan.engine.query.CombinedScoreQuery.DocumentFunction;
@@ -78,7 +77,10 @@ final class ScoreFunctions {
         multiplyScores(
             boosting.positive(),
             new ScoreFunction(
-                boosting.negative(), boosting.negativeBoost(), new ScoreFunction.Constant(), null)));
+                boosting.negative(),
+                boosting.negativeBoost(),
+                new ScoreFunction.Constant(),
+                null)));
   }
 
   private static FunctionScore multiplyScores(wulan.api.query.Query query, ScoreFunction function) {
@@ -109,11 +111,15 @@ final class ScoreFunctions {
               feature.origin().asText(), field.getDateFormat(), null, true);
       return createDistanceFeature(
           feature,
-          field.getPath(), Math.floor(pivot), value -> Math.abs((double) value - (double) origin));
+          field.getPath(),
+          Math.floor(pivot),
+          value -> Math.abs((double) value - (double) origin));
     }
     return createDistanceFeature(
         feature,
-        field.getPath(), pivot, createPointDistance(GeoPoint.parsePoint(feature.origin())));
+        field.getPath(),
+        pivot,
+        createPointDistance(GeoPoint.parsePoint(feature.origin())));
   }
 
   /**
@@ -146,7 +152,8 @@ final class ScoreFunctions {
             () -> new FieldExistsQuery(path)),
         new ScoreCombination(
             List.of(
-                new CombinedScoreQuery.WeightedFunction(null, weight, description, proximity, null)),
+                new CombinedScoreQuery.WeightedFunction(
+                    null, weight, description, proximity, null)),
             multiplyScores(feature, weight)));
   }
 

@@ -1,19 +1,19 @@
 package wulan.engine.query;
 
-import org.apache.lucene.search.Weight;
-import org.apache.lucene.search.ConstantScoreScorer;
-import org.apache.lucene.search.ScorerSupplier;
 import java.io.IOException;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.ConstantScoreWeight;
-import org.apache.lucene.search.ScoreMode;
-import wulan.api.query.Query.Slice;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.TwoPhaseIterator;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query.Slice;
 
 /** Matches one slice of a scroll or point in time, by the hash of each document's ID. */
 final class SliceQuery extends Query {
@@ -29,7 +29,8 @@ final class SliceQuery extends Query {
       @Override
       public ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
         return new DefaultScorerSupplier(
-            new ConstantScoreScorer(score(), scoreMode, filterDocs(DocumentHashes.getIdHashes(leaf.reader()))));
+            new ConstantScoreScorer(
+                score(), scoreMode, filterDocs(DocumentHashes.getIdHashes(leaf.reader()))));
       }
 
       @Override

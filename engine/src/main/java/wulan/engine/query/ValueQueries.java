@@ -1,22 +1,20 @@
 package wulan.engine.query;
 
-import org.apache.lucene.search.IndexOrDocValuesQuery;
-import wulan.engine.column.ColumnQuery;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query.Range;
+import wulan.engine.column.ColumnQuery;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
@@ -75,12 +73,9 @@ final class ValueQueries {
       }
       case STRING -> {
         List<BytesRef> terms = texts.stream().map(field::toTerm).toList();
-        if (!field.isIndexed()) {
-          yield SortedSetDocValuesField.newSlowSetQuery(path, terms);
-        }
-        yield field.getType() == FieldType.KEYWORD && field.hasDocValues()
-            ? KeywordField.newSetQuery(path, terms)
-            : new TermInSetQuery(path, terms);
+        yield field.isIndexed()
+            ? TermUnionQuery.createSetQuery(path, terms)
+            : SortedSetDocValuesField.newSlowSetQuery(path, terms);
       }
       case DATE, IP -> {
         BooleanQuery.Builder anyValue = new BooleanQuery.Builder();
@@ -143,7 +138,8 @@ final class ValueQueries {
     }
     PatternQueries.checkLength(
         Math.max(lower == null ? 0 : lower.length, upper == null ? 0 : upper.length));
-    Query postingsQuery = new TermRangeQuery(path, lower, upper, includeLower, includeUpper);
+    Query postingsQuery =
+        new TermRangeQuery(path, lower, upper, includeLower, includeUpper, TermUnionQuery.REWRITE);
     // The executor filters the column, and highlighters need the terms.
     return field.getType() == FieldType.KEYWORD && field.hasDocValues()
         ? new ConstantScoreQuery(new IndexOrDocValuesQuery(postingsQuery, columnQuery))

@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchAfter;
 import wulan.engine.column.SearchSegment;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;

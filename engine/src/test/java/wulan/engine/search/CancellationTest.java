@@ -48,7 +48,7 @@ class CancellationTest {
         "{'query':{'match_phrase':{'title':'red bike'}},'size':0}",
         "{'query':{'wildcard':{'code':'*x'}}}",
         "{'query':{'function_score':{'field_value_factor':{'field':'price'}}}}",
-        "{'sort':['code']}",
+        "{'sort':[{'code':{'missing':'c'}}]}",
         "{'sort':[{'price':{'mode':'avg'}}]}",
         "{'size':0,'aggs':{'a':{'terms':{'field':'code'}}}}",
         "{'size':0,'aggs':{'a':{'percentiles':{'field':'price'}}}}",

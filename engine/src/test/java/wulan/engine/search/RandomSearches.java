@@ -210,6 +210,12 @@ final class RandomSearches {
               "{\"exists\":{\"field\":\"body\"}}",
               "{\"exists\":{\"field\":\"stock\"}}",
               "{\"prefix\":{\"seller\":\"k1\"}}",
+              "{\"regexp\":{\"seller\":\"k[0-9]+[27]\"}}",
+              "{\"range\":{\"tags\":{\"gt\":\"k2\",\"lte\":\"k31x\"}}}",
+              "{\"range\":{\"seller\":{\"gte\":\"k19\",\"lt\":\"k4\"}}}",
+              "{\"terms\":{\"seller\":%s}}"
+                  .formatted(Stream.generate(() -> generateKeyword(400)).limit(90).toList()),
+              "{\"constant_score\":{\"filter\":{\"nested\":{\"path\":\"parts\",\"query\":{\"terms\":{\"parts.name\":[\"k2\",\"k0\"]}}}}}}",
               "{\"term\":{\"stock\":1}}",
               "{\"boosting\":{\"positive\":{\"range\":{\"price\":{\"gt\":9,\"boost\":2}}},\"negative\":{\"terms\":{\"sizes\":[2,5]}},\"negative_boost\":0.5}}",
               "{\"geo_polygon\":{\"place\":{\"points\":[\"-6.1,106.7\",\"-6.3,106.7\",\"-6.2,106.9\"]}}}",
