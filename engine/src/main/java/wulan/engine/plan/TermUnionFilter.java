@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
@@ -31,7 +30,7 @@ final class TermUnionFilter extends Matcher {
 
   private final MultiTermQuery query;
   private final List<GroupTerm> listedTerms = new ArrayList<>();
-  private final Map<SearchSegment, DocSet> matchesBySegment = new IdentityHashMap<>();
+  private final IdentityHashMap<SearchSegment, DocSet> matchesBySegment = new IdentityHashMap<>();
   private @Nullable SearchGroup group;
 
   TermUnionFilter(MultiTermQuery query) {
