@@ -1,5 +1,7 @@
 package wulan.coordinator;
 
+import wulan.coordinator.job.JobService;
+import wulan.master.job.JobComponent;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -88,6 +90,7 @@ public final class NodeServices {
   private final MasterClient adminClient;
   private final SearchCoordinator searches;
   private final SnapshotService snapshots;
+  private final JobService jobs;
 
   /** Reads the node's logs and starts to join the cluster. Blocks. */
   public NodeServices(NodeRuntime runtime, Dependencies dependencies) throws IOException {
@@ -104,6 +107,7 @@ public final class NodeServices {
                         new MetadataComponent(context, dependencies.validator),
                         new CredentialComponent(),
                         new BackupComponent(context, dependencies.validator),
+ new JobComponent(context, dependencies.validator),
                         new Allocator(context),
                         new ShardSupervisor(context)))
             : null;
@@ -175,6 +179,7 @@ public final class NodeServices {
             () -> cluster.getStats().masterAddress() != null,
             dependencies.filterParser,
             replication == null ? _ -> {} : replication::recordSearchLatency);
+ jobs = new JobService(runtime, view, masterClient, documents, searches);
   }
 
   /**
@@ -229,4 +234,8 @@ public final class NodeServices {
   public SearchCoordinator getSearchCoordinator() {
     return searches;
   }
+
+  public JobService getJobService() {
+ return jobs;
+ }
 }

@@ -16,7 +16,6 @@ final class CatchUpSource implements RecoverySource.Transfer {
   /** Indexing more new documents than this costs more than copying the files. */
   private static final long MAX_MOSTLY_NEW_DOCUMENT_COUNT = 10_000;
 
-  private static final long OPERATION_HEADER_BYTES = 64;
 
   final long afterSeqNo;
 
@@ -134,13 +133,8 @@ final class CatchUpSource implements RecoverySource.Transfer {
         reader.trackTask(reader.onResult(this::throttleBatch)));
   }
 
-  private static long estimateBytes(Operation operation) {
-    byte[] source = operation.source();
-    return OPERATION_HEADER_BYTES + (source == null ? 0 : source.length);
-  }
-
   private void throttleBatch(List<Operation> operations) {
-    long bytes = operations.stream().mapToLong(CatchUpSource::estimateBytes).sum();
+    long bytes = operations.stream().mapToLong(Operation::estimateBytes).sum();
     ChangeBatch next = new ChangeBatch(operations, bytes, credit.computeThrottledBytes(bytes));
     context.throttle.awaitSendPermit(
         bytes,

@@ -36,6 +36,7 @@ public record Operation(
   public static final long NO_EXTERNAL_VERSION = -1;
 
   private static final long FORMAT_1_EXTERNAL_VERSION = -2;
+  private static final long HEADER_BYTES = 64;
 
   /** Creates an operation of the current format that omits no value. */
   public Operation(
@@ -69,6 +70,11 @@ public record Operation(
 
   public boolean isDelete() {
     return source == null;
+  }
+
+  /** Returns about the size of this operation in a message. */
+  public long estimateBytes() {
+    return HEADER_BYTES + (source == null ? 0 : source.length);
   }
 
   public boolean isPatch() {

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.replication.job.JobBatchResolver;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,10 @@ final class PendingWrite {
   private static final int ITEM_OVERHEAD_BYTES = 300;
 
   final WriteCall call;
+
+  /** The job whose batch this is, or 0. */
+  final long jobId;
+
   WriteRequest.Shard request;
   long bytes;
   long arrivalNanos;
@@ -45,6 +51,7 @@ final class PendingWrite {
   PendingWrite(
       WriteCall call, WriteRequest.Shard request, Consumer<WriteResponse.Outcome> onOutcome) {
     this.call = call;
+ this.jobId = JobBatchResolver.findJobId(request.items());
     this.request = request;
     this.bytes = estimateBytes(request);
     this.knownResults = new WriteResult[request.items().size()];

@@ -54,6 +54,7 @@ final class Primary {
     group.applyRouting(state, routing);
     successorAllocationId = findSuccessor(state, routing);
     handOverTo(successorAllocationId);
+    writes.handleNewState();
   }
 
   void handleStoreProgress() {

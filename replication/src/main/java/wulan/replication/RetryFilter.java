@@ -95,6 +95,10 @@ final class RetryFilter {
    * entries}. Each entry carries the results that a retry could no longer compute after it.
    */
   void recordResults(PendingWrite write, WriteResolver.Resolved resolved, List<LogEntry> entries) {
+    WriteResolver.CursorUpdate cursor = resolved.cursor();
+    if (cursor != null && cursor.entry() != null) {
+      entries.add(cursor.entry());
+    }
     int entryIndex = 0;
     for (WriteResult result : resolved.results()) {
       int itemIndex = write.nextItemIndex++;
@@ -113,6 +117,9 @@ final class RetryFilter {
         write.writtenCount++;
         write.filteredSeqNo = entry.operation().seqNo();
       }
+    }
+    if (cursor != null) {
+      write.knownResults[0] = cursor.firstResult();
     }
   }
 

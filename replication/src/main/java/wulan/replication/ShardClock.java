@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.state.job.IndexSwap;
+
 import wulan.runtime.Nanos;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
@@ -27,6 +29,11 @@ public final class ShardClock {
     long retentionMillis =
         Math.max(0, Nanos.toMillis(IndexSettings.TOMBSTONE_RETENTION.getValue(index.settings())));
     return nowMillis - Nanos.addClockDrift(retentionMillis);
+  }
+
+  /** Returns the time before which a merge can drop a tombstone. */
+  public static long computeDropMillis(IndexMetadata index, long nowMillis) {
+    return IndexSwap.retainsTombstones(index) ? Long.MIN_VALUE : computeExpiryMillis(index, nowMillis);
   }
 
   /**

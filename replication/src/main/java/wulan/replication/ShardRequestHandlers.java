@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.replication.protocol.SummaryRequest;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -54,6 +56,7 @@ final class ShardRequestHandlers {
     dataRpc.registerHandler(WriteRequest.class, this::handleWrite);
     dataRpc.registerHandler(GetRequest.class, this::handleGet);
     dataRpc.registerHandler(ScanRequest.class, this::handleScan);
+    dataRpc.registerHandler(SummaryRequest.class, this::handleSummary);
     dataRpc.registerHandler(MaintenanceRequest.class, this::handleMaintenance);
     dataRpc.registerHandler(CopyStatsRequest.class, this::handleStats);
     context.network.registerHandler(StreamMessage.class, this::handleStreamMessage);
@@ -184,6 +187,15 @@ final class ShardRequestHandlers {
         request.stateVersion(),
         deadlineNanos,
         reply.onResult(primary -> primary.scanner.scanShard(request, deadlineNanos, reply)));
+  }
+
+  private void handleSummary(NodeIdentity sender, SummaryRequest request, Callback<SummaryRequest.Summary> reply) {
+    long deadlineNanos = computeDeadline(request.timeoutNanos());
+    awaitPrimary(
+        request.shardId(),
+        request.stateVersion(),
+        deadlineNanos,
+        reply.onResult(primary -> primary.scanner.summarizeShard(request.jobId(), deadlineNanos, reply)));
   }
 
   private void handleMaintenance(

@@ -1,46 +1,135 @@
 package wulan.replication;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
+import wulan.api.job.JobPosition;
+import wulan.api.write.WriteFilter;
+import wulan.replication.job.CursorRecord;
+import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.ScanRequest;
 import wulan.replication.protocol.ScanResponse;
+import wulan.replication.protocol.SummaryRequest;
+import wulan.replication.source.PartialSource;
+import wulan.replication.source.ValueSelector;
 import wulan.runtime.Callback;
+import wulan.runtime.Unit;
 import wulan.state.IndexMetadata;
 
-/** Serves the {@link ScanRequest}s of one primary. Data loop only. */
+/** Serves the reads of jobs on one primary. Data loop only. */
 record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
-  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
+  void scanShard(ScanRequest request, long deadlineNanos, Callback<ScanResponse> callback) {
+    awaitAppliedLog(
+        deadlineNanos,
+        callback.onResult(
+            _ -> {
+              IndexMetadata index = store.getIndex();
+              store.runTask(context.writeExecutor, shardStore -> readBatch(shardStore, index, request), callback);
+            }));
+  }
+
+  void summarizeShard(long jobId, long deadlineNanos, Callback<SummaryRequest.Summary> callback) {
+    long lastSeqNo = group.log.getLastSeqNo();
+    record Reading(@Nullable StoredDocument record, long documentCount) {}
+    Callback<Reading> summarize =
+        callback.onResult(
+            reading -> {
+              TermHistory terms = group.log.getTerms();
+              long endSeqNo = group.log.getLastSeqNo();
+              store.runTask(
+                  context.batchingExecutor,
+                  _ -> new SummaryRequest.Summary(
+                      CursorRecord.readCursors(reading.record, terms, endSeqNo).stream().filter(cursor -> cursor.jobId() == jobId).toList(),
+                      lastSeqNo,
+                      reading.documentCount),
+                  callback);
+            });
+    awaitAppliedLog(
+        deadlineNanos,
+        callback.onResult(
+            _ -> store.runTask(
+                context.writeExecutor,
+                shardStore -> new Reading(shardStore.getDocument(CursorRecord.ID, false), shardStore.getStats().documentCount()),
+                summarize)));
+  }
 
   /** The barrier shows that no later term has acknowledged a write that this primary lacks. */
-  void scanShard(ScanRequest request, long deadlineNanos, Callback<ScanResponse> callback) {
+  private void awaitAppliedLog(long deadlineNanos, Callback<Unit> callback) {
     long barrier = group.startBarrier();
     long seqNo = group.log.getLastSeqNo();
     store.requestApply(seqNo);
     group.awaitCondition(
         () -> group.isActive() && group.isConfirmed(barrier) && store.getAppliedSeqNo() >= seqNo,
         deadlineNanos,
-        callback.onResult(
-            _ -> {
-              IndexMetadata index = store.getIndex();
-              store.runTask(
-                  context.backgroundExecutor,
-                  shardStore -> readBatch(shardStore, index, request),
-                  callback);
-            }));
+        callback);
   }
 
-  private static ScanResponse readBatch(ShardStore store, IndexMetadata index, ScanRequest request)
+  private ScanResponse readBatch(ShardStore shardStore, IndexMetadata index, ScanRequest request) throws IOException {
+    return switch (request.selection()) {
+      case ScanRequest.Tombstones(long afterSeqNo) -> {
+        long expiryMillis = ShardClock.computeExpiryMillis(index, shardStore.getElapsedMillis());
+        yield readChanges(
+            shardStore.openScan(afterSeqNo, true), request.maxCount(), delete -> delete.elapsedMillis() >= expiryMillis, SourceFilter.ALL);
+      }
+      case ScanRequest.Changes(long afterSeqNo, SourceFilter sourceFilter) ->
+          readChanges(shardStore.openScan(afterSeqNo, false), request.maxCount(), _ -> true, sourceFilter);
+      case ScanRequest.Documents documents -> readDocuments(shardStore, index, documents);
+    };
+  }
+
+  private static ScanResponse readChanges(
+      ShardStore.OperationReader reader, int maxCount, Predicate<Operation> selector, SourceFilter sourceFilter)
       throws IOException {
-    long expiryMillis = ShardClock.computeExpiryMillis(index, store.getElapsedMillis());
-    ScanRequest.Tombstones selection = (ScanRequest.Tombstones) request.selection();
-    try (ShardStore.OperationReader reader = store.openScan(selection.afterSeqNo(), true)) {
-      List<Operation> operations = reader.readOperations(MAX_BATCH_BYTES);
-      operations = operations.subList(0, Math.min(operations.size(), request.maxCount()));
-      return new ScanResponse(
-          operations.stream().filter(delete -> delete.elapsedMillis() >= expiryMillis).toList(),
-          operations.isEmpty() ? reader.getLastSeqNo() : operations.getLast().seqNo(),
-          reader.getLastSeqNo(),
-          reader.getDroppedSeqNo());
+    try (reader) {
+      List<Operation> operations = new ArrayList<>();
+      long seqNo = -1;
+      long byteCount = 0;
+      while (seqNo < reader.getLastSeqNo() && operations.size() < maxCount && byteCount < MAX_BATCH_BYTES) {
+        List<Operation> next = reader.readOperations(1);
+        seqNo = next.isEmpty() ? reader.getLastSeqNo() : next.getLast().seqNo();
+        for (Operation operation : next) {
+          byteCount += operation.estimateBytes();
+          if (!operation.id().equals(CursorRecord.ID) && selector.test(operation)) {
+            operations.add(filterSource(operation, sourceFilter));
+          }
+        }
+      }
+      return new ScanResponse(operations, JobPosition.ofSeqNo(seqNo), seqNo >= reader.getLastSeqNo(), reader.getDroppedSeqNo());
     }
+  }
+
+  private ScanResponse readDocuments(ShardStore shardStore, IndexMetadata index, ScanRequest.Documents selection)
+      throws IOException {
+    WriteFilter filter = selection.filter();
+    FilterCompiler.Matcher matcher = null;
+    List<Operation> operations = new ArrayList<>();
+    int readCount = 0;
+    for (long byteCount = 0; readCount < selection.matches().size() && byteCount < MAX_BATCH_BYTES; ) {
+      ScanRequest.Match match = selection.matches().get(readCount++);
+      Operation operation = shardStore.readOperation(match.id(), ValueSelector.ALL);
+      if (operation == null || operation.isDelete()) {
+        continue;
+      }
+      byteCount += operation.estimateBytes();
+      if (filter != null && operation.seqNo() != match.seqNo()) {
+        matcher = matcher != null ? matcher : context.filters.compileFilter(index, filter);
+        if (!matcher.matchesDocument(operation)) {
+          continue;
+        }
+      }
+      operations.add(filterSource(operation, selection.sourceFilter()));
+    }
+    return new ScanResponse(
+        operations, JobPosition.ofId(selection.matches().get(readCount - 1).id()), readCount == selection.matches().size(), -1);
+  }
+
+  private static Operation filterSource(Operation operation, SourceFilter filter) {
+    byte[] source = operation.source();
+    return source == null ? operation : operation.withSource(PartialSource.wrapWhole(filter.filterSource(source)));
   }
 }

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.replication.log.TermHistory;
+import wulan.state.job.IndexSwap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -112,6 +114,11 @@ final class WritePipeline {
     resolveNextBatch();
   }
 
+  /** A new cluster state can end the hold of a swap. */
+  void handleNewState() {
+    resolveNextBatch();
+  }
+
   boolean isDrained() {
     return !resolving && log.getCommitPoint() == log.getLastSeqNo();
   }
@@ -181,7 +188,7 @@ final class WritePipeline {
     }
     ImportWindow.Part part = grantedPart;
     grantedPart = null;
-    boolean runnable = !awaitingCapacity && !paused && !isIdle() && !group.isClosed();
+    boolean runnable = !awaitingCapacity && !paused && !isHeld() && !isIdle() && !group.isClosed();
     if (runnable && !hasCapacity()) {
       runnable = false;
       awaitCapacity();
@@ -230,8 +237,13 @@ final class WritePipeline {
       bytes += write.bytes;
       filtered |= write.request.filter() != null;
       unapplied.copyLatest(write.listRemainingItems(), latestOperations);
+ if (write.jobId != 0) {
+   unapplied.copyLatest(write.request.items().subList(0, 1), latestOperations);
+ }
     }
     IndexMetadata index = store.getIndex();
+    ClusterState state = context.clusterView.getState();
+ TermHistory terms = log.getTerms();
     long nextSeqNo = log.getLastSeqNo() + 1;
     long nowNanos = context.scheduler.getNanos();
     MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
@@ -257,7 +269,7 @@ final class WritePipeline {
                         group.primaryTerm,
                         clock.readMillis(shardStore, nowNanos),
                         shardStore,
-                        latestOperations),
+                        latestOperations, state, terms),
                     nextSeqNo,
                     maxBytes,
                     rewrittenBytes)
@@ -378,8 +390,11 @@ final class WritePipeline {
         && requestIds.add(queue.getFirst().call.requestId)) {
       PendingWrite write = queue.removeFirst();
       WriteResponse.Outcome outcome = retryFilter.filterAttempt(write, nowNanos);
+      Failure swapRefusal = IndexSwap.findWriteRefusal(getLatestIndex(), write.jobId);
       if (outcome != null) {
         completeWrite(write, outcome);
+      } else if (swapRefusal != null) {
+        failRemainingItems(write, swapRefusal);
       } else if (block != null) {
         failRemainingItems(write, block);
       } else if (write.call.deadlineNanos <= nowNanos) {
@@ -392,6 +407,16 @@ final class WritePipeline {
       }
     }
     return batch;
+  }
+
+  /** Returns whether the swap of a live reindex makes writes wait. */
+  private boolean isHeld() {
+    return IndexSwap.holdsWrites(getLatestIndex());
+  }
+
+  private IndexMetadata getLatestIndex() {
+    IndexState index = context.clusterView.getState().getIndex(group.shardId.index());
+    return index == null ? store.getIndex() : index.metadata();
   }
 
   private @Nullable Failure findWriteBlock() {
@@ -428,7 +453,7 @@ final class WritePipeline {
     }
   }
 
-  /** Appends the entries of a batch, unless a block has been applied since it was taken. */
+  /** Appends the entries of a batch, unless a block or a hold has been applied since it was taken. */
   private void finishBatch(
       List<PendingWrite> batch,
       WriteResolver.BatchResult result,
@@ -439,11 +464,8 @@ final class WritePipeline {
       return;
     }
     List<WriteResolver.Resolution> resolutions =
-        findWriteBlock() == null ? result.resolutions() : List.of();
-    batch
-        .subList(resolutions.size(), batch.size())
-        .reversed()
-        .forEach(write -> getQueue(write).addFirst(write));
+        findWriteBlock() == null && !isHeld() ? result.resolutions() : List.of();
+    batch.subList(resolutions.size(), batch.size()).reversed().forEach(write -> getQueue(write).addFirst(write));
     List<LogEntry> entries = new ArrayList<>();
     for (int i = 0; i < resolutions.size(); i++) {
       if (resolutions.get(i) instanceof WriteResolver.Resolved resolved) {

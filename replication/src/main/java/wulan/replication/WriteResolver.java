@@ -1,5 +1,12 @@
 package wulan.replication;
 
+import wulan.api.query.Query;
+
+import wulan.replication.job.CursorRecord;
+import wulan.replication.job.JobBatchResolver;
+import wulan.replication.log.TermHistory;
+import wulan.state.ClusterState;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -45,7 +52,9 @@ final class WriteResolver {
       long primaryTerm,
       long elapsedMillis,
       ShardStore store,
-      Map<String, Operation> unappliedOperations) {}
+      Map<String, Operation> unappliedOperations,
+ ClusterState state,
+ TermHistory terms) {}
 
   /** What a request needs next. */
   sealed interface Resolution {}
@@ -53,8 +62,13 @@ final class WriteResolver {
   /**
    * The results of the request's next items, which need not be all that remain. They are valid once
    * {@code entries} and all earlier operations are committed.
+   *
+   * @param cursor null unless the request is the batch of a job
    */
-  record Resolved(List<WriteResult> results, List<LogEntry> entries) implements Resolution {}
+  record Resolved(List<WriteResult> results, List<LogEntry> entries, @Nullable CursorUpdate cursor) implements Resolution {}
+
+  /** The entry that precedes those of a job's items, if any, and the result of its first item. */
+  record CursorUpdate(@Nullable LogEntry entry, WriteResult firstResult) {}
 
   /** Nothing is written until the mapping has the new fields, given by item index and combined. */
   record MappingNeeded(SortedMap<Integer, JsonNode> patches, JsonNode combinedPatch)
@@ -131,7 +145,7 @@ final class WriteResolver {
   }
 
   /** The operations of one request, kept apart until it is known that the mapping covers them. */
-  private final class RequestResolution {
+  private final class RequestResolution implements JobBatchResolver.ItemResolver {
     private final PendingWrite write;
     private final List<LogEntry> entries = new ArrayList<>();
     private final Map<String, Operation> operations = new HashMap<>();
@@ -150,6 +164,9 @@ final class WriteResolver {
     }
 
     Resolution resolveRequest() throws IOException {
+      if (write.jobId != 0) {
+        return resolveJobPart();
+      }
       List<WriteItem> items = write.request.items();
       List<WriteResult> results = new ArrayList<>();
       for (int itemIndex = write.nextItemIndex;
@@ -158,18 +175,57 @@ final class WriteResolver {
         WriteResult result = computeResult(items.get(itemIndex), itemIndex);
         if (result != null) {
           results.add(result);
-          // A part with a new field goes on, so that one mapping change has those of all items.
-          processedBytes +=
-              patches.isEmpty() ? PendingWrite.estimateBytes(items.get(itemIndex)) : 0;
+countItemBytes(items.get(itemIndex));
         }
       }
+      return completeResolution(results, null);
+    }
+
+    /** The record of cursors takes the first sequence number, before its content is known. */
+    private Resolution resolveJobPart() throws IOException {
+      long recordSeqNo = nextSeqNo++;
+      JobBatchResolver.Resolution part =
+          new JobBatchResolver(shard.state(), index, this)
+              .resolvePart(write.request.items(), write.nextItemIndex, shard.terms(), recordSeqNo - 1);
+      LogEntry entry = null;
+      if (part.recordRouting() == null || !patches.isEmpty()) {
+        nextSeqNo = recordSeqNo;
+      } else {
+        Operation record =
+            new Operation(shard.primaryTerm(), recordSeqNo, CursorRecord.ID, part.recordRouting(), 1, null, index.mapping().version(), Operation.NO_EXTERNAL_VERSION, shard.elapsedMillis());
+        operations.put(CursorRecord.ID, record);
+        entry = new LogEntry(record, 0, 0, false);
+      }
+      return completeResolution(part.results(), new CursorUpdate(entry, part.firstResult()));
+    }
+
+    @Override
+    public @Nullable StoredDocument findRecord(String id) throws IOException {
+      Operation operation = findUnapplied(id);
+      return operation != null ? StoredDocument.fromOperation(operation, false) : shard.store().getDocument(id, false);
+    }
+
+    @Override
+    public @Nullable WriteResult resolveJobItem(int itemIndex) throws IOException {
+      WriteItem item = write.request.items().get(itemIndex);
+      WriteResult result = hasRoom() ? computeResult(item, itemIndex) : null;
+      countItemBytes(item);
+      return result;
+    }
+
+    /** A part with a new field goes on, so that one mapping change has those of all items. */
+    private void countItemBytes(WriteItem item) {
+      processedBytes += patches.isEmpty() ? PendingWrite.estimateBytes(item) : 0;
+    }
+
+    private Resolution completeResolution(List<WriteResult> results, @Nullable CursorUpdate cursor) {
       if (!patches.isEmpty()) {
         write.call.responseBudget.releaseBytes(responseBytes);
         return new MappingNeeded(patches, MappingUpdater.combinePatches(patches.values()));
       }
       shard.unappliedOperations().putAll(operations);
       nextSeqNo += entries.size();
-      return new Resolved(results, entries);
+      return new Resolved(results, entries, cursor);
     }
 
     /** Returns null if the item has to wait for memory. */
@@ -206,7 +262,7 @@ final class WriteResolver {
       }
       boolean unchanged =
           item.condition().equals(new WriteItem.IfSeqNo(latest.seqNo(), latest.primaryTerm()));
-      if (!unchanged
+      if (!unchanged && !(filter.query() instanceof Query.MatchAll)
           && !matchesFilter(filter, item.id(), requireNonNull(findLatest(item.id(), true)))) {
         return createSuccess(item, Kind.NOOP, latest);
       }
@@ -422,11 +478,8 @@ final class WriteResolver {
     /** Ignores an expired tombstone, so that the answer does not depend on when merges run. */
     private @Nullable StoredDocument findLatest(String id, boolean includeSource)
         throws IOException {
-      Operation operation = includeSource ? readLatest(id, ValueSelector.ALL) : findUnapplied(id);
-      StoredDocument latest =
-          operation != null
-              ? StoredDocument.fromOperation(operation, includeSource)
-              : includeSource ? null : shard.store().getDocument(id, false);
+      Operation operation = includeSource ? readLatest(id, ValueSelector.ALL) : null;
+      StoredDocument latest = operation != null ? StoredDocument.fromOperation(operation, true) : includeSource ? null : findRecord(id);
       boolean expired =
           latest != null
               && latest.deleted()

@@ -1,5 +1,8 @@
 package wulan.server;
 
+import wulan.coordinator.job.SearchTaskService;
+import wulan.rest.job.JobRoutes;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -163,6 +166,7 @@ final class NodeAssembly implements Closeable {
     AdminContext adminContext =
         new AdminContext(runtime, view, masterClient, clusterService::getStats);
     SearchCoordinator searches = services.getSearchCoordinator();
+    JobRoutes.registerRoutes(router, runtime.getLane(Lane.Kind.DATA).scheduler(), view, services.getJobService(), new SearchTaskService(runtime, searches));
     DocumentRoutes.registerRoutes(
         router, runtime, view, services.getDocumentCoordinator(), searches);
     AdminRoutes.registerRoutes(

@@ -173,7 +173,7 @@ class WriteByQueryTest {
                 .path("task")
                 .asText();
     TestCluster.waitUntil(
-        () -> cluster.sendOk("GET", taskPath, null).at("/task/status/batches").asInt() == 1);
+        () -> cluster.sendOk("GET", taskPath, null).at("/task/progress").has("waiting_for"));
     edits.run();
     cluster.sendExpecting(200, "PUT", "/" + index + "/_settings", "{'number_of_replicas':0}");
     return cluster.sendOk("GET", taskPath + "?wait_for_completion=true", null).path("response");

@@ -1,5 +1,7 @@
 package wulan.simulator;
 
+import wulan.simulator.client.JobClient;
+
 import static java.util.Objects.requireNonNull;
 import static wulan.simulator.check.Checks.checkCondition;
 
@@ -150,6 +152,19 @@ final class CheckedCluster {
     waitUntilAnswered();
     checker.checkHistory(history);
     waitUntilSolved(this::findLeakedResource);
+  }
+
+  /** Waits for the jobs to end, and checks what they have done. The cluster must be green. */
+  void verifyJobs(JobClient jobs) {
+    waitUntilSolved(() -> jobs.isCheckable() ? jobs.findRunningJob() : null);
+    if (jobs.isCheckable()) {
+      jobs.writeAllDocuments();
+      waitUntilAnswered();
+    }
+    // The last writes can remove the last intact copy of a shard.
+    if (jobs.isCheckable()) {
+      jobs.checkOutcomes();
+    }
   }
 
   /**

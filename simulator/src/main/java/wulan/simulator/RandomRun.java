@@ -1,5 +1,7 @@
 package wulan.simulator;
 
+import wulan.simulator.client.JobClient;
+
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -93,6 +95,10 @@ final class RandomRun {
     if (random.nextInt(3) == 0) {
       snapshots.startClient();
     }
+    JobClient jobs = new JobClient(cluster, checked.history, checked.checker, checked.admin);
+    if (random.nextInt(4) == 0) {
+      jobs.runSteps(true);
+    }
     if (random.nextInt(8) > 0) {
       checked.waitUntilSolved(
           () -> workload.listIndices().isEmpty() ? "no index was created" : null);
@@ -104,8 +110,10 @@ final class RandomRun {
     workload.stopClients();
     blocks.stopClient();
     snapshots.stopClient();
+    jobs.stopClient();
     checked.waitUntilSolved(blocks::findRemainingBlock);
     checked.verifyGuarantees(workload::listIndices);
+    checked.verifyJobs(jobs);
     checked.waitUntilSolved(snapshots::findRemainingRun);
     snapshots.restoreRemainingSnapshots();
     checked.waitUntilSolved(snapshots::findRemainingRun);

@@ -29,6 +29,10 @@ public final class ClusterSettings {
   public static final Setting<List<String>> AUTO_CREATE_INDEX =
       REGISTRY.registerSetting(ofList("action.auto_create_index", "true"));
 
+  /** Whether deleting, closing, opening or blocking indices refuses wildcards and {@code _all}. */
+  public static final Setting<Boolean> DESTRUCTIVE_REQUIRES_NAME =
+      REGISTRY.registerSetting(Setting.ofBoolean("action.destructive_requires_name", false));
+
   // Placement.
   public static final Setting<String> LAYOUT =
       REGISTRY.registerSetting(

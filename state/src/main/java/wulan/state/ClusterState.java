@@ -1,5 +1,7 @@
 package wulan.state;
 
+import wulan.state.job.JobTable;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public record ClusterState(
     StateLineage lineage,
     PVector<IndexUuid> deletedIndices,
     BackupState backups,
+    JobTable jobs,
     int formatVersion) {
   public static final String DEFAULT_NAME = "wulan";
   public static final ClusterState EMPTY =
@@ -67,6 +70,7 @@ public record ClusterState(
           StateLineage.EMPTY,
           TreePVector.empty(),
           BackupState.EMPTY,
+JobTable.EMPTY,
           FormatVersions.BASE);
 
   /** Returns the name that a node needs to join. */

@@ -1,5 +1,8 @@
 package wulan.state;
 
+import org.jspecify.annotations.Nullable;
+import wulan.state.job.IndexSwap;
+
 import java.util.SortedMap;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.codec.Since;
@@ -11,6 +14,7 @@ import wulan.state.mapping.Mapping;
  *
  * @param analysisVersion the rules by which analysis components make tokens. An index keeps the
  *     version that it was created with, so that its queries agree with all of its indexed terms
+ * @param swap the index's part in a live reindex, or null
  */
 public record IndexMetadata(
     IndexUuid uuid,
@@ -20,7 +24,8 @@ public record IndexMetadata(
     Settings settings,
     Mapping mapping,
     SortedMap<String, Alias> aliases,
-    @Since(value = 2, defaultValue = "1") int analysisVersion) {
+    @Since(value = 2, defaultValue = "1") int analysisVersion,
+@Since(2) @Nullable IndexSwap swap) {
   /** In version 1, that of release 0.1.0, the {@code unique} filter leaves position gaps. */
   public static final int LATEST_ANALYSIS_VERSION = 2;
 
@@ -36,14 +41,27 @@ public record IndexMetadata(
     this(uuid, name, shardCount, replicaCount, settings, mapping, aliases, LATEST_ANALYSIS_VERSION);
   }
 
+  /** Defines an index that has no part in a live reindex. */
+  public IndexMetadata(IndexUuid uuid, String name, int shardCount, int replicaCount, Settings settings, Mapping mapping, SortedMap<String, Alias> aliases, int analysisVersion) {
+    this(uuid, name, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, null);
+  }
+
+  public IndexMetadata withSwap(@Nullable IndexSwap newSwap) {
+    return new IndexMetadata(uuid, name, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, newSwap);
+  }
+
+  public IndexMetadata withBlock(IndexBlock block) {
+    return new IndexMetadata(uuid, name, shardCount, replicaCount, settings.withSetting(block.getKey(), true), mapping, aliases, analysisVersion, swap);
+  }
+
   public IndexMetadata withMapping(Mapping newMapping) {
     return new IndexMetadata(
-        uuid, name, shardCount, replicaCount, settings, newMapping, aliases, analysisVersion);
+        uuid, name, shardCount, replicaCount, settings, newMapping, aliases, analysisVersion, swap);
   }
 
   public IndexMetadata withAliases(SortedMap<String, Alias> newAliases) {
     return new IndexMetadata(
-        uuid, name, shardCount, replicaCount, settings, mapping, newAliases, analysisVersion);
+        uuid, name, shardCount, replicaCount, settings, mapping, newAliases, analysisVersion, swap);
   }
 
   /** Returns how many shard copies the index should have. */

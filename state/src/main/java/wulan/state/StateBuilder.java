@@ -1,5 +1,8 @@
 package wulan.state;
 
+import wulan.state.job.Job;
+import wulan.state.job.JobTable;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -54,6 +57,7 @@ public final class StateBuilder {
   private StateLineage lineage;
   private PVector<IndexUuid> deletedIndices;
   private BackupState backups;
+  private JobTable jobs;
   private int formatVersion;
   private boolean checkingFormat;
 
@@ -75,6 +79,7 @@ public final class StateBuilder {
     lineage = baseState.lineage();
     deletedIndices = baseState.deletedIndices();
     backups = baseState.backups();
+jobs = baseState.jobs();
     formatVersion = baseState.formatVersion();
   }
 
@@ -125,6 +130,7 @@ public final class StateBuilder {
       case StateChange.PutTemplate(String key, Template template) ->
           templates = template == null ? templates.minus(key) : templates.plus(key, template);
       case StateChange.ChangeBackups(BackupChange step) -> backups = backups.applyChange(step);
+case StateChange.PutJob(Job job) -> jobs = jobs.putJob(job);
       case StateChange.RemoveNode(NodeId nodeId) -> nodes = nodes.minus(nodeId);
       case StateChange.PutIndex(IndexMetadata metadata) -> putIndex(metadata);
       case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
@@ -198,6 +204,7 @@ public final class StateBuilder {
         lineage,
         deletedIndices,
         backups,
+jobs,
         formatVersion);
   }
 

@@ -1,5 +1,7 @@
 package wulan.state;
 
+import wulan.state.job.Job;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -98,4 +100,9 @@ public sealed interface StateChange {
   @TypeId(2)
   @Since(2)
   record SetFormatVersion(int version) implements StateChange {}
+
+  /** Adds, changes or ends a job. */
+  @TypeId(27341)
+  @Since(2)
+  record PutJob(Job job) implements StateChange {}
 }

@@ -1,5 +1,7 @@
 package wulan.state;
 
+import wulan.state.job.Job;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +37,8 @@ public record StateSnapshot(
     @Since(value = 2, defaultValue = "EMPTY") StateLineage lineage,
     @Since(2) List<IndexUuid> deletedIndices,
     @Since(value = 2, defaultValue = "2") int formatVersion,
-    @Since(2) List<BackupChange> backups) {
+    @Since(2) List<BackupChange> backups,
+@Since(2) List<Job> jobs) {
   private static final Codec<StateSnapshot> CODEC = RecordCodec.getCodec(StateSnapshot.class);
 
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
@@ -74,7 +77,8 @@ public record StateSnapshot(
         state.lineage(),
         state.deletedIndices(),
         state.formatVersion(),
-        state.backups().listChanges());
+        state.backups().listChanges(),
+state.jobs().listJobs());
   }
 
   public static StateSnapshot decodeSnapshot(byte[] bytes) throws UnsupportedFormatException {
@@ -103,6 +107,7 @@ public record StateSnapshot(
           List.copyOf(index.shards()),
           index.createdVersion());
     }
+    jobs.forEach(job -> builder.applyChange(new StateChange.PutJob(job)));
     backups.forEach(change -> builder.applyChange(new StateChange.ChangeBackups(change)));
     builder.applyChange(new StateChange.SetFormatVersion(formatVersion));
     builder.restoreHistory(this);

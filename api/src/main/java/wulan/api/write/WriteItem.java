@@ -1,5 +1,8 @@
 package wulan.api.write;
 
+import wulan.api.job.JobCursor;
+import wulan.api.job.JobPosition;
+
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.runtime.codec.TypeId;
@@ -98,6 +101,17 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
   @TypeId(4)
   public record Copied(long version, long externalVersion, CopyMode mode) implements Condition {}
 
+  /**
+   * Makes the later items of a shard's request a batch of a job. It is the condition of the first
+   * item, which stands for the shard's record of cursors. The others ascend by position.
+   *
+   * @param confirmed see {@link JobCursor#confirmed}
+   * @param seqNos the source sequence number of each later item; empty if they are ordered by ID
+   */
+  @TypeId(5)
+  public record AdvanceCursor(long jobId, int streamIndex, JobPosition confirmed, long[] seqNos)
+      implements Condition {}
+
   /** Which version in the destination makes a {@link Copied} write a conflict. */
   public enum CopyMode {
     /** None. */
@@ -111,6 +125,16 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
     KEEP_NEWER,
     /** Like {@link #KEEP_NEWER}, and any live document. */
     @TypeId(2)
-    KEEP_LIVE
+    KEEP_LIVE,
+    /** None, and both versions are stored exactly as they are: an operation of a live reindex. */
+    @TypeId(3)
+    MIRROR,
+    /** Like {@link #MIRROR}, for a delete of the copy that an earlier routing put in this shard. */
+    @TypeId(4)
+    EVICT;
+
+    public boolean isExact() {
+      return this == MIRROR || this == EVICT;
+    }
   }
 }

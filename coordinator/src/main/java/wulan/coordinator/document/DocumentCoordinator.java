@@ -1,5 +1,10 @@
 package wulan.coordinator.document;
 
+import wulan.api.write.WriteItem;
+
+import wulan.runtime.Failure;
+import wulan.runtime.Message;
+import wulan.runtime.Request;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -95,18 +100,6 @@ public final class DocumentCoordinator {
    */
   public void writeDocuments(
       List<DocumentWrite> writes, WriteOptions options, Callback<List<WriteOutcome>> callback) {
-    writeDocuments(writes, options, Map.of(), callback);
-  }
-
-  /**
-   * Executes {@code writes}, subject to the {@code filters} that are keyed by their index. Filtered
-   * writes create no index.
-   */
-  void writeDocuments(
-      List<DocumentWrite> writes,
-      WriteOptions options,
-      Map<String, WriteFilter> filters,
-      Callback<List<WriteOutcome>> callback) {
     long sourceBytes = 0;
     for (DocumentWrite write : writes) {
       sourceBytes += write.action().countSourceBytes();
@@ -125,30 +118,22 @@ public final class DocumentCoordinator {
     if (admitted == null) {
       return;
     }
-    long startNanos = context.scheduler().getNanos();
-    long deadlineNanos = startNanos + options.timeoutNanos();
-    clusterView.awaitLease(
+    long deadlineNanos = context.scheduler().getNanos() + options.timeoutNanos();
+    prepareIndices(
+        writes,
         options.timeoutNanos(),
         admitted.onResult(
-            state ->
-                autoCreator.createMissingIndices(
-                    state,
-                    filters.isEmpty() ? writes : List.of(),
-                    deadlineNanos,
-                    creationFailures ->
-                        newIndexGate.awaitKnownIndices(
-                            writes,
-                            deadlineNanos,
-                            admitted.onResult(
-                                _ ->
-                                    new WriteDispatch(
-                                            context,
-                                            deadlineNanos,
-                                            options,
-                                            imported,
-                                            filters,
-                                            admitted)
-                                        .startWrites(writes, creationFailures))))));
+            creationFailures -> new WriteDispatch(context, deadlineNanos, options, imported, admitted).startWrites(writes, creationFailures)));
+  }
+
+  /** Calls back with the failure of each index that is missing and could not be created. */
+  private void prepareIndices(List<DocumentWrite> writes, long timeoutNanos, Callback<Map<String, Failure>> callback) {
+    long deadlineNanos = context.scheduler().getNanos() + timeoutNanos;
+    clusterView.awaitLease(
+        timeoutNanos,
+        callback.onResult(
+            state -> autoCreator.createMissingIndices(state, writes, deadlineNanos,
+                creationFailures -> newIndexGate.awaitKnownIndices(writes, deadlineNanos, callback.onResult(_ -> callback.onSuccess(creationFailures))))));
   }
 
   /** Reads the latest acknowledged value of each document. */
@@ -164,16 +149,46 @@ public final class DocumentCoordinator {
     }
   }
 
-  /** Reads up to {@code maxCount} operations from the primary of a shard. */
-  public void scanShard(
-      IndexMetadata index,
-      int shardNumber,
-      ScanRequest.Selection selection,
-      int maxCount,
-      Callback<ScanResponse> callback) {
-    long deadlineNanos = context.scheduler().getNanos() + WriteOptions.DEFAULT.timeoutNanos();
-    new ScanDispatch(context, deadlineNanos, selection, maxCount, callback)
-        .startScan(index, shardNumber);
+  /** Creates a request for the current attempt of a call. */
+  @FunctionalInterface
+  public interface RequestFactory<R extends Message> {
+    Request<R> createRequest(long stateVersion, long timeoutNanos);
+  }
+
+  /** Sends a request that is safe to repeat to the primary of a shard, across failovers. */
+  public <R extends Message> void callPrimary(ShardId shardId, long timeoutNanos, RequestFactory<R> requests, Callback<R> callback) {
+    new SingleDispatch<>(context, context.scheduler().getNanos() + timeoutNanos, requests, callback).startCall(shardId);
+  }
+
+  /** Succeeds once every shard has executed its items. After a failure, some can have. */
+  public void writeJobBatch(JobWrite write, long timeoutNanos, Callback<JobWrite.Result> callback) {
+    long sourceBytes = write.items().stream().mapToLong(item -> item.write().action().countSourceBytes()).sum();
+    new JobWriteDispatch(context, context.scheduler().getNanos() + timeoutNanos, write, isImport(write.items().size(), sourceBytes), callback).startWrites();
+  }
+
+  /** Creates the index {@code name} if a write would, and fails if a write could not address it. */
+  public void prepareWriteTarget(String name, boolean requireAlias, Callback<Unit> callback) {
+    DocumentWrite write = new DocumentWrite(name, null, null, new WriteItem.Index(new byte[0]), WriteItem.Condition.NONE, requireAlias);
+    prepareIndices(
+        List.of(write),
+        WriteOptions.DEFAULT.timeoutNanos(),
+        callback.onResult(
+            creationFailures -> {
+              try {
+                WriteDispatch.resolveTarget(clusterView.getState(), write, creationFailures);
+              } catch (WulanException failure) {
+                callback.onFailure(failure);
+                return;
+              }
+              callback.onSuccess(Unit.INSTANCE);
+            }));
+  }
+
+  /** Returns the 400 for a document without a routing value in an index that requires one. */
+  public static WulanException createRoutingMissing(IndexMetadata index, String id) {
+    return new Failure(400, "routing_missing_exception", "routing is required for [" + index.name() + "]/[" + id + "]")
+        .withDetail("index", index.name())
+        .toException();
   }
 
   /** Refreshes the shards of {@code reads}, skipping those that cannot be resolved. */
@@ -189,7 +204,7 @@ public final class DocumentCoordinator {
   }
 
   /** Refreshes every copy of those of {@code shardIds} that exist. */
-  void refreshShardsById(List<ShardId> shardIds, Callback<Unit> callback) {
+  public void refreshShardsById(List<ShardId> shardIds, Callback<Unit> callback) {
     long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
     new MaintenanceDispatch(context, deadlineNanos, new MaintenanceRequest.Refresh(), callback)
         .startForShards(shardIds);

@@ -96,8 +96,7 @@ final class IndexAutoCreator {
   /** A delete creates an index only to keep the tombstone of an external version. */
   private static boolean createsIndex(DocumentWrite write) {
     return !(write.action() instanceof WriteItem.Delete)
-        || write.condition() instanceof WriteItem.ExternalVersion
-        || write.condition() instanceof WriteItem.Copied;
+        || write.condition() instanceof WriteItem.ExternalVersion;
   }
 
   private void createIndex(

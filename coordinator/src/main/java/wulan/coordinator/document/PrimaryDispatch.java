@@ -38,7 +38,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
   private static final long MAX_BACKOFF_NANOS = Nanos.ofMillis(500);
 
   /** A short client timeout limits the wait for a primary; it does not cut off a healthy one. */
-  private static final long MIN_EXECUTION_NANOS = Nanos.ofSeconds(1);
+  static final long MIN_EXECUTION_NANOS = Nanos.ofSeconds(1);
 
   /** The time for a node's own timeout response, which is more exact than ours, to arrive. */
   private static final long RESPONSE_MARGIN_NANOS = Nanos.ofMillis(500);
@@ -50,7 +50,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
   }
 
   protected final DispatchContext context;
-  private final long deadlineNanos;
+  protected final long deadlineNanos;
   private final Map<ShardId, ShardBatch<I>> batches = new LinkedHashMap<>();
   private int finishedCount;
   private boolean completed;
@@ -80,6 +80,11 @@ abstract class PrimaryDispatch<I, R extends Message> {
     return null;
   }
 
+  /** Returns whether the failure of a call ends its shards, instead of being retried. */
+  protected boolean isFinalFailure(WulanException failure) {
+    return failure.getFailure().status() < 500;
+  }
+
   /** Returns how much longer than its timeout a healthy node can take to answer. */
   protected long getExtraWaitNanos() {
     return 0;
@@ -89,12 +94,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
   static String getRoutingValue(IndexResolver.DocumentTarget target, String id) {
     IndexMetadata index = target.index().metadata();
     if (target.routing() == null && index.mapping().isRoutingRequired()) {
-      throw new Failure(
-              400,
-              "routing_missing_exception",
-              "routing is required for [" + index.name() + "]/[" + id + "]")
-          .withDetail("index", index.name())
-          .toException();
+      throw DocumentCoordinator.createRoutingMissing(index, id);
     }
     return target.routing() == null ? id : target.routing();
   }
@@ -240,7 +240,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
       Call call, List<ShardBatch<I>> nodeBatches, WulanException exception) {
     Failure failure = exception.getFailure();
     for (ShardBatch<I> batch : nodeBatches) {
-      if (batch.call == call && failure.status() < 500) {
+      if (batch.call == call && isFinalFailure(exception)) {
         batch.call = null;
         failBatch(batch, failure);
       } else if (batch.call == call) {

@@ -1,5 +1,7 @@
 package wulan.coordinator.document;
 
+import wulan.api.search.FetchOptions;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -33,7 +35,7 @@ import wulan.state.IndexResolver;
 public final class RefreshedReader {
   private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
   private static final HitsRequest ONE_HIT =
-      new HitsRequest(0, 1, List.of(), false, ScrollWriter.createFetchOptions(SourceFilter.ALL));
+      new HitsRequest(0, 1, List.of(), false, new FetchOptions(SourceFilter.ALL, true, true, true, false, List.of(), List.of(), null, List.of(), false));
 
   private final Scheduler scheduler;
   private final ClusterView clusterView;

@@ -1,5 +1,7 @@
 package wulan.coordinator.document;
 
+import wulan.state.job.IndexSwap;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -39,39 +41,37 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private static final long MAX_REFRESH_WAIT_NANOS = Nanos.ofSeconds(30);
 
   private final WriteOptions options;
-  private final Map<String, WriteFilter> filters;
   private final Callback<List<WriteOutcome>> callback;
   private final boolean imported;
   private final long requestId;
   private int attemptCount;
   private final long startNanos;
+  private List<DocumentWrite> writes = List.of();
   private WriteOutcome[] outcomes = {};
 
   WriteDispatch(
       DispatchContext context,
       long deadlineNanos,
       WriteOptions options,
-      boolean imported,
-      Map<String, WriteFilter> filters,
+ boolean imported,
       Callback<List<WriteOutcome>> callback) {
     super(context, deadlineNanos);
     this.options = options;
-    this.imported = imported;
-    this.filters = filters;
+ this.imported = imported;
     this.callback = callback;
     requestId = context.scheduler().getRandom().nextLong() | 1;
     startNanos = context.scheduler().getNanos();
   }
 
   /** {@code creationFailures} tells why each index that is still missing was not created. */
-  void startWrites(List<DocumentWrite> writes, Map<String, Failure> creationFailures) {
+  void startWrites(List<DocumentWrite> newWrites, Map<String, Failure> creationFailures) {
+ writes = newWrites;
     ClusterState state = context.clusterView().getState();
     outcomes = new WriteOutcome[writes.size()];
     for (int i = 0; i < outcomes.length; i++) {
       DocumentWrite write = writes.get(i);
       try {
         IndexResolver.DocumentTarget target = resolveTarget(state, write, creationFailures);
-        checkFiltered(target, write);
         String id = write.id() != null ? write.id() : generateId();
         addItem(
             target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));
@@ -84,7 +84,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     startDelivery();
   }
 
-  private static IndexResolver.DocumentTarget resolveTarget(
+  static IndexResolver.DocumentTarget resolveTarget(
       ClusterState state, DocumentWrite write, Map<String, Failure> creationFailures) {
     String name = write.index();
     // As in OpenSearch, a delete can name an index that exists.
@@ -117,14 +117,6 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       throw block.toException();
     }
     return target;
-  }
-
-  /** An alias can have replaced the index that a filtered write names. */
-  private void checkFiltered(IndexResolver.DocumentTarget target, DocumentWrite write) {
-    if (filters.containsKey(write.index())
-        && !target.index().metadata().name().equals(write.index())) {
-      throw IndexResolver.createIndexNotFound(write.index());
-    }
   }
 
   private String generateId() {
@@ -165,8 +157,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               ++attemptCount,
               batch.possiblyExecuted,
               batch.knownCommitPoint,
-              batch.items,
-              filters.get(batch.index.name())));
+              batch.items));
     }
     return new WriteRequest(
         requestId,
@@ -209,15 +200,17 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   @Override
   protected void recordFailure(ShardBatch<WriteItem> batch, Failure failure) {
-    boolean unknown =
-        batch.possiblyExecuted && !failure.type().equals(IndexResolver.INDEX_NOT_FOUND);
+    boolean deleted = failure.type().equals(IndexResolver.INDEX_NOT_FOUND);
+    // The source of a live reindex can be deleted as soon as its documents are in the destination.
+    boolean replaced = deleted && IndexSwap.retainsTombstones(batch.index);
+    boolean unknown = batch.possiblyExecuted && (!deleted || replaced);
     WriteResult result =
         new WriteResult.Failed(
             unknown
                 ? ShardFailures.createUnknownOutcome(batch.shardId, batch.lastProblem)
                     .withDetail("index", batch.index.name())
                     .withCause(failure)
-                : failure);
+                : replaced ? requireNonNull(batch.index.swap()).createReplacedFailure(batch.index) : failure);
     for (int i = 0; i < batch.items.size(); i++) {
       recordResult(batch, i, result);
     }
@@ -230,6 +223,40 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   @Override
   protected void completeRequest() {
-    callback.onSuccess(Arrays.asList(outcomes));
+    List<Integer> replacedItems = new ArrayList<>(0);
+    long swapVersion = -1;
+    for (int i = 0; i < outcomes.length; i++) {
+      if (outcomes[i].result() instanceof WriteResult.Failed(Failure failure) && IndexSwap.findReplacedVersion(failure) >= 0) {
+        replacedItems.add(i);
+        swapVersion = Math.max(swapVersion, IndexSwap.findReplacedVersion(failure));
+      }
+    }
+    if (replacedItems.isEmpty()) {
+      callback.onSuccess(Arrays.asList(outcomes));
+    } else {
+      routeAgain(replacedItems, swapVersion);
+    }
+  }
+
+  /**
+   * Sends the items that a primary has refused after the swap of a live reindex to the index that
+   * their name has now. That primary has checked that no earlier attempt executed them.
+   */
+  private void routeAgain(List<Integer> itemIndices, long swapVersion) {
+    Callback<List<WriteOutcome>> merge =
+        Callback.createCallback(
+            newOutcomes -> {
+              for (int i = 0; i < itemIndices.size(); i++) {
+                outcomes[itemIndices.get(i)] = newOutcomes.get(i);
+              }
+              callback.onSuccess(Arrays.asList(outcomes));
+            },
+            _ -> callback.onSuccess(Arrays.asList(outcomes)));
+    context.clusterView().awaitState(
+        state -> state.version() >= swapVersion,
+        Math.max(MIN_EXECUTION_NANOS, deadlineNanos - context.scheduler().getNanos()),
+        merge.onResult(
+            _ -> new WriteDispatch(context, deadlineNanos, options, imported, merge)
+                .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of())));
   }
 }

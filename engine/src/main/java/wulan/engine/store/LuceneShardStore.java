@@ -474,7 +474,7 @@ final class LuceneShardStore implements ShardStore {
 
   private TombstoneExpiry computeExpiry(long nowMillis) {
     return new TombstoneExpiry(
-        ShardClock.computeExpiryMillis(index, nowMillis), leases.getMaxDroppableSeqNo());
+        ShardClock.computeDropMillis(index, nowMillis), leases.getMaxDroppableSeqNo());
   }
 
   private static boolean hasDroppableRecords(SegmentView view) {

@@ -59,7 +59,8 @@ final class IndexSettingsUpdate {
         updated.withSetting(IndexSettings.REPLICA_COUNT.key(), replicaCount),
         metadata.mapping(),
         metadata.aliases(),
-        metadata.analysisVersion());
+        metadata.analysisVersion(),
+metadata.swap());
   }
 
   /**

@@ -1,5 +1,7 @@
 package wulan.master.protocol;
 
+import wulan.state.job.JobRequest;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -38,6 +40,7 @@ public final class MasterCalls {
           ExcludeNodeRequest.class,
           FinalizeUpgradeRequest.class,
           ForgetNodeRequest.class,
+          JobRequest.class,
           JoinRequest.class,
           MarkReplayedRequest.class,
           MarkShuttingDownRequest.class,

@@ -1,5 +1,10 @@
 package wulan.replication.protocol;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
+import wulan.api.write.WriteFilter;
+
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
@@ -21,4 +26,19 @@ public record ScanRequest(
   /** The unexpired tombstones above {@code afterSeqNo}, in the order of their sequence numbers. */
   @TypeId(1)
   public record Tombstones(long afterSeqNo) implements Selection {}
+
+  /** The latest version or the tombstone of each ID above {@code afterSeqNo}, in the same order. */
+  @TypeId(2)
+  public record Changes(long afterSeqNo, SourceFilter sourceFilter) implements Selection {}
+
+  /**
+   * The current versions of {@code matches}, in their order, without those that have been deleted or
+   * that no longer match {@code filter}.
+   */
+  @TypeId(3)
+  public record Documents(List<Match> matches, @Nullable WriteFilter filter, SourceFilter sourceFilter)
+      implements Selection {}
+
+  /** A version of a document that a search has found. */
+  public record Match(String id, @Nullable String routing, long seqNo, long primaryTerm) {}
 }

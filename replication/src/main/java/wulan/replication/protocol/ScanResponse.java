@@ -1,6 +1,7 @@
 package wulan.replication.protocol;
 
 import java.util.List;
+import wulan.api.job.JobPosition;
 import wulan.replication.Operation;
 import wulan.runtime.Message;
 import wulan.runtime.codec.TypeId;
@@ -9,12 +10,11 @@ import wulan.runtime.codec.TypeId;
  * The result of a {@link ScanRequest}.
  *
  * @param operations with whole sources
- * @param scannedSeqNo where the next request continues
- * @param lastSeqNo the last operation of the store. The scan is complete once {@code scannedSeqNo}
- *     has reached it
- * @param droppedSeqNo the store has dropped no tombstone above this sequence number
+ * @param end where the next request continues
+ * @param complete whether the scan has reached the end of its selection
+ * @param droppedSeqNo the store has dropped no tombstone above this sequence number; -1 for a
+ *     selection of documents
  */
 @TypeId(7342)
-public record ScanResponse(
-    List<Operation> operations, long scannedSeqNo, long lastSeqNo, long droppedSeqNo)
+public record ScanResponse(List<Operation> operations, JobPosition end, boolean complete, long droppedSeqNo)
     implements Message {}

@@ -1,5 +1,7 @@
 package wulan.replication.testing;
 
+import wulan.replication.job.CursorRecord;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -382,12 +384,13 @@ public final class MemoryStore implements ShardStore {
     beginWrite();
     provider.checkFreeSpace("merge", provider.getPaddingBytes(committed));
     mergedSinceCommit = true;
-    long expiryMillis = ShardClock.computeExpiryMillis(index, getElapsedMillis());
+    long expiryMillis = ShardClock.computeDropMillis(index, getElapsedMillis());
     long maxSeqNo = leasedSeqNos.stream().min(Long::compare).orElse(Long.MAX_VALUE);
     for (Operation operation : List.copyOf(documents.values())) {
       if (operation.isDelete()
           && operation.elapsedMillis() < expiryMillis
-          && operation.seqNo() <= maxSeqNo) {
+          && !operation.id().equals(CursorRecord.ID)
+&& operation.seqNo() <= maxSeqNo) {
         documents.remove(operation.id());
         visibleDocuments.remove(operation.id(), operation);
         droppedSeqNo = Math.max(droppedSeqNo, operation.seqNo());

@@ -39,20 +39,5 @@ public final class DocumentRoutes {
     router.registerRoute(
         "GET,HEAD", Access.READ, new GetHandler(reader, true), "/{index}/_source/{id}");
     router.registerRoute("GET,POST", null, new MultiGetHandler(reader), "/_mget", "/{index}/_mget");
-
-    ScrollJobs jobs =
-        new ScrollJobs(
-            runtime.getLane(Lane.Kind.DATA).scheduler(),
-            searchCoordinator,
-            coordinator,
-            new TaskRegistry(runtime));
-    TaskHandlers tasks = new TaskHandlers(runtime.getLane(Lane.Kind.DATA), clusterView);
-    router.registerRoute("GET", null, tasks::prepareGet, "/_tasks/{task_id}");
-    router.registerRoute("POST", null, tasks::prepareCancel, "/_tasks/{task_id}/_cancel");
-    router.registerRoute(
-        "POST", Access.WRITE, new WriteByQueryHandler(jobs, true), "/{index}/_delete_by_query");
-    router.registerRoute(
-        "POST", Access.WRITE, new WriteByQueryHandler(jobs, false), "/{index}/_update_by_query");
-    router.registerRoute("POST", null, new ReindexHandler(jobs, clusterView), "/_reindex");
   }
 }

@@ -7,10 +7,10 @@ import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 
 /** Parses the query parameters that every write request has. */
-final class WriteParameters {
+public final class WriteParameters {
   private WriteParameters() {}
 
-  static WriteOptions parseOptions(RestRequest request) {
+  public static WriteOptions parseOptions(RestRequest request) {
     RefreshPolicy refresh =
         switch (request.getString("refresh", "false")) {
           case "false" -> RefreshPolicy.NONE;

@@ -19,7 +19,7 @@ import wulan.runtime.WulanException;
  * One write while its parameters are being collected, from a URL, a bulk action line or an update
  * body. {@link #toWrite} checks that they are consistent.
  */
-final class WriteSpec {
+public final class WriteSpec {
 
   // OpenSearch's request classes have these values for "not set", and some clients send them.
   static final long UNSET_VERSION = -3;
@@ -211,7 +211,7 @@ final class WriteSpec {
   /**
    * Also accepts an integer in the notation of a decimal, such as {@code 5.0} or {@code 1.7e12}.
    */
-  static long parseLong(String name, String value) {
+  public static long parseLong(String name, String value) {
     try {
       if (value.length() <= MAX_NUMBER_LENGTH) {
         return new BigDecimal(value).longValueExact();
@@ -223,7 +223,7 @@ final class WriteSpec {
         "Failed to parse integer parameter [" + name + "] with value [" + value + "]");
   }
 
-  static String parseChoice(String name, String value, String... choices) {
+  public static String parseChoice(String name, String value, String... choices) {
     if (!Arrays.asList(choices).contains(value)) {
       throw WulanException.createIllegalArgument(
           "parameter ["

@@ -48,7 +48,8 @@ public record BlockHandler(AdminContext context, Operation operation) implements
     return context.prepareUpdate(
         request,
         state -> {
-          List<IndexState> indices = resolveIndices.apply(state);
+          IndexParameters.checkDestructive(state, request.getList("index"));
+ List<IndexState> indices = resolveIndices.apply(state);
           indices.stream()
               .map(IndexState::metadata)
               .filter(index -> block.isSet(index) == opens)

@@ -21,9 +21,9 @@ public record DeleteIndexHandler(AdminContext context) implements RestHandler {
         IndexParameters.parseOptions(request, new IndexOptions(false, true, true, false, true));
     return context.prepareUpdate(
         request,
-        state ->
-            new MetadataRequest.DeleteIndices(
-                IndexParameters.listUuids(
-                    IndexResolver.resolveConcreteIndices(state, expression, options))));
+        state -> {
+ IndexParameters.checkDestructive(state, expression);
+ return new MetadataRequest.DeleteIndices(IndexParameters.listUuids(IndexResolver.resolveConcreteIndices(state, expression, options)));
+});
   }
 }

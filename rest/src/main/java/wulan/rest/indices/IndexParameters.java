@@ -1,5 +1,8 @@
 package wulan.rest.indices;
 
+import wulan.runtime.WulanException;
+import wulan.state.ClusterSettings;
+
 import java.util.List;
 import java.util.function.Function;
 import wulan.rest.http.RestRequest;
@@ -50,5 +53,15 @@ public final class IndexParameters {
 
   static List<IndexUuid> listUuids(List<IndexState> indices) {
     return indices.stream().map(index -> index.metadata().uuid()).toList();
+  }
+
+  /** Throws a 400 if {@code expression} is more than names, and the cluster requires names. */
+  static void checkDestructive(ClusterState state, List<String> expression) {
+    if (ClusterSettings.DESTRUCTIVE_REQUIRES_NAME.getValue(state)
+        && (expression.isEmpty() || expression.contains("_all") || expression.stream().anyMatch(Wildcards::isPattern))) {
+      throw WulanException.createIllegalArgument(
+          "Wildcard expressions or all indices are not allowed, because [%s] is true; name the indices instead of %s"
+              .formatted(ClusterSettings.DESTRUCTIVE_REQUIRES_NAME.key(), expression));
+    }
   }
 }

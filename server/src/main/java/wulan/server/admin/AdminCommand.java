@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       DeleteKeyCommand.class,
       DrainCommand.class,
       SnapshotsCommand.class,
+      JobsCommand.class,
       ForgetCommand.class,
       FinalizeUpgradeCommand.class,
       ForceMasterCommand.class,

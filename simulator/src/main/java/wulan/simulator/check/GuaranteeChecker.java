@@ -1,5 +1,7 @@
 package wulan.simulator.check;
 
+import wulan.replication.job.CursorRecord;
+
 import static java.util.Objects.requireNonNull;
 import static wulan.simulator.check.Checks.checkCondition;
 
@@ -76,7 +78,9 @@ public final class GuaranteeChecker implements ClusterObserver {
     if (!damage.getRolledBackShards().contains(shardId)
         && getHistory(shardId).addOperation(operation)) {
       checkDurability(shardId, operation.seqNo());
-      Operation earlier = operationsByToken.put(requireNonNull(operation.routing()), operation);
+      // The documents of jobs have no token, and their client checks them.
+      String token = operation.id().equals(CursorRecord.ID) ? null : operation.routing();
+      Operation earlier = token == null ? null : operationsByToken.put(token, operation);
       checkCondition(
           earlier == null,
           () ->

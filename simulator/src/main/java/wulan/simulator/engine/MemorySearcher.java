@@ -1,5 +1,7 @@
 package wulan.simulator.engine;
 
+import java.util.Collections;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,8 +89,8 @@ public final class MemorySearcher implements NodeSearcher {
       engine.throwInjectedFailure();
       List<Operation> documents = ((Reader) shard.reader()).getDocuments();
       for (int doc = 0; doc < documents.size(); doc++) {
-        hits.add(
-            new Hit(shard.ordinal(), documents.get(doc).seqNo(), doc, 1, List.of(), null, null));
+        List<@Nullable Object> sortValues = Collections.nCopies(job.body().hits().sort().size(), (long) doc);
+ hits.add(new Hit(shard.ordinal(), documents.get(doc).seqNo(), doc, 1, sortValues, null, null));
       }
     }
     Hits sortedHits = job.body().mergeHits(List.of(new Hits(hits.size(), 1, hits), Hits.EMPTY));

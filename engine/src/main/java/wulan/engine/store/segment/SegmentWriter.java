@@ -1,5 +1,7 @@
 package wulan.engine.store.segment;
 
+import wulan.replication.job.CursorRecord;
+
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -38,13 +40,13 @@ public final class SegmentWriter {
       DictionarySelector dictionaries,
       TombstoneExpiry expiry) {}
 
-  /** A tombstone can be dropped if it is before {@code elapsedMillis} and up to {@code seqNo}. */
+  /** A tombstone can be dropped if it is before {@code elapsedMillis} and up to {@code seqNo}, unless it is the record of job cursors. */
   public record TombstoneExpiry(long elapsedMillis, long seqNo) {
     public static final TombstoneExpiry NONE = new TombstoneExpiry(Long.MIN_VALUE, -1);
     public static final TombstoneExpiry ALL = new TombstoneExpiry(Long.MAX_VALUE, Long.MAX_VALUE);
 
     boolean coversTombstone(Operation tombstone) {
-      return tombstone.elapsedMillis() < elapsedMillis && tombstone.seqNo() <= seqNo;
+      return tombstone.elapsedMillis() < elapsedMillis && tombstone.seqNo() <= seqNo && !tombstone.id().equals(CursorRecord.ID);
     }
   }
 

@@ -1,0 +1,26 @@
+package wulan.coordinator.document;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.api.job.ItemFailure;
+import wulan.api.job.JobCursor;
+import wulan.api.job.JobPosition;
+import wulan.api.write.WriteFilter;
+import wulan.api.write.WriteItem;
+import wulan.state.IndexMetadata;
+
+/**
+ * The writes of one batch of a job's stream. Each takes effect once, however often it is sent.
+ *
+ * @param confirmed see {@link JobCursor#confirmed}
+ * @param items in ascending order of position
+ */
+public record JobWrite(
+    IndexMetadata index, long jobId, int streamIndex, JobPosition confirmed, List<Item> items, @Nullable WriteFilter filter, int requiredCopyCount) {
+  /** {@code seqNo} is the position of {@code write}, or -1 if its ID is. */
+  public record Item(int shardNumber, long seqNo, WriteItem write) {}
+
+  /** The cursors of the written shards by shard number, and the failures among the new outcomes. */
+  public record Result(Map<Integer, JobCursor> cursors, List<ItemFailure> failures) {}
+}

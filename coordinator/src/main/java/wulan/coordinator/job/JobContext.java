@@ -1,0 +1,52 @@
+package wulan.coordinator.job;
+
+import wulan.runtime.NodeId;
+
+import java.util.function.Consumer;
+import wulan.coordinator.document.DocumentCoordinator;
+import wulan.coordinator.search.SearchCoordinator;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
+import wulan.runtime.Scheduler;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterView;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexResolver;
+import wulan.state.IndexState;
+import wulan.state.MasterClient;
+
+/** What the parts of the job service share. Data loop only. */
+record JobContext(
+    NodeId localNodeId,
+    Scheduler scheduler,
+    BlockingExecutor executor,
+    ClusterView clusterView,
+    MasterClient masterClient,
+    DocumentCoordinator documents,
+    SearchCoordinator searches) {
+  /** The timeout of one call to a primary or the master. A job repeats a call that times out. */
+  static final long CALL_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+
+  /** Calls {@code nextStep} with a result, and fails {@code callback} if it throws. */
+  static <S> Callback<S> continueWith(Callback<?> callback, Consumer<S> nextStep) {
+    return callback.onResult(
+        result -> {
+          try {
+            nextStep.accept(result);
+          } catch (WulanException failure) {
+            callback.onFailure(failure);
+          }
+        });
+  }
+
+  /** Returns an index of the applied state, or throws a 404. */
+  IndexMetadata requireIndex(IndexUuid uuid) {
+    IndexState index = clusterView.getState().getIndex(uuid);
+    if (index == null) {
+      throw IndexResolver.createIndexNotFound(uuid.toString());
+    }
+    return index.metadata();
+  }
+}

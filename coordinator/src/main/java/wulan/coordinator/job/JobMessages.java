@@ -1,0 +1,42 @@
+package wulan.coordinator.job;
+
+import java.util.List;
+import java.util.Map;
+import wulan.api.job.ItemFailure;
+import wulan.api.job.JobCursor;
+import wulan.api.job.JobPosition;
+import wulan.runtime.Message;
+import wulan.runtime.Request;
+import wulan.runtime.codec.TypeId;
+
+/** The messages between the nodes that take part in a job. Sent over the data lane. */
+final class JobMessages {
+  private JobMessages() {}
+
+  /** Asks the owner of a job for its progress. */
+  @TypeId(7361)
+  record GetProgress(long stateVersion, long jobId) implements Request<JobProgress> {}
+
+  /**
+   * Asks the node of a source primary to read and write the next batch of a stream. Safe to repeat.
+   *
+   * @param after every shard has executed the stream's writes up to here
+   * @param quota how many matches, in the order of the job's sort, the stream can still visit
+   * @param tombstones whether a reindex has copied its documents, and continues with tombstones
+   */
+  @TypeId(7362)
+  record RunBatch(
+      long stateVersion, long jobId, int streamIndex, JobPosition after, int maxCount, long quota, boolean tombstones)
+      implements Request<BatchResult> {}
+
+  /**
+   * The outcome of a batch that every shard has executed.
+   *
+   * @param complete whether the stream had no more to read
+   * @param cursors of the shards that the batch wrote to, by shard number
+   */
+  @TypeId(7363)
+  record BatchResult(
+      JobPosition end, boolean complete, int itemCount, Map<Integer, JobCursor> cursors, List<ItemFailure> failures)
+      implements Message {}
+}

@@ -1,0 +1,42 @@
+package wulan.coordinator.job;
+
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.job.ItemFailure;
+import wulan.api.job.JobCounts;
+import wulan.runtime.Failure;
+import wulan.runtime.Message;
+import wulan.runtime.codec.TypeId;
+
+/**
+ * What a {@link DocumentJob} has done so far, or its outcome.
+ *
+ * @param slices the counts of each slice
+ * @param retryCount the batches that the current owner has repeated
+ * @param throttledMillis the delays of the current owner
+ * @param delayMillis the time until the throttle permits the next batch
+ * @param failures the writes that ended the job
+ * @param abortCause any other failure that ended the job, or that kept it from starting
+ * @param swapped whether a live reindex has moved its alias
+ */
+@TypeId(7365)
+public record JobSummary(
+    boolean started,
+    long tookMillis,
+    long totalCount,
+    int batchSize,
+    List<JobCounts> slices,
+    int retryCount,
+    long throttledMillis,
+    long delayMillis,
+    List<ItemFailure> failures,
+    @Nullable Failure abortCause,
+    boolean swapped)
+    implements Message {
+  /** Returns the outcome of a job that had nothing to do, or that {@code failure} kept from starting. */
+  static JobSummary createEmpty(JobParameters parameters, long tookMillis, @Nullable Failure failure) {
+    return new JobSummary(
+        failure == null, tookMillis, 0, parameters.batchSize(), Collections.nCopies(parameters.sliceCount(), JobCounts.ZERO), 0, 0, 0, List.of(), failure, false);
+  }
+}

@@ -1,0 +1,212 @@
+package wulan.coordinator.job;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
+import wulan.api.query.Query;
+import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
+import wulan.coordinator.search.Preference;
+import wulan.coordinator.search.SearchScope;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexOptions;
+import wulan.state.IndexResolver;
+
+import wulan.replication.protocol.ScanRequest.Match;
+
+/**
+ * The matches that this node has listed for the streams that it serves, in the order of their IDs. It
+ * is only a cache: a list that is lost is searched again. Data loop only.
+ */
+final class MatchLists {
+  /** A stream with more matches is searched again for the next ones. */
+  private static final int MAX_LIST_SIZE = 200_000;
+
+  /** Beyond this many matches in all lists, about 100 MB, further streams wait. */
+  private static final int MAX_MATCH_COUNT = 1_000_000;
+
+  private static final int MAX_SEARCH_COUNT = 4;
+  private static final long IDLE_NANOS = Nanos.ofSeconds(30);
+  private static final Comparator<Match> ID_ORDER = Comparator.comparing(Match::id);
+
+  /** The next matches of a stream; {@code complete} if it has no others. */
+  record Page(List<Match> matches, boolean complete) {}
+
+  private record Key(long jobId, int streamIndex) {}
+
+  /** All matches above {@code afterId}, or only the first ones if {@code truncated}. */
+  private static final class MatchList {
+    final String afterId;
+    final List<Callback<Unit>> waiters = new ArrayList<>();
+    List<Match> matches = new ArrayList<>();
+    boolean truncated;
+    boolean loaded;
+    long usedNanos;
+
+    MatchList(String afterId) {
+      this.afterId = afterId;
+    }
+
+    boolean coversNext(String id) {
+      return afterId.compareTo(id) <= 0 && (!truncated || id.compareTo(matches.getLast().id()) < 0);
+    }
+  }
+
+  private final JobContext context;
+  private final Map<Key, MatchList> lists = new LinkedHashMap<>();
+  private final Deque<Runnable> queuedSearches = new ArrayDeque<>();
+  private int searchCount;
+
+  MatchLists(JobContext context) {
+    this.context = context;
+  }
+
+  void dropEndedJobs(ClusterState state) {
+    lists.keySet().removeIf(key -> !state.jobs().running().containsKey(key.jobId()));
+  }
+
+  /** Frees the list of a stream that has written its last match. */
+  void dropList(JobMessages.RunBatch request) {
+    lists.remove(new Key(request.jobId(), request.streamIndex()));
+  }
+
+  void readPage(DocumentJob job, JobMessages.RunBatch request, Callback<Page> callback) {
+    Key key = new Key(request.jobId(), request.streamIndex());
+    String afterId = request.after().id();
+    MatchList list = lists.get(key);
+    Callback<Unit> readAgain = JobContext.continueWith(callback, _ -> readPage(job, request, callback));
+    if (list != null && !list.loaded) {
+      list.waiters.add(readAgain);
+    } else if (list != null && list.coversNext(afterId)) {
+      list.usedNanos = context.scheduler().getNanos();
+      int found = Collections.binarySearch(list.matches, new Match(afterId, null, 0, 0), ID_ORDER);
+      int start = found >= 0 ? found + 1 : -found - 1;
+      int end = Math.min(list.matches.size(), start + request.maxCount());
+      callback.onSuccess(new Page(list.matches.subList(start, end), end == list.matches.size() && !list.truncated));
+    } else if (!context.clusterView().getState().jobs().running().containsKey(request.jobId())) {
+      throw WulanException.createRejection("job [" + request.jobId() + "] has ended");
+    } else {
+      lists.remove(key);
+      checkCapacity();
+      MatchList newList = new MatchList(afterId);
+      newList.waiters.add(readAgain);
+      lists.put(key, newList);
+      queuedSearches.add(() -> searchMatches(job, request, newList, createCompletion(key, newList)));
+      startQueuedSearch();
+    }
+  }
+
+  private void checkCapacity() {
+    if (countMatches() >= MAX_MATCH_COUNT) {
+      long nowNanos = context.scheduler().getNanos();
+      lists.values().removeIf(list -> list.loaded && nowNanos - list.usedNanos > IDLE_NANOS);
+    }
+    if (countMatches() >= MAX_MATCH_COUNT) {
+      throw WulanException.createRejection("this node holds " + MAX_MATCH_COUNT + " matches of other jobs and shards");
+    }
+  }
+
+  private long countMatches() {
+    return lists.values().stream().mapToLong(list -> list.matches.size()).sum();
+  }
+
+  private void startQueuedSearch() {
+    if (searchCount < MAX_SEARCH_COUNT && !queuedSearches.isEmpty()) {
+      searchCount++;
+      context.scheduler().executeTask(queuedSearches.remove());
+    }
+  }
+
+  private Callback<Unit> createCompletion(Key key, MatchList list) {
+    Consumer<Consumer<Callback<Unit>>> complete =
+        notification -> {
+          searchCount--;
+          startQueuedSearch();
+          list.waiters.forEach(notification);
+          list.waiters.clear();
+        };
+    return Callback.createCallback(
+        done -> {
+          list.loaded = true;
+          complete.accept(waiter -> waiter.onSuccess(done));
+        },
+        failure -> {
+          lists.remove(key, list);
+          // The copy that a scroll reads can be lost at any time, and another search finds a new one.
+          WulanException reported =
+              failure.getFailure().status() == 404 && !failure.hasType(IndexResolver.INDEX_NOT_FOUND)
+                  ? WulanException.createRejection(failure.getFailure().reason())
+                  : failure;
+          complete.accept(waiter -> waiter.onFailure(reported));
+        });
+  }
+
+  private void searchMatches(DocumentJob job, JobMessages.RunBatch request, MatchList list, Callback<Unit> callback) {
+    DocumentJob.JobStream stream = job.streams().get(request.streamIndex());
+    ShardId shardId = stream.shardId();
+    Query query = job.getQuery(shardId.index());
+    HitScroller scroller =
+        new HitScroller(
+            context.searches(),
+            job.parameters().keepAliveNanos(),
+            (hits, next) -> addHits(list, hits, next),
+            callback.onResult(_ -> sortMatches(list, callback)));
+    context.clusterView().awaitLease(
+        JobContext.CALL_TIMEOUT_NANOS,
+        JobContext.continueWith(
+            callback,
+            _ -> {
+              IndexMetadata index = context.requireIndex(shardId.index());
+              scroller.scrollHits(
+                  new SearchScope(
+                      List.of(index.name()),
+                      IndexOptions.DEFAULT,
+                      List.of(),
+                      new Preference(List.of(shardId.number()), job.preference().rule(), job.preference().arguments())),
+                  stream.part().sliceCount() == 1 ? query : Query.Bool.createFiltered(query, stream.part()),
+                  job.parameters().selectsBySort() ? job.parameters().sort() : List.of(),
+                  HitScroller.getPageSize(index),
+                  request.quota());
+            }));
+  }
+
+  private void addHits(MatchList list, List<Hit> hits, Callback<Unit> callback) {
+    for (Hit hit : hits) {
+      HitContent content = requireNonNull(hit.content());
+      if (content.id().compareTo(list.afterId) > 0) {
+        list.matches.add(new Match(content.id(), content.routing(), hit.seqNo(), content.primaryTerm()));
+      }
+    }
+    if (list.matches.size() > MAX_LIST_SIZE * 3 / 2) {
+      sortMatches(list, callback);
+    } else {
+      callback.onSuccess(Unit.INSTANCE);
+    }
+  }
+
+  private void sortMatches(MatchList list, Callback<Unit> callback) {
+    List<Match> unsorted = list.matches;
+    context.executor().submitTask(
+        () -> unsorted.stream().sorted(ID_ORDER).limit(MAX_LIST_SIZE).collect(Collectors.toCollection(ArrayList::new)),
+        callback.onResult(
+            sorted -> {
+              list.truncated |= sorted.size() < unsorted.size();
+              list.matches = sorted;
+              callback.onSuccess(Unit.INSTANCE);
+            }));
+  }
+}

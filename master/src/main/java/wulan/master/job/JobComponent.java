@@ -1,0 +1,106 @@
+package wulan.master.job;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.master.MasterComponent;
+import wulan.master.MasterContext;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexValidator;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.job.Job;
+import wulan.state.job.JobRequest;
+
+/** Records jobs, and keeps each running one on a node that is online. */
+public final class JobComponent implements MasterComponent {
+  private static final int MAX_RUNNING_COUNT = 200;
+
+  private final MasterContext context;
+  private final SwapTransitions swaps;
+
+  public JobComponent(MasterContext context, IndexValidator validator) {
+    this.context = context;
+    this.swaps = new SwapTransitions(context.getScheduler(), validator);
+  }
+
+  @Override
+  public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    if (!(request instanceof JobRequest jobRequest)) {
+      return false;
+    }
+    Job job = builder.getState().jobs().running().get(jobRequest.jobId());
+    if (jobRequest instanceof JobRequest.Start(Job newJob)) {
+      startJob(builder, sender, newJob);
+    } else if (job != null) {
+      changeJob(builder, job, sender.equals(job.owner()), jobRequest);
+    }
+    return true;
+  }
+
+  @Override
+  public void reconcileState(StateBuilder builder) {
+    if (builder.getBaseState().jobs().running().isEmpty()) {
+      return;
+    }
+    ClusterState state = builder.getState();
+    for (Job job : state.jobs().running().values()) {
+      NodeIdentity owner = job.owner();
+      NodeIdentity newOwner = owner != null && canOwnJobs(state.findProcess(owner)) ? null : selectOwner(state);
+      if (newOwner != null) {
+        builder.applyChange(new StateChange.PutJob(job.withOwner(newOwner)));
+        swaps.liftHold(builder, job);
+      }
+      swaps.reconcileSwap(builder, job);
+    }
+  }
+
+  private void startJob(StateBuilder builder, NodeIdentity sender, Job job) {
+    ClusterState state = builder.getState();
+    if (state.jobs().findJob(job.getId()) != null) {
+      return;
+    }
+    if (job.outcome() == null) {
+      if (state.jobs().running().size() >= MAX_RUNNING_COUNT) {
+        throw WulanException.createRejection("the cluster already runs " + MAX_RUNNING_COUNT + " jobs");
+      }
+      swaps.admitJob(builder, job);
+    }
+    builder.applyChange(
+        new StateChange.PutJob(canOwnJobs(state.findProcess(sender)) ? job.withOwner(sender) : job));
+  }
+
+  private void changeJob(StateBuilder builder, Job job, boolean fromOwner, JobRequest request) {
+    switch (request) {
+      case JobRequest.Cancel _ when !job.cancelled() && !SwapTransitions.hasMovedAlias(builder.getState(), job) -> {
+        builder.applyChange(new StateChange.PutJob(job.withCancellation()));
+        swaps.liftHold(builder, job);
+      }
+      case JobRequest.Rethrottle(long requestId, _, double rate) ->
+          builder.applyOnce(requestId, () -> List.of(new StateChange.PutJob(job.withRate(rate))));
+      case JobRequest.Finish finish when finish.startCount() == job.startCount() -> {
+        swaps.releaseIndices(builder, job);
+        builder.applyChange(new StateChange.PutJob(job.withOutcome(finish.outcome())));
+      }
+      case JobRequest.HoldWrites _ when fromOwner && !job.cancelled() -> swaps.holdWrites(builder, job);
+      case JobRequest.MoveAlias move when fromOwner -> swaps.moveAlias(builder, job, move.heldVersion());
+      default -> {} // The sender learns from the state that nothing has changed.
+    }
+  }
+
+  private @Nullable NodeIdentity selectOwner(ClusterState state) {
+    List<NodeInfo> nodes = state.nodes().values().stream().filter(JobComponent::canOwnJobs).toList();
+    List<NodeInfo> dataNodes = nodes.stream().filter(NodeInfo::dataNode).toList();
+    List<NodeInfo> candidates = dataNodes.isEmpty() ? nodes : dataNodes;
+    return candidates.isEmpty()
+        ? null
+        : candidates.get(context.getScheduler().getRandom().nextInt(candidates.size())).identity();
+  }
+
+  private static boolean canOwnJobs(@Nullable NodeInfo node) {
+    return node != null && node.online() && !node.shuttingDown();
+  }
+}

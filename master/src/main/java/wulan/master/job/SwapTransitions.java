@@ -1,0 +1,205 @@
+package wulan.master.job;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
+import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.state.Alias;
+import wulan.state.ClusterState;
+import wulan.state.IndexBlock;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexResolver;
+import wulan.state.IndexState;
+import wulan.state.IndexValidator;
+import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.job.IndexSwap;
+import wulan.state.job.Job;
+
+import wulan.state.job.IndexSwap.Phase;
+
+/**
+ * Moves the two indices of a live reindex through their {@linkplain Phase phases}. A method does
+ * nothing for a job without a swap, or for an index that has been deleted.
+ */
+final class SwapTransitions {
+  /** A hold that has not led to a swap by then is lifted, and the job tries again later. */
+  private static final long MAX_HOLD_NANOS = Nanos.ofSeconds(3);
+
+  private static final long PRIMARY_TERM_GAP = 10_000;
+
+  private record Hold(long version, long firstSeenNanos) {}
+
+  private final Scheduler scheduler;
+  private final IndexValidator validator;
+  private final Map<Long, Hold> holdsByJobId = new HashMap<>();
+
+  SwapTransitions(Scheduler scheduler, IndexValidator validator) {
+    this.scheduler = scheduler;
+    this.validator = validator;
+  }
+
+  static boolean hasMovedAlias(ClusterState state, Job job) {
+    return IndexSwap.findIndex(state, job, Phase.OPENING) != null;
+  }
+
+  /** Checks a new job against the swaps of the indices that it writes to, and begins its own. */
+  void admitJob(StateBuilder builder, Job job) {
+    ClusterState state = builder.getState();
+    for (IndexUuid uuid : job.header().writtenIndices()) {
+      IndexMetadata index = requireIndex(state, uuid).metadata();
+      IndexSwap swap = index.swap();
+      Failure refusal = IndexSwap.findWriteRefusal(index, 0);
+      if (refusal != null) {
+        throw refusal.toException();
+      } else if (swap != null && swap.phase() == Phase.HELD) {
+        changePhase(builder, index, Phase.FOLLOWED);
+      }
+    }
+    Job.Swap swap = job.header().swap();
+    if (swap != null) {
+      beginSwap(builder, job.getId(), swap);
+    }
+  }
+
+  /** Raises the terms of the destination, and lifts a hold that has lasted too long. */
+  void reconcileSwap(StateBuilder builder, Job job) {
+    if (job.header().swap() == null) {
+      return;
+    }
+    ClusterState state = builder.getState();
+    IndexState destination = IndexSwap.findIndex(state, job, Phase.FILLING);
+    for (int number = 0; destination != null && number < destination.shards().size(); number++) {
+      ShardRouting shard = destination.shards().get(number);
+      long minTerm = requireNonNull(destination.metadata().swap()).minPrimaryTerm();
+      if (shard.primaryTerm() < minTerm && shard.findActivePrimary(state) != null) {
+        builder.applyChange(
+            new StateChange.PutShard(
+                new ShardId(destination.metadata().uuid(), number),
+                shard.withPrimary(minTerm, shard.primaryAllocationId())));
+      }
+    }
+    IndexState source = IndexSwap.findIndex(state, job, Phase.HELD);
+    if (source != null) {
+      long version = requireNonNull(source.metadata().swap()).version();
+      Hold hold = holdsByJobId.get(job.getId());
+      if (hold == null || hold.version() != version) {
+        holdsByJobId.put(job.getId(), new Hold(version, scheduler.getNanos()));
+      } else if (scheduler.getNanos() - hold.firstSeenNanos() > MAX_HOLD_NANOS) {
+        liftHold(builder, job);
+      }
+    }
+  }
+
+  /** Another job that writes to the source would fail at the swap, so it has to end first. */
+  void holdWrites(StateBuilder builder, Job job) {
+    ClusterState state = builder.getState();
+    IndexState source = IndexSwap.findIndex(state, job, Phase.FOLLOWED);
+    if (source != null && state.jobs().findWriter(source.metadata().uuid()) == null) {
+      changePhase(builder, source.metadata(), Phase.HELD);
+    }
+  }
+
+  void liftHold(StateBuilder builder, Job job) {
+    IndexState source = IndexSwap.findIndex(builder.getState(), job, Phase.HELD);
+    if (source != null) {
+      changePhase(builder, source.metadata(), Phase.FOLLOWED);
+    }
+  }
+
+  /** A hold that was lifted and set again has let writes through, so its version must match. */
+  void moveAlias(StateBuilder builder, Job job, long heldVersion) {
+    ClusterState state = builder.getState();
+    IndexState source = IndexSwap.findIndex(state, job, Phase.HELD);
+    if (source == null || requireNonNull(source.metadata().swap()).version() != heldVersion) {
+      return;
+    }
+    Job.Swap swap = requireNonNull(job.header().swap());
+    IndexMetadata destination = addAlias(state, swap);
+    if (findMaxTerm(source) >= requireNonNull(destination.swap()).minPrimaryTerm()) {
+      throw WulanException.createIllegalArgument(
+          "a primary term of [%s] has reached those of [%s]".formatted(source.metadata().name(), destination.name()));
+    }
+    SortedMap<String, Alias> aliases = new TreeMap<>(source.metadata().aliases());
+    aliases.remove(swap.alias());
+    changePhase(builder, source.metadata().withAliases(aliases).withBlock(IndexBlock.WRITE), Phase.REPLACED);
+    changePhase(builder, destination, Phase.OPENING);
+  }
+
+  /** Opens the destination after a swap, and returns both indices to normal after an abort. */
+  void releaseIndices(StateBuilder builder, Job job) {
+    holdsByJobId.remove(job.getId());
+    for (Phase phase : List.of(Phase.FOLLOWED, Phase.HELD, Phase.FILLING, Phase.OPENING)) {
+      IndexState index = IndexSwap.findIndex(builder.getState(), job, phase);
+      if (index != null) {
+        builder.applyChange(new StateChange.PutIndex(index.metadata().withSwap(null)));
+      }
+    }
+  }
+
+  private void beginSwap(StateBuilder builder, long jobId, Job.Swap swap) {
+    ClusterState state = builder.getState();
+    addAlias(state, swap);
+    IndexState source = requireIndex(state, swap.source());
+    IndexMetadata destination = requireIndex(state, swap.destination()).metadata();
+    for (IndexMetadata index : List.of(source.metadata(), destination)) {
+      if (index.swap() != null && !IndexSwap.hasPhase(index, Phase.REPLACED)) {
+        throw WulanException.createIllegalArgument("index [" + index.name() + "] is part of another live reindex");
+      }
+    }
+    long version = state.version() + 1;
+    long minTerm = findMaxTerm(source) + PRIMARY_TERM_GAP;
+    builder.applyChange(
+        new StateChange.PutIndex(source.metadata().withSwap(new IndexSwap(jobId, Phase.FOLLOWED, version, minTerm))));
+    builder.applyChange(
+        new StateChange.PutIndex(destination.withSwap(new IndexSwap(jobId, Phase.FILLING, version, minTerm))));
+  }
+
+  /** Returns the destination with the alias, or throws if the alias cannot move there. */
+  private IndexMetadata addAlias(ClusterState state, Job.Swap swap) {
+    IndexMetadata source = requireIndex(state, swap.source()).metadata();
+    IndexMetadata destination = requireIndex(state, swap.destination()).metadata();
+    Alias alias = source.aliases().get(swap.alias());
+    if (alias == null || state.getAliasedIndices(swap.alias()).size() != 1) {
+      throw WulanException.createIllegalArgument(
+          "[swap_alias] must be an alias of only the source [%s], but was [%s]".formatted(source.name(), swap.alias()));
+    }
+    IndexBlock.READ_ONLY.checkNotSet(source);
+    for (IndexBlock block : IndexBlock.values()) {
+      block.checkNotSet(destination);
+    }
+    SortedMap<String, Alias> aliases = new TreeMap<>(destination.aliases());
+    aliases.put(alias.name(), alias);
+    IndexMetadata aliased = destination.withAliases(aliases);
+    validator.validateIndex(aliased);
+    return aliased;
+  }
+
+  private static void changePhase(StateBuilder builder, IndexMetadata index, Phase phase) {
+    IndexSwap swap = requireNonNull(index.swap());
+    long version = builder.getBaseState().version() + 1;
+    builder.applyChange(
+        new StateChange.PutIndex(index.withSwap(new IndexSwap(swap.jobId(), phase, version, swap.minPrimaryTerm()))));
+  }
+
+  private static long findMaxTerm(IndexState index) {
+    return index.shards().stream().mapToLong(ShardRouting::primaryTerm).max().orElseThrow();
+  }
+
+  private static IndexState requireIndex(ClusterState state, IndexUuid uuid) {
+    IndexState index = state.getIndex(uuid);
+    if (index == null) {
+      throw IndexResolver.createIndexNotFound(uuid.toString());
+    }
+    return index;
+  }
+}

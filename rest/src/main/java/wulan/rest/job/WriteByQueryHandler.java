@@ -1,0 +1,41 @@
+package wulan.rest.job;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import wulan.api.query.Query;
+import wulan.coordinator.job.JobAction;
+import wulan.coordinator.job.JobService;
+import wulan.rest.http.Access;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.query.JsonOptions;
+import wulan.rest.query.QueryParser;
+import wulan.rest.search.SearchBodyParser;
+import wulan.rest.search.SearchParameters;
+import wulan.runtime.WulanException;
+
+/** Serves {@code _delete_by_query} or {@code _update_by_query}. */
+record WriteByQueryHandler(JobService jobs, boolean deletes) implements RestHandler {
+  @Override
+  public Action prepareAction(RestRequest request) {
+    request.getAuthorizer().authorizeRequest(Access.READ, request.getRequiredString("index"));
+    JsonOptions body = new JsonOptions(deletes ? "delete_by_query" : "update_by_query", request.getJsonBody());
+    JsonNode bodyQuery = body.findNode("query");
+    Query query = QueryParser.parseUriQuery(request);
+    if (query == null) {
+      if (bodyQuery == null && deletes) {
+        throw WulanException.createValidationError("query is missing");
+      }
+      query = bodyQuery == null ? Query.MATCH_ALL : QueryParser.parseQuery(bodyQuery);
+    }
+    request.getBoolean("request_cache", false); // There is no request cache.
+    JobRequestParser parser = new JobRequestParser(request, body);
+    return parser.prepareStart(
+        jobs,
+        parser.parseParameters(
+            deletes ? new JobAction.Delete() : new JobAction.Update(),
+            SearchParameters.parseScope(request),
+            SearchBodyParser.applySlice(query, body.findNode("slice")),
+            body.findNode("sort"),
+            request.getInt("scroll_size", JobRequestParser.DEFAULT_BATCH_SIZE)));
+  }
+}

@@ -1,0 +1,185 @@
+package wulan.server;
+
+import java.util.TreeMap;
+import wulan.runtime.IndexUuid;
+import wulan.state.DocumentRouting;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
+import wulan.state.mapping.Mapping;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** {@code _reindex} with {@code swap_alias}, through HTTP on three nodes. */
+class LiveReindexTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 3);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  /** The procedure "Changing a mapping" of docs/jobs.md. */
+  @Test
+  void changesTheMappingAndShardCountUnderEdits() {
+    createIndices("listings", 2, "{'settings':{'number_of_shards':3},'mappings':{'properties':{'city':{'type':'keyword'}}}}");
+    ListingFeed feed = new ListingFeed(2000);
+    feed.loadListings(cluster, "listings");
+    AtomicBoolean stopped = new AtomicBoolean();
+    CompletableFuture<Void> edits =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int i = 0; !stopped.get(); i++) {
+                ListingFeed.sendBulk(cluster, i % 3, "listings", feed.drawEvents(5));
+              }
+            },
+            task -> new Thread(task).start());
+
+    JsonNode response = swapAlias(200, "listings", "");
+    stopped.set(true);
+    edits.join();
+    ListingFeed.sendBulk(cluster, 0, "listings", feed.drawEvents(5));
+
+    assertThat(response.path("alias_swapped").asBoolean()).isTrue();
+    assertThat(cluster.sendOk("GET", "/_alias/listings", null).fieldNames()).toIterable().containsExactly("listings-2");
+    feed.checkListings(cluster, "listings");
+    assertThat(countMatches("listings", "{'term':{'city':'Kota Bogor'}}")).isEqualTo(feed.countLiveListings());
+    cluster.sendExpecting(403, "PUT", "/listings-1/_doc/1", "{}");
+    cluster.sendExpecting(200, "DELETE", "/listings-1", null);
+  }
+
+  @Test
+  void keepsVersionsAndRefusesATokenOfTheSource() {
+    createIndices("tokens", 1, "{}");
+    cluster.sendExpecting(201, "PUT", "/tokens/_doc/deleted", "{}");
+    cluster.sendExpecting(200, "DELETE", "/tokens/_doc/deleted", null);
+    cluster.sendExpecting(201, "PUT", "/tokens/_doc/1?version=7&version_type=external", "{}");
+    JsonNode written = cluster.sendExpecting(200, "POST", "/tokens/_update/1", "{'doc':{'views':1}}");
+
+    swapAlias(200, "tokens", "");
+
+    JsonNode copy = cluster.sendExpecting(200, "GET", "/tokens/_doc/1", null);
+    assertThat(copy.path("_version").asInt()).isEqualTo(8);
+    String condition = "/tokens/_doc/1?if_seq_no=" + copy.path("_seq_no") + "&if_primary_term=";
+    cluster.sendExpecting(409, "PUT", condition + written.path("_primary_term"), "{}");
+    cluster.sendExpecting(200, "PUT", condition + copy.path("_primary_term"), "{}");
+    cluster.sendExpecting(200, "PUT", "/tokens/_doc/1?version=8&version_type=external", "{}");
+    assertThat(cluster.sendExpecting(201, "PUT", "/tokens/_doc/deleted", "{}").path("_version").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void abortsIfTheDestinationRejectsADocument() {
+    createIndices("rejected", 1, "{'mappings':{'properties':{'price':{'type':'long'}}}}");
+    cluster.sendExpecting(201, "PUT", "/rejected/_doc/1", "{'price':'negotiable'}");
+
+    JsonNode response = swapAlias(400, "rejected", "");
+
+    assertThat(response.at("/failures/0/id").asText()).isEqualTo("1");
+    assertThat(response.path("alias_swapped").asBoolean(true)).isFalse();
+    assertThat(cluster.sendExpecting(201, "PUT", "/rejected/_doc/2", "{}").path("_index").asText()).isEqualTo("rejected-1");
+    assertThat(swapAlias(400, "rejected", "").toString()).contains("never been written to");
+  }
+
+  @Test
+  void abortsIfTwoRoutingsOfAnIdMeetInOneShard() {
+    createIndices("twins", 2, "{}");
+    cluster.sendExpecting(201, "PUT", "/twins/_doc/1?routing=0", "{}");
+    cluster.sendExpecting(201, "PUT", "/twins/_doc/1?routing=" + findOtherRouting(), "{}");
+
+    assertThat(swapAlias(400, "twins", "").toString()).contains("two documents [1]");
+  }
+
+  @Test
+  void followsDeletesAndNewRoutingsThatNoTombstoneRetentionCovers() throws Exception {
+    createIndices("moves", 1, "{'settings':{'number_of_shards':2}}");
+    cluster.sendExpecting(200, "PUT", "/moves-1/_settings", "{'gc_deletes':'0s'}");
+    for (String id : List.of("moved", "deleted", "kept")) {
+      cluster.sendExpecting(201, "PUT", "/moves/_doc/" + id + "?routing=0", "{}");
+    }
+    String task = startPausedSwap("moves");
+
+    cluster.sendExpecting(403, "PUT", "/moves-2/_doc/1", "{}");
+    cluster.sendExpecting(200, "DELETE", "/moves/_doc/deleted?routing=0", null);
+    cluster.sendExpecting(200, "PUT", "/moves/_doc/moved?routing=" + findOtherRouting(), "{}");
+    cluster.sendExpecting(200, "POST", "/moves-1/_forcemerge?max_num_segments=1", null);
+    cluster.sendExpecting(200, "POST", "/moves-2/_forcemerge?max_num_segments=1", null);
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
+    assertThat(cluster.sendOk("GET", "/moves/_search", null).findValuesAsText("_id")).containsExactlyInAnyOrder("moved", "kept");
+  }
+
+  @Test
+  void leavesTheAliasAfterACancellation() throws Exception {
+    createIndices("cancelled", 1, "{}");
+    new ListingFeed(10).loadListings(cluster, "cancelled");
+    String task = startPausedSwap("cancelled");
+
+    cluster.sendOk("POST", "/_tasks/" + task + "/_cancel", null);
+
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean(true)).isFalse();
+    assertThat(cluster.sendExpecting(201, "PUT", "/cancelled/_doc/new", "{}").path("_index").asText()).isEqualTo("cancelled-1");
+    cluster.sendExpecting(201, "PUT", "/cancelled-2/_doc/new", "{}");
+  }
+
+  @Test
+  void refusesInvalidRequests() {
+    createIndices("invalid", 1, "{}");
+    String body = "{'source':{'index':'%s'},'dest':{'index':'%s'},'swap_alias':'%s'}";
+
+    assertThat(swapAlias(400, "invalid", ",'max_docs':5").toString()).contains("[max_docs]");
+    assertThat(cluster.sendExpecting(400, "POST", "/_reindex", body.formatted("invalid", "absent", "invalid")).toString()).contains("create [absent] first");
+    assertThat(cluster.sendExpecting(400, "POST", "/_reindex", body.formatted("invalid", "invalid-2", "other")).toString()).contains("[other] is an alias of []");
+    cluster.sendExpecting(400, "POST", "/_reindex", body.formatted("invalid-2", "invalid-1", "invalid"));
+  }
+
+  /** Creates {@code alias-1} with the alias, and {@code alias-2}. */
+  private static void createIndices(String alias, int shardCount, String destination) {
+    cluster.sendExpecting(200, "PUT", "/" + alias + "-1", "{'settings':{'number_of_shards':%d},'aliases':{'%s':{}}}".formatted(shardCount, alias));
+    cluster.sendExpecting(200, "PUT", "/" + alias + "-2", destination);
+  }
+
+  private static JsonNode swapAlias(int expectedStatus, String alias, String options) {
+    return cluster.sendExpecting(
+        expectedStatus, "POST", "/_reindex", "{'source':{'index':'%1$s'},'dest':{'index':'%1$s-2'},'swap_alias':'%1$s'%2$s}".formatted(alias, options));
+  }
+
+  /** Returns the ID of a task whose throttle has stopped it after two documents. */
+  private static String startPausedSwap(String alias) throws Exception {
+    String body = "{'source':{'index':'%1$s','size':2},'dest':{'index':'%1$s-2'},'swap_alias':'%1$s'}".formatted(alias);
+    String task = cluster.sendExpecting(200, "POST", "/_reindex?wait_for_completion=false&requests_per_second=0.001", body).path("task").asText();
+    TestCluster.waitUntil(() -> cluster.sendOk("GET", "/_tasks/" + task, null).at("/task/status/created").asInt() == 2);
+    return task;
+  }
+
+  private static JsonNode waitForTask(String id) {
+    return cluster.sendOk("GET", "/_tasks/" + id + "?wait_for_completion&timeout=90s", null).path("response");
+  }
+
+  /** Returns a routing that an index of two shards maps to another shard than the routing 0. */
+  private static String findOtherRouting() {
+    IndexMetadata index = new IndexMetadata(new IndexUuid(1), "index", 2, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>());
+    return IntStream.range(1, 100).mapToObj(Integer::toString)
+        .filter(other -> DocumentRouting.computeShardNumber(index, other) != DocumentRouting.computeShardNumber(index, "0")).findFirst().orElseThrow();
+  }
+
+  private static int countMatches(String index, String query) {
+    return cluster.sendExpecting(200, "POST", "/" + index + "/_count", "{'query':" + query + "}").path("count").asInt();
+  }
+}

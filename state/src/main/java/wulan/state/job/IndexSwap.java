@@ -1,0 +1,100 @@
+package wulan.state.job;
+
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Failure;
+import wulan.runtime.codec.TypeId;
+import wulan.state.ClusterState;
+import wulan.state.IndexBlock;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
+
+/**
+ * The part that an index has in a live reindex.
+ *
+ * @param version the state version in which {@code phase} began
+ * @param minPrimaryTerm the term that the destination's shards reach before they are written to. It
+ *     is far above the source's, so that no compare-and-set token of the source is valid there
+ */
+public record IndexSwap(long jobId, Phase phase, long version, long minPrimaryTerm) {
+  /** The first three are the phases of the source, and the others those of the destination. */
+  public enum Phase {
+    /** Takes writes, and keeps all of its tombstones. */
+    @TypeId(0)
+    FOLLOWED,
+    /** Writes wait on the primaries, while the job copies the last ones. */
+    @TypeId(1)
+    HELD,
+    /** The alias has moved. While the index has a write block, coordinators route writes again. */
+    @TypeId(2)
+    REPLACED,
+    /** Takes only the writes of the job. */
+    @TypeId(3)
+    FILLING,
+    /** Has the alias. Writes wait until no node can answer a read of the alias from the source. */
+    @TypeId(4)
+    OPENING
+  }
+
+  public static boolean hasPhase(IndexMetadata index, Phase phase) {
+    IndexSwap swap = index.swap();
+    return swap != null && swap.phase == phase;
+  }
+
+  /** Returns the source or the destination of {@code job} if it is in {@code phase}, or null. */
+  public static @Nullable IndexState findIndex(ClusterState state, Job job, Phase phase) {
+    Job.Swap swap = job.header().swap();
+    if (swap == null) {
+      return null;
+    }
+    IndexState index =
+        state.getIndex(phase == Phase.FILLING || phase == Phase.OPENING ? swap.destination() : swap.source());
+    IndexSwap part = index == null ? null : index.metadata().swap();
+    return part != null && part.jobId == job.getId() && part.phase == phase ? index : null;
+  }
+
+  /** Returns whether the primaries of {@code index} must start no write for now. */
+  public static boolean holdsWrites(IndexMetadata index) {
+    return hasPhase(index, Phase.HELD) || hasPhase(index, Phase.OPENING);
+  }
+
+  /** Returns whether a job still has to read every tombstone of {@code index}. */
+  public static boolean retainsTombstones(IndexMetadata index) {
+    return hasPhase(index, Phase.FOLLOWED) || hasPhase(index, Phase.HELD);
+  }
+
+  /**
+   * Returns why a live reindex keeps a primary of {@code index} from executing a write, or null.
+   *
+   * @param jobId the job that sent the write, or 0
+   */
+  public static @Nullable Failure findWriteRefusal(IndexMetadata index, long jobId) {
+    IndexSwap swap = index.swap();
+    if (swap == null) {
+      return null;
+    } else if (swap.phase == Phase.FILLING && swap.jobId != jobId) {
+      return new Failure(
+          403,
+          "cluster_block_exception",
+          "index [" + index.name() + "] is the destination of a live reindex, and takes writes once it has the alias");
+    } else if (swap.phase == Phase.REPLACED && jobId == 0 && IndexBlock.WRITE.isSet(index)) {
+      return swap.createReplacedFailure(index);
+    }
+    return null;
+  }
+
+  /** Returns the failure after which a coordinator applies {@link #version} and routes again. */
+  public Failure createReplacedFailure(IndexMetadata index) {
+    return new Failure(
+            503,
+            JobRequest.INDEX_REPLACED,
+            "a live reindex has replaced index [" + index.name() + "]; nothing was written")
+        .withDetail("state_version", Long.toString(version));
+  }
+
+  /** Returns the version in a failure of {@link #createReplacedFailure}, or -1 for any other. */
+  public static long findReplacedVersion(Failure failure) {
+    return failure.type().equals(JobRequest.INDEX_REPLACED)
+        ? Long.parseLong(failure.details().getOrDefault("state_version", "-1"))
+        : -1;
+  }
+}

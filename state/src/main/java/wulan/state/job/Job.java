@@ -1,0 +1,79 @@
+package wulan.state.job;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Message;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.codec.EncodedMessage;
+
+/**
+ * A long operation that survives the restart of any node. The masters know who runs it and whether
+ * it has ended; only its owner interprets the definition and the outcome.
+ *
+ * @param definition null once the job has ended
+ * @param owner the process that drives the job; null until the master has chosen one
+ * @param startCount how many owners the job has had
+ * @param rate the throttle in documents a second, or infinity
+ * @param outcome null until the job has ended
+ */
+public record Job(
+    Header header,
+    @Nullable EncodedMessage definition,
+    @Nullable NodeIdentity owner,
+    int startCount,
+    double rate,
+    boolean cancelled,
+    @Nullable EncodedMessage outcome) {
+  /**
+   * The parts of a job that never change.
+   *
+   * @param originNodeId the node that received the request
+   * @param action OpenSearch's name for the kind of task
+   * @param target the index expression to which a client needs write access to see the job
+   * @param detached whether the client polls for the outcome instead of waiting for it
+   */
+  public record Header(
+      long id,
+      NodeId originNodeId,
+      String action,
+      String description,
+      String target,
+      long startMillis,
+      boolean detached,
+      List<IndexUuid> writtenIndices,
+      @Nullable Swap swap) {}
+
+  /** The alias that a live reindex moves from {@code source} to {@code destination}. */
+  public record Swap(String alias, IndexUuid source, IndexUuid destination) {}
+
+  public static Job createJob(Header header, Message definition, double rate) {
+    return new Job(header, EncodedMessage.encodeMessage(definition), null, 0, rate, false, null);
+  }
+
+  public long getId() {
+    return header.id();
+  }
+
+  /** Returns the ID by which clients know the job. */
+  public String formatTaskId() {
+    return header.originNodeId() + ":" + header.id();
+  }
+
+  public Job withOwner(NodeIdentity newOwner) {
+    return new Job(header, definition, newOwner, startCount + 1, rate, cancelled, outcome);
+  }
+
+  public Job withRate(double newRate) {
+    return new Job(header, definition, owner, startCount, newRate, cancelled, outcome);
+  }
+
+  public Job withCancellation() {
+    return new Job(header, definition, owner, startCount, rate, true, outcome);
+  }
+
+  public Job withOutcome(EncodedMessage newOutcome) {
+    return new Job(header, null, owner, startCount, rate, cancelled, newOutcome);
+  }
+}
