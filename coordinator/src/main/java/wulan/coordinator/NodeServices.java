@@ -1,7 +1,5 @@
 package wulan.coordinator;
 
-import wulan.coordinator.job.JobService;
-import wulan.master.job.JobComponent;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -12,6 +10,7 @@ import wulan.api.query.Query;
 import wulan.coordinator.cluster.ClusterService;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.DrainingMasterClient;
+import wulan.coordinator.job.JobService;
 import wulan.coordinator.placement.SearchLoadReporter;
 import wulan.coordinator.repository.BlobStore;
 import wulan.coordinator.search.NodeSearcher;
@@ -20,6 +19,7 @@ import wulan.coordinator.search.ShardSearchService;
 import wulan.coordinator.snapshot.SnapshotService;
 import wulan.master.allocation.Allocator;
 import wulan.master.backup.BackupComponent;
+import wulan.master.job.JobComponent;
 import wulan.master.metadata.CredentialComponent;
 import wulan.master.metadata.MetadataComponent;
 import wulan.master.protocol.MasterCalls;
@@ -107,7 +107,7 @@ public final class NodeServices {
                         new MetadataComponent(context, dependencies.validator),
                         new CredentialComponent(),
                         new BackupComponent(context, dependencies.validator),
- new JobComponent(context, dependencies.validator),
+                        new JobComponent(context, dependencies.validator),
                         new Allocator(context),
                         new ShardSupervisor(context)))
             : null;
@@ -179,7 +179,7 @@ public final class NodeServices {
             () -> cluster.getStats().masterAddress() != null,
             dependencies.filterParser,
             replication == null ? _ -> {} : replication::recordSearchLatency);
- jobs = new JobService(runtime, view, masterClient, documents, searches);
+    jobs = new JobService(runtime, view, masterClient, documents, searches);
   }
 
   /**
@@ -236,6 +236,6 @@ public final class NodeServices {
   }
 
   public JobService getJobService() {
- return jobs;
- }
+    return jobs;
+  }
 }

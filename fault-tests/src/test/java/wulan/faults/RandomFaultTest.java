@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import wulan.server.launcher.NodeProcess;
@@ -42,6 +43,17 @@ class RandomFaultTest extends FaultScenario {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void satisfiesEveryGuarantee(long seed) throws Exception {
+    runFaults(seed);
+  }
+
+  @Test
+  void satisfiesEveryGuaranteeAcrossLiveReindexes() throws Exception {
+    options.liveReindex = true;
+    runFaults(Long.getLong("wulan.first_seed", 1));
+    load.waitForSwap();
+  }
+
+  private void runFaults(long seed) throws Exception {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     options.seed = seed;
     options.dynamicFields = true;

@@ -16,7 +16,6 @@ final class CatchUpSource implements RecoverySource.Transfer {
   /** Indexing more new documents than this costs more than copying the files. */
   private static final long MAX_MOSTLY_NEW_DOCUMENT_COUNT = 10_000;
 
-
   final long afterSeqNo;
 
   private final ReplicationContext context;

@@ -33,9 +33,9 @@ final class DocumentVersions {
 
   /** Returns the {@code _version} after a write that has no conflict. */
   static long computeVersion(WriteItem.Condition condition, @Nullable StoredDocument latest) {
- if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
-  return copied.version();
- }
+    if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
+      return copied.version();
+    }
     if (findExternalVersion(condition)
         instanceof WriteItem.ExternalVersion(long externalVersion, _, long version)) {
       if (latest == null || version > latest.version()) {
@@ -53,9 +53,9 @@ final class DocumentVersions {
   /** Returns the external version after a write that has no conflict. */
   static long computeExternalVersion(
       WriteItem.Condition condition, @Nullable StoredDocument latest) {
- if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
-  return copied.externalVersion();
- }
+    if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
+      return copied.externalVersion();
+    }
     if (findExternalVersion(condition) instanceof WriteItem.ExternalVersion(long version, _, _)) {
       return version;
     }
@@ -74,7 +74,9 @@ final class DocumentVersions {
 
   private static @Nullable String findCopyConflict(
       WriteItem item, WriteItem.Copied copied, @Nullable StoredDocument latest) {
-    if (latest == null || copied.mode() == WriteItem.CopyMode.OVERWRITE || copied.mode().isExact()) {
+    if (latest == null
+        || copied.mode() == WriteItem.CopyMode.OVERWRITE
+        || copied.mode().isExact()) {
       return null;
     }
     boolean deletes = item.action() instanceof WriteItem.Delete;

@@ -1,7 +1,5 @@
 package wulan.replication;
 
-import wulan.replication.job.JobBatchResolver;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.replication.job.JobBatchResolver;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Failure;
@@ -51,7 +50,7 @@ final class PendingWrite {
   PendingWrite(
       WriteCall call, WriteRequest.Shard request, Consumer<WriteResponse.Outcome> onOutcome) {
     this.call = call;
- this.jobId = JobBatchResolver.findJobId(request.items());
+    this.jobId = JobBatchResolver.findJobId(request.items());
     this.request = request;
     this.bytes = estimateBytes(request);
     this.knownResults = new WriteResult[request.items().size()];

@@ -1,10 +1,9 @@
 package wulan.replication;
 
-import wulan.state.job.IndexSwap;
-
 import wulan.runtime.Nanos;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
+import wulan.state.job.IndexSwap;
 
 /**
  * The elapsed time of a shard, by which its tombstones age. A primary continues from the last
@@ -33,7 +32,9 @@ public final class ShardClock {
 
   /** Returns the time before which a merge can drop a tombstone. */
   public static long computeDropMillis(IndexMetadata index, long nowMillis) {
-    return IndexSwap.retainsTombstones(index) ? Long.MIN_VALUE : computeExpiryMillis(index, nowMillis);
+    return IndexSwap.retainsTombstones(index)
+        ? Long.MIN_VALUE
+        : computeExpiryMillis(index, nowMillis);
   }
 
   /**

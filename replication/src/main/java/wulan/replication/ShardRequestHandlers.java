@@ -1,7 +1,5 @@
 package wulan.replication;
 
-import wulan.replication.protocol.SummaryRequest;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -22,6 +20,7 @@ import wulan.replication.protocol.MaintenanceResponse;
 import wulan.replication.protocol.ScanRequest;
 import wulan.replication.protocol.ScanResponse;
 import wulan.replication.protocol.ShardFailures;
+import wulan.replication.protocol.SummaryRequest;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
@@ -189,13 +188,15 @@ final class ShardRequestHandlers {
         reply.onResult(primary -> primary.scanner.scanShard(request, deadlineNanos, reply)));
   }
 
-  private void handleSummary(NodeIdentity sender, SummaryRequest request, Callback<SummaryRequest.Summary> reply) {
+  private void handleSummary(
+      NodeIdentity sender, SummaryRequest request, Callback<SummaryRequest.Summary> reply) {
     long deadlineNanos = computeDeadline(request.timeoutNanos());
     awaitPrimary(
         request.shardId(),
         request.stateVersion(),
         deadlineNanos,
-        reply.onResult(primary -> primary.scanner.summarizeShard(request.jobId(), deadlineNanos, reply)));
+        reply.onResult(
+            primary -> primary.scanner.summarizeShard(request.jobId(), deadlineNanos, reply)));
   }
 
   private void handleMaintenance(

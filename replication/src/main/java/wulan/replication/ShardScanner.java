@@ -29,7 +29,10 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
         callback.onResult(
             _ -> {
               IndexMetadata index = store.getIndex();
-              store.runTask(context.writeExecutor, shardStore -> readBatch(shardStore, index, request), callback);
+              store.runTask(
+                  context.writeExecutor,
+                  shardStore -> readBatch(shardStore, index, request),
+                  callback);
             }));
   }
 
@@ -43,19 +46,26 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
               long endSeqNo = group.log.getLastSeqNo();
               store.runTask(
                   context.batchingExecutor,
-                  _ -> new SummaryRequest.Summary(
-                      CursorRecord.readCursors(reading.record, terms, endSeqNo).stream().filter(cursor -> cursor.jobId() == jobId).toList(),
-                      lastSeqNo,
-                      reading.documentCount),
+                  _ ->
+                      new SummaryRequest.Summary(
+                          CursorRecord.readCursors(reading.record, terms, endSeqNo).stream()
+                              .filter(cursor -> cursor.jobId() == jobId)
+                              .toList(),
+                          lastSeqNo,
+                          reading.documentCount),
                   callback);
             });
     awaitAppliedLog(
         deadlineNanos,
         callback.onResult(
-            _ -> store.runTask(
-                context.writeExecutor,
-                shardStore -> new Reading(shardStore.getDocument(CursorRecord.ID, false), shardStore.getStats().documentCount()),
-                summarize)));
+            _ ->
+                store.runTask(
+                    context.writeExecutor,
+                    shardStore ->
+                        new Reading(
+                            shardStore.getDocument(CursorRecord.ID, false),
+                            shardStore.getStats().documentCount()),
+                    summarize)));
   }
 
   /** The barrier shows that no later term has acknowledged a write that this primary lacks. */
@@ -69,27 +79,37 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
         callback);
   }
 
-  private ScanResponse readBatch(ShardStore shardStore, IndexMetadata index, ScanRequest request) throws IOException {
+  private ScanResponse readBatch(ShardStore shardStore, IndexMetadata index, ScanRequest request)
+      throws IOException {
     return switch (request.selection()) {
       case ScanRequest.Tombstones(long afterSeqNo) -> {
         long expiryMillis = ShardClock.computeExpiryMillis(index, shardStore.getElapsedMillis());
         yield readChanges(
-            shardStore.openScan(afterSeqNo, true), request.maxCount(), delete -> delete.elapsedMillis() >= expiryMillis, SourceFilter.ALL);
+            shardStore.openScan(afterSeqNo, true),
+            request.maxCount(),
+            delete -> delete.elapsedMillis() >= expiryMillis,
+            SourceFilter.ALL);
       }
       case ScanRequest.Changes(long afterSeqNo, SourceFilter sourceFilter) ->
-          readChanges(shardStore.openScan(afterSeqNo, false), request.maxCount(), _ -> true, sourceFilter);
+          readChanges(
+              shardStore.openScan(afterSeqNo, false), request.maxCount(), _ -> true, sourceFilter);
       case ScanRequest.Documents documents -> readDocuments(shardStore, index, documents);
     };
   }
 
   private static ScanResponse readChanges(
-      ShardStore.OperationReader reader, int maxCount, Predicate<Operation> selector, SourceFilter sourceFilter)
+      ShardStore.OperationReader reader,
+      int maxCount,
+      Predicate<Operation> selector,
+      SourceFilter sourceFilter)
       throws IOException {
     try (reader) {
       List<Operation> operations = new ArrayList<>();
       long seqNo = -1;
       long byteCount = 0;
-      while (seqNo < reader.getLastSeqNo() && operations.size() < maxCount && byteCount < MAX_BATCH_BYTES) {
+      while (seqNo < reader.getLastSeqNo()
+          && operations.size() < maxCount
+          && byteCount < MAX_BATCH_BYTES) {
         List<Operation> next = reader.readOperations(1);
         seqNo = next.isEmpty() ? reader.getLastSeqNo() : next.getLast().seqNo();
         for (Operation operation : next) {
@@ -99,17 +119,23 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
           }
         }
       }
-      return new ScanResponse(operations, JobPosition.ofSeqNo(seqNo), seqNo >= reader.getLastSeqNo(), reader.getDroppedSeqNo());
+      return new ScanResponse(
+          operations,
+          JobPosition.ofSeqNo(seqNo),
+          seqNo >= reader.getLastSeqNo(),
+          reader.getDroppedSeqNo());
     }
   }
 
-  private ScanResponse readDocuments(ShardStore shardStore, IndexMetadata index, ScanRequest.Documents selection)
+  private ScanResponse readDocuments(
+      ShardStore shardStore, IndexMetadata index, ScanRequest.Documents selection)
       throws IOException {
     WriteFilter filter = selection.filter();
     FilterCompiler.Matcher matcher = null;
     List<Operation> operations = new ArrayList<>();
     int readCount = 0;
-    for (long byteCount = 0; readCount < selection.matches().size() && byteCount < MAX_BATCH_BYTES; ) {
+    for (long byteCount = 0;
+        readCount < selection.matches().size() && byteCount < MAX_BATCH_BYTES; ) {
       ScanRequest.Match match = selection.matches().get(readCount++);
       Operation operation = shardStore.readOperation(match.id(), ValueSelector.ALL);
       if (operation == null || operation.isDelete()) {
@@ -125,11 +151,16 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
       operations.add(filterSource(operation, selection.sourceFilter()));
     }
     return new ScanResponse(
-        operations, JobPosition.ofId(selection.matches().get(readCount - 1).id()), readCount == selection.matches().size(), -1);
+        operations,
+        JobPosition.ofId(selection.matches().get(readCount - 1).id()),
+        readCount == selection.matches().size(),
+        -1);
   }
 
   private static Operation filterSource(Operation operation, SourceFilter filter) {
     byte[] source = operation.source();
-    return source == null ? operation : operation.withSource(PartialSource.wrapWhole(filter.filterSource(source)));
+    return source == null
+        ? operation
+        : operation.withSource(PartialSource.wrapWhole(filter.filterSource(source)));
   }
 }

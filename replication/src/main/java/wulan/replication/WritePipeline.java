@@ -1,7 +1,5 @@
 package wulan.replication;
 
-import wulan.replication.log.TermHistory;
-import wulan.state.job.IndexSwap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
+import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
@@ -26,6 +25,7 @@ import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexState;
 import wulan.state.NodeInfo;
+import wulan.state.job.IndexSwap;
 
 /**
  * Executes the writes of one primary. One batch of requests is resolved at a time, off the loop;
@@ -237,13 +237,13 @@ final class WritePipeline {
       bytes += write.bytes;
       filtered |= write.request.filter() != null;
       unapplied.copyLatest(write.listRemainingItems(), latestOperations);
- if (write.jobId != 0) {
-   unapplied.copyLatest(write.request.items().subList(0, 1), latestOperations);
- }
+      if (write.jobId != 0) {
+        unapplied.copyLatest(write.request.items().subList(0, 1), latestOperations);
+      }
     }
     IndexMetadata index = store.getIndex();
     ClusterState state = context.clusterView.getState();
- TermHistory terms = log.getTerms();
+    TermHistory terms = log.getTerms();
     long nextSeqNo = log.getLastSeqNo() + 1;
     long nowNanos = context.scheduler.getNanos();
     MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
@@ -269,7 +269,9 @@ final class WritePipeline {
                         group.primaryTerm,
                         clock.readMillis(shardStore, nowNanos),
                         shardStore,
-                        latestOperations, state, terms),
+                        latestOperations,
+                        state,
+                        terms),
                     nextSeqNo,
                     maxBytes,
                     rewrittenBytes)
@@ -453,7 +455,9 @@ final class WritePipeline {
     }
   }
 
-  /** Appends the entries of a batch, unless a block or a hold has been applied since it was taken. */
+  /**
+   * Appends the entries of a batch, unless a block or a hold has been applied since it was taken.
+   */
   private void finishBatch(
       List<PendingWrite> batch,
       WriteResolver.BatchResult result,
@@ -465,7 +469,10 @@ final class WritePipeline {
     }
     List<WriteResolver.Resolution> resolutions =
         findWriteBlock() == null && !isHeld() ? result.resolutions() : List.of();
-    batch.subList(resolutions.size(), batch.size()).reversed().forEach(write -> getQueue(write).addFirst(write));
+    batch
+        .subList(resolutions.size(), batch.size())
+        .reversed()
+        .forEach(write -> getQueue(write).addFirst(write));
     List<LogEntry> entries = new ArrayList<>();
     for (int i = 0; i < resolutions.size(); i++) {
       if (resolutions.get(i) instanceof WriteResolver.Resolved resolved) {

@@ -1,12 +1,5 @@
 package wulan.replication;
 
-import wulan.api.query.Query;
-
-import wulan.replication.job.CursorRecord;
-import wulan.replication.job.JobBatchResolver;
-import wulan.replication.log.TermHistory;
-import wulan.state.ClusterState;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,11 +13,15 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
+import wulan.api.query.Query;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.api.write.WriteResult.Kind;
+import wulan.replication.job.CursorRecord;
+import wulan.replication.job.JobBatchResolver;
 import wulan.replication.log.LogEntry;
+import wulan.replication.log.TermHistory;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Failure;
@@ -32,6 +29,7 @@ import wulan.runtime.Limit;
 import wulan.runtime.MemoryPool;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
 
 /**
@@ -53,8 +51,8 @@ final class WriteResolver {
       long elapsedMillis,
       ShardStore store,
       Map<String, Operation> unappliedOperations,
- ClusterState state,
- TermHistory terms) {}
+      ClusterState state,
+      TermHistory terms) {}
 
   /** What a request needs next. */
   sealed interface Resolution {}
@@ -65,7 +63,8 @@ final class WriteResolver {
    *
    * @param cursor null unless the request is the batch of a job
    */
-  record Resolved(List<WriteResult> results, List<LogEntry> entries, @Nullable CursorUpdate cursor) implements Resolution {}
+  record Resolved(List<WriteResult> results, List<LogEntry> entries, @Nullable CursorUpdate cursor)
+      implements Resolution {}
 
   /** The entry that precedes those of a job's items, if any, and the result of its first item. */
   record CursorUpdate(@Nullable LogEntry entry, WriteResult firstResult) {}
@@ -175,7 +174,7 @@ final class WriteResolver {
         WriteResult result = computeResult(items.get(itemIndex), itemIndex);
         if (result != null) {
           results.add(result);
-countItemBytes(items.get(itemIndex));
+          countItemBytes(items.get(itemIndex));
         }
       }
       return completeResolution(results, null);
@@ -186,13 +185,23 @@ countItemBytes(items.get(itemIndex));
       long recordSeqNo = nextSeqNo++;
       JobBatchResolver.Resolution part =
           new JobBatchResolver(shard.state(), index, this)
-              .resolvePart(write.request.items(), write.nextItemIndex, shard.terms(), recordSeqNo - 1);
+              .resolvePart(
+                  write.request.items(), write.nextItemIndex, shard.terms(), recordSeqNo - 1);
       LogEntry entry = null;
       if (part.recordRouting() == null || !patches.isEmpty()) {
         nextSeqNo = recordSeqNo;
       } else {
         Operation record =
-            new Operation(shard.primaryTerm(), recordSeqNo, CursorRecord.ID, part.recordRouting(), 1, null, index.mapping().version(), Operation.NO_EXTERNAL_VERSION, shard.elapsedMillis());
+            new Operation(
+                shard.primaryTerm(),
+                recordSeqNo,
+                CursorRecord.ID,
+                part.recordRouting(),
+                1,
+                null,
+                index.mapping().version(),
+                Operation.NO_EXTERNAL_VERSION,
+                shard.elapsedMillis());
         operations.put(CursorRecord.ID, record);
         entry = new LogEntry(record, 0, 0, false);
       }
@@ -202,7 +211,9 @@ countItemBytes(items.get(itemIndex));
     @Override
     public @Nullable StoredDocument findRecord(String id) throws IOException {
       Operation operation = findUnapplied(id);
-      return operation != null ? StoredDocument.fromOperation(operation, false) : shard.store().getDocument(id, false);
+      return operation != null
+          ? StoredDocument.fromOperation(operation, false)
+          : shard.store().getDocument(id, false);
     }
 
     @Override
@@ -218,7 +229,8 @@ countItemBytes(items.get(itemIndex));
       processedBytes += patches.isEmpty() ? PendingWrite.estimateBytes(item) : 0;
     }
 
-    private Resolution completeResolution(List<WriteResult> results, @Nullable CursorUpdate cursor) {
+    private Resolution completeResolution(
+        List<WriteResult> results, @Nullable CursorUpdate cursor) {
       if (!patches.isEmpty()) {
         write.call.responseBudget.releaseBytes(responseBytes);
         return new MappingNeeded(patches, MappingUpdater.combinePatches(patches.values()));
@@ -262,7 +274,8 @@ countItemBytes(items.get(itemIndex));
       }
       boolean unchanged =
           item.condition().equals(new WriteItem.IfSeqNo(latest.seqNo(), latest.primaryTerm()));
-      if (!unchanged && !(filter.query() instanceof Query.MatchAll)
+      if (!unchanged
+          && !(filter.query() instanceof Query.MatchAll)
           && !matchesFilter(filter, item.id(), requireNonNull(findLatest(item.id(), true)))) {
         return createSuccess(item, Kind.NOOP, latest);
       }
@@ -479,7 +492,10 @@ countItemBytes(items.get(itemIndex));
     private @Nullable StoredDocument findLatest(String id, boolean includeSource)
         throws IOException {
       Operation operation = includeSource ? readLatest(id, ValueSelector.ALL) : null;
-      StoredDocument latest = operation != null ? StoredDocument.fromOperation(operation, true) : includeSource ? null : findRecord(id);
+      StoredDocument latest =
+          operation != null
+              ? StoredDocument.fromOperation(operation, true)
+              : includeSource ? null : findRecord(id);
       boolean expired =
           latest != null
               && latest.deleted()

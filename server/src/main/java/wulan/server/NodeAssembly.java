@@ -1,8 +1,5 @@
 package wulan.server;
 
-import wulan.coordinator.job.SearchTaskService;
-import wulan.rest.job.JobRoutes;
-
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -12,6 +9,7 @@ import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.NodeServices;
 import wulan.coordinator.cluster.ClusterService;
+import wulan.coordinator.job.SearchTaskService;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SchemaTextAnalyzer;
@@ -30,6 +28,7 @@ import wulan.rest.cat.CatRoutes;
 import wulan.rest.document.AnalyzeHandler;
 import wulan.rest.document.DocumentRoutes;
 import wulan.rest.http.RestRouter;
+import wulan.rest.job.JobRoutes;
 import wulan.rest.query.QueryParser;
 import wulan.rest.search.SearchRoutes;
 import wulan.rest.security.CredentialRoutes;
@@ -166,7 +165,12 @@ final class NodeAssembly implements Closeable {
     AdminContext adminContext =
         new AdminContext(runtime, view, masterClient, clusterService::getStats);
     SearchCoordinator searches = services.getSearchCoordinator();
-    JobRoutes.registerRoutes(router, runtime.getLane(Lane.Kind.DATA).scheduler(), view, services.getJobService(), new SearchTaskService(runtime, searches));
+    JobRoutes.registerRoutes(
+        router,
+        runtime.getLane(Lane.Kind.DATA).scheduler(),
+        view,
+        services.getJobService(),
+        new SearchTaskService(runtime, searches));
     DocumentRoutes.registerRoutes(
         router, runtime, view, services.getDocumentCoordinator(), searches);
     AdminRoutes.registerRoutes(

@@ -100,7 +100,8 @@ class CorruptStoreTest {
     String body = "{\"query\":{\"range\":{\"price\":{\"lt\":1000}}}}";
 
     TestCluster.Response corrupt =
-        cluster.sendRequest(replica, "POST", "/ads/_delete_by_query?preference=_only_local&timeout=1ms", body);
+        cluster.sendRequest(
+            replica, "POST", "/ads/_delete_by_query?preference=_only_local&timeout=1ms", body);
 
     assertThat(corrupt.status()).as(corrupt.body()).isGreaterThanOrEqualTo(500);
     assertCopyIsRebuilt(file);

@@ -1,25 +1,24 @@
 package wulan.server;
 
-import java.util.TreeMap;
-import wulan.runtime.IndexUuid;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
-import wulan.state.mapping.Mapping;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+import wulan.runtime.IndexUuid;
+import wulan.state.DocumentRouting;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
+import wulan.state.mapping.Mapping;
 
 /** {@code _reindex} with {@code swap_alias}, through HTTP on three nodes. */
 class LiveReindexTest {
@@ -38,7 +37,10 @@ class LiveReindexTest {
   /** The procedure "Changing a mapping" of docs/jobs.md. */
   @Test
   void changesTheMappingAndShardCountUnderEdits() {
-    createIndices("listings", 2, "{'settings':{'number_of_shards':3},'mappings':{'properties':{'city':{'type':'keyword'}}}}");
+    createIndices(
+        "listings",
+        2,
+        "{'settings':{'number_of_shards':3},'mappings':{'properties':{'city':{'type':'keyword'}}}}");
     ListingFeed feed = new ListingFeed(2000);
     feed.loadListings(cluster, "listings");
     AtomicBoolean stopped = new AtomicBoolean();
@@ -57,9 +59,12 @@ class LiveReindexTest {
     ListingFeed.sendBulk(cluster, 0, "listings", feed.drawEvents(5));
 
     assertThat(response.path("alias_swapped").asBoolean()).isTrue();
-    assertThat(cluster.sendOk("GET", "/_alias/listings", null).fieldNames()).toIterable().containsExactly("listings-2");
+    assertThat(cluster.sendOk("GET", "/_alias/listings", null).fieldNames())
+        .toIterable()
+        .containsExactly("listings-2");
     feed.checkListings(cluster, "listings");
-    assertThat(countMatches("listings", "{'term':{'city':'Kota Bogor'}}")).isEqualTo(feed.countLiveListings());
+    assertThat(countMatches("listings", "{'term':{'city':'Kota Bogor'}}"))
+        .isEqualTo(feed.countLiveListings());
     cluster.sendExpecting(403, "PUT", "/listings-1/_doc/1", "{}");
     cluster.sendExpecting(200, "DELETE", "/listings-1", null);
   }
@@ -70,7 +75,8 @@ class LiveReindexTest {
     cluster.sendExpecting(201, "PUT", "/tokens/_doc/deleted", "{}");
     cluster.sendExpecting(200, "DELETE", "/tokens/_doc/deleted", null);
     cluster.sendExpecting(201, "PUT", "/tokens/_doc/1?version=7&version_type=external", "{}");
-    JsonNode written = cluster.sendExpecting(200, "POST", "/tokens/_update/1", "{'doc':{'views':1}}");
+    JsonNode written =
+        cluster.sendExpecting(200, "POST", "/tokens/_update/1", "{'doc':{'views':1}}");
 
     swapAlias(200, "tokens", "");
 
@@ -80,7 +86,12 @@ class LiveReindexTest {
     cluster.sendExpecting(409, "PUT", condition + written.path("_primary_term"), "{}");
     cluster.sendExpecting(200, "PUT", condition + copy.path("_primary_term"), "{}");
     cluster.sendExpecting(200, "PUT", "/tokens/_doc/1?version=8&version_type=external", "{}");
-    assertThat(cluster.sendExpecting(201, "PUT", "/tokens/_doc/deleted", "{}").path("_version").asInt()).isEqualTo(3);
+    assertThat(
+            cluster
+                .sendExpecting(201, "PUT", "/tokens/_doc/deleted", "{}")
+                .path("_version")
+                .asInt())
+        .isEqualTo(3);
   }
 
   @Test
@@ -92,7 +103,8 @@ class LiveReindexTest {
 
     assertThat(response.at("/failures/0/id").asText()).isEqualTo("1");
     assertThat(response.path("alias_swapped").asBoolean(true)).isFalse();
-    assertThat(cluster.sendExpecting(201, "PUT", "/rejected/_doc/2", "{}").path("_index").asText()).isEqualTo("rejected-1");
+    assertThat(cluster.sendExpecting(201, "PUT", "/rejected/_doc/2", "{}").path("_index").asText())
+        .isEqualTo("rejected-1");
     assertThat(swapAlias(400, "rejected", "").toString()).contains("never been written to");
   }
 
@@ -122,7 +134,8 @@ class LiveReindexTest {
     cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
 
     assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
-    assertThat(cluster.sendOk("GET", "/moves/_search", null).findValuesAsText("_id")).containsExactlyInAnyOrder("moved", "kept");
+    assertThat(cluster.sendOk("GET", "/moves/_search", null).findValuesAsText("_id"))
+        .containsExactlyInAnyOrder("moved", "kept");
   }
 
   @Test
@@ -134,7 +147,9 @@ class LiveReindexTest {
     cluster.sendOk("POST", "/_tasks/" + task + "/_cancel", null);
 
     assertThat(waitForTask(task).path("alias_swapped").asBoolean(true)).isFalse();
-    assertThat(cluster.sendExpecting(201, "PUT", "/cancelled/_doc/new", "{}").path("_index").asText()).isEqualTo("cancelled-1");
+    assertThat(
+            cluster.sendExpecting(201, "PUT", "/cancelled/_doc/new", "{}").path("_index").asText())
+        .isEqualTo("cancelled-1");
     cluster.sendExpecting(201, "PUT", "/cancelled-2/_doc/new", "{}");
   }
 
@@ -144,42 +159,83 @@ class LiveReindexTest {
     String body = "{'source':{'index':'%s'},'dest':{'index':'%s'},'swap_alias':'%s'}";
 
     assertThat(swapAlias(400, "invalid", ",'max_docs':5").toString()).contains("[max_docs]");
-    assertThat(cluster.sendExpecting(400, "POST", "/_reindex", body.formatted("invalid", "absent", "invalid")).toString()).contains("create [absent] first");
-    assertThat(cluster.sendExpecting(400, "POST", "/_reindex", body.formatted("invalid", "invalid-2", "other")).toString()).contains("[other] is an alias of []");
-    cluster.sendExpecting(400, "POST", "/_reindex", body.formatted("invalid-2", "invalid-1", "invalid"));
+    assertThat(
+            cluster
+                .sendExpecting(
+                    400, "POST", "/_reindex", body.formatted("invalid", "absent", "invalid"))
+                .toString())
+        .contains("create [absent] first");
+    assertThat(
+            cluster
+                .sendExpecting(
+                    400, "POST", "/_reindex", body.formatted("invalid", "invalid-2", "other"))
+                .toString())
+        .contains("[other] is an alias of []");
+    cluster.sendExpecting(
+        400, "POST", "/_reindex", body.formatted("invalid-2", "invalid-1", "invalid"));
   }
 
   /** Creates {@code alias-1} with the alias, and {@code alias-2}. */
   private static void createIndices(String alias, int shardCount, String destination) {
-    cluster.sendExpecting(200, "PUT", "/" + alias + "-1", "{'settings':{'number_of_shards':%d},'aliases':{'%s':{}}}".formatted(shardCount, alias));
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + alias + "-1",
+        "{'settings':{'number_of_shards':%d},'aliases':{'%s':{}}}".formatted(shardCount, alias));
     cluster.sendExpecting(200, "PUT", "/" + alias + "-2", destination);
   }
 
   private static JsonNode swapAlias(int expectedStatus, String alias, String options) {
     return cluster.sendExpecting(
-        expectedStatus, "POST", "/_reindex", "{'source':{'index':'%1$s'},'dest':{'index':'%1$s-2'},'swap_alias':'%1$s'%2$s}".formatted(alias, options));
+        expectedStatus,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'%1$s'},'dest':{'index':'%1$s-2'},'swap_alias':'%1$s'%2$s}"
+            .formatted(alias, options));
   }
 
   /** Returns the ID of a task whose throttle has stopped it after two documents. */
   private static String startPausedSwap(String alias) throws Exception {
-    String body = "{'source':{'index':'%1$s','size':2},'dest':{'index':'%1$s-2'},'swap_alias':'%1$s'}".formatted(alias);
-    String task = cluster.sendExpecting(200, "POST", "/_reindex?wait_for_completion=false&requests_per_second=0.001", body).path("task").asText();
-    TestCluster.waitUntil(() -> cluster.sendOk("GET", "/_tasks/" + task, null).at("/task/status/created").asInt() == 2);
+    String body =
+        "{'source':{'index':'%1$s','size':2},'dest':{'index':'%1$s-2'},'swap_alias':'%1$s'}"
+            .formatted(alias);
+    String task =
+        cluster
+            .sendExpecting(
+                200, "POST", "/_reindex?wait_for_completion=false&requests_per_second=0.001", body)
+            .path("task")
+            .asText();
+    TestCluster.waitUntil(
+        () ->
+            cluster.sendOk("GET", "/_tasks/" + task, null).at("/task/status/created").asInt() == 2);
     return task;
   }
 
   private static JsonNode waitForTask(String id) {
-    return cluster.sendOk("GET", "/_tasks/" + id + "?wait_for_completion&timeout=90s", null).path("response");
+    return cluster
+        .sendOk("GET", "/_tasks/" + id + "?wait_for_completion&timeout=90s", null)
+        .path("response");
   }
 
   /** Returns a routing that an index of two shards maps to another shard than the routing 0. */
   private static String findOtherRouting() {
-    IndexMetadata index = new IndexMetadata(new IndexUuid(1), "index", 2, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>());
-    return IntStream.range(1, 100).mapToObj(Integer::toString)
-        .filter(other -> DocumentRouting.computeShardNumber(index, other) != DocumentRouting.computeShardNumber(index, "0")).findFirst().orElseThrow();
+    IndexMetadata index =
+        new IndexMetadata(
+            new IndexUuid(1), "index", 2, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>());
+    return IntStream.range(1, 100)
+        .mapToObj(Integer::toString)
+        .filter(
+            other ->
+                DocumentRouting.computeShardNumber(index, other)
+                    != DocumentRouting.computeShardNumber(index, "0"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static int countMatches(String index, String query) {
-    return cluster.sendExpecting(200, "POST", "/" + index + "/_count", "{'query':" + query + "}").path("count").asInt();
+    return cluster
+        .sendExpecting(200, "POST", "/" + index + "/_count", "{'query':" + query + "}")
+        .path("count")
+        .asInt();
   }
 }

@@ -1,7 +1,5 @@
 package wulan.simulator;
 
-import wulan.simulator.client.JobClient;
-
 import static java.util.Objects.requireNonNull;
 import static wulan.simulator.check.Checks.checkCondition;
 
@@ -28,6 +26,7 @@ import wulan.simulator.check.DamageTracker;
 import wulan.simulator.check.GuaranteeChecker;
 import wulan.simulator.client.AdminClient;
 import wulan.simulator.client.DocumentClient;
+import wulan.simulator.client.JobClient;
 import wulan.simulator.client.TemporaryIndexClient;
 import wulan.simulator.cluster.ClusterHealth;
 import wulan.simulator.cluster.ClusterShape;

@@ -1,7 +1,5 @@
 package wulan.simulator;
 
-import wulan.simulator.client.JobClient;
-
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -14,6 +12,7 @@ import wulan.replication.testing.StoreModel;
 import wulan.runtime.Nanos;
 import wulan.simulation.Simulation;
 import wulan.simulator.client.BlockClient;
+import wulan.simulator.client.JobClient;
 import wulan.simulator.client.RandomWorkload;
 import wulan.simulator.client.SnapshotClient;
 import wulan.simulator.cluster.ClusterShape;

@@ -1,7 +1,5 @@
 package wulan.state;
 
-import wulan.state.job.JobTable;
-
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +15,7 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.backup.BackupState;
+import wulan.state.job.JobTable;
 
 /**
  * One immutable version of the cluster state. Versions share their unchanged parts.
@@ -70,7 +69,7 @@ public record ClusterState(
           StateLineage.EMPTY,
           TreePVector.empty(),
           BackupState.EMPTY,
-JobTable.EMPTY,
+          JobTable.EMPTY,
           FormatVersions.BASE);
 
   /** Returns the name that a node needs to join. */

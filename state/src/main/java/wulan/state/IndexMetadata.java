@@ -1,11 +1,10 @@
 package wulan.state;
 
-import org.jspecify.annotations.Nullable;
-import wulan.state.job.IndexSwap;
-
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.codec.Since;
+import wulan.state.job.IndexSwap;
 import wulan.state.mapping.Mapping;
 
 /**
@@ -25,7 +24,7 @@ public record IndexMetadata(
     Mapping mapping,
     SortedMap<String, Alias> aliases,
     @Since(value = 2, defaultValue = "1") int analysisVersion,
-@Since(2) @Nullable IndexSwap swap) {
+    @Since(2) @Nullable IndexSwap swap) {
   /** In version 1, that of release 0.1.0, the {@code unique} filter leaves position gaps. */
   public static final int LATEST_ANALYSIS_VERSION = 2;
 
@@ -42,16 +41,34 @@ public record IndexMetadata(
   }
 
   /** Defines an index that has no part in a live reindex. */
-  public IndexMetadata(IndexUuid uuid, String name, int shardCount, int replicaCount, Settings settings, Mapping mapping, SortedMap<String, Alias> aliases, int analysisVersion) {
+  public IndexMetadata(
+      IndexUuid uuid,
+      String name,
+      int shardCount,
+      int replicaCount,
+      Settings settings,
+      Mapping mapping,
+      SortedMap<String, Alias> aliases,
+      int analysisVersion) {
     this(uuid, name, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, null);
   }
 
   public IndexMetadata withSwap(@Nullable IndexSwap newSwap) {
-    return new IndexMetadata(uuid, name, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, newSwap);
+    return new IndexMetadata(
+        uuid, name, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, newSwap);
   }
 
   public IndexMetadata withBlock(IndexBlock block) {
-    return new IndexMetadata(uuid, name, shardCount, replicaCount, settings.withSetting(block.getKey(), true), mapping, aliases, analysisVersion, swap);
+    return new IndexMetadata(
+        uuid,
+        name,
+        shardCount,
+        replicaCount,
+        settings.withSetting(block.getKey(), true),
+        mapping,
+        aliases,
+        analysisVersion,
+        swap);
   }
 
   public IndexMetadata withMapping(Mapping newMapping) {

@@ -1,8 +1,5 @@
 package wulan.state;
 
-import wulan.state.job.Job;
-import wulan.state.job.JobTable;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +21,8 @@ import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.backup.BackupChange;
 import wulan.state.backup.BackupState;
+import wulan.state.job.Job;
+import wulan.state.job.JobTable;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 
@@ -79,7 +78,7 @@ public final class StateBuilder {
     lineage = baseState.lineage();
     deletedIndices = baseState.deletedIndices();
     backups = baseState.backups();
-jobs = baseState.jobs();
+    jobs = baseState.jobs();
     formatVersion = baseState.formatVersion();
   }
 
@@ -130,7 +129,7 @@ jobs = baseState.jobs();
       case StateChange.PutTemplate(String key, Template template) ->
           templates = template == null ? templates.minus(key) : templates.plus(key, template);
       case StateChange.ChangeBackups(BackupChange step) -> backups = backups.applyChange(step);
-case StateChange.PutJob(Job job) -> jobs = jobs.putJob(job);
+      case StateChange.PutJob(Job job) -> jobs = jobs.putJob(job);
       case StateChange.RemoveNode(NodeId nodeId) -> nodes = nodes.minus(nodeId);
       case StateChange.PutIndex(IndexMetadata metadata) -> putIndex(metadata);
       case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
@@ -204,7 +203,7 @@ case StateChange.PutJob(Job job) -> jobs = jobs.putJob(job);
         lineage,
         deletedIndices,
         backups,
-jobs,
+        jobs,
         formatVersion);
   }
 

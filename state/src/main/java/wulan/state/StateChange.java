@@ -1,7 +1,5 @@
 package wulan.state;
 
-import wulan.state.job.Job;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +9,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.backup.BackupChange;
+import wulan.state.job.Job;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 

@@ -1,7 +1,5 @@
 package wulan.state;
 
-import wulan.state.job.Job;
-
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +14,7 @@ import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.backup.BackupChange;
+import wulan.state.job.Job;
 import wulan.state.mapping.Mapping;
 
 /** A whole cluster state in a form that can be encoded. Each distinct mapping is stored once. */
@@ -38,7 +37,7 @@ public record StateSnapshot(
     @Since(2) List<IndexUuid> deletedIndices,
     @Since(value = 2, defaultValue = "2") int formatVersion,
     @Since(2) List<BackupChange> backups,
-@Since(2) List<Job> jobs) {
+    @Since(2) List<Job> jobs) {
   private static final Codec<StateSnapshot> CODEC = RecordCodec.getCodec(StateSnapshot.class);
 
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
@@ -78,7 +77,7 @@ public record StateSnapshot(
         state.deletedIndices(),
         state.formatVersion(),
         state.backups().listChanges(),
-state.jobs().listJobs());
+        state.jobs().listJobs());
   }
 
   public static StateSnapshot decodeSnapshot(byte[] bytes) throws UnsupportedFormatException {

@@ -7,7 +7,12 @@ package wulan.api.job;
  * @param failedCount the failures other than version conflicts
  */
 public record JobCounts(
-    long createdCount, long updatedCount, long deletedCount, long noopCount, long conflictCount, long failedCount) {
+    long createdCount,
+    long updatedCount,
+    long deletedCount,
+    long noopCount,
+    long conflictCount,
+    long failedCount) {
   public static final JobCounts ZERO = new JobCounts(0, 0, 0, 0, 0, 0);
 
   public JobCounts addCounts(JobCounts other) {

@@ -10,4 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param failure the first failure other than a conflict, or else the first conflict
  */
 public record JobCursor(
-    long jobId, int streamIndex, JobPosition position, JobPosition confirmed, JobCounts counts, @Nullable ItemFailure failure) {}
+    long jobId,
+    int streamIndex,
+    JobPosition position,
+    JobPosition confirmed,
+    JobCounts counts,
+    @Nullable ItemFailure failure) {}

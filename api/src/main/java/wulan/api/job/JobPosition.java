@@ -1,9 +1,9 @@
 package wulan.api.job;
 
 /**
- * A point in the order in which a job visits a shard. The matches of a query come first, in the order
- * of their IDs, which no edit changes. Tombstones and the operations of a live reindex follow in the
- * order of their sequence numbers.
+ * A point in the order in which a job visits a shard. The matches of a query come first, in the
+ * order of their IDs, which no edit changes. Tombstones and the operations of a live reindex follow
+ * in the order of their sequence numbers.
  */
 public record JobPosition(long seqNo, String id) implements Comparable<JobPosition> {
   public static final JobPosition START = ofId("");

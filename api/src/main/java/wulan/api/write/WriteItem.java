@@ -1,10 +1,9 @@
 package wulan.api.write;
 
-import wulan.api.job.JobCursor;
-import wulan.api.job.JobPosition;
-
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
+import wulan.api.job.JobCursor;
+import wulan.api.job.JobPosition;
 import wulan.runtime.codec.TypeId;
 
 /**

@@ -1,10 +1,5 @@
 package wulan.coordinator.document;
 
-import wulan.api.write.WriteItem;
-
-import wulan.runtime.Failure;
-import wulan.runtime.Message;
-import wulan.runtime.Request;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +8,17 @@ import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
-import wulan.api.write.WriteFilter;
+import wulan.api.write.WriteItem;
 import wulan.replication.protocol.MaintenanceRequest;
-import wulan.replication.protocol.ScanRequest;
-import wulan.replication.protocol.ScanResponse;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Callback;
+import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
+import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
@@ -123,17 +119,28 @@ public final class DocumentCoordinator {
         writes,
         options.timeoutNanos(),
         admitted.onResult(
-            creationFailures -> new WriteDispatch(context, deadlineNanos, options, imported, admitted).startWrites(writes, creationFailures)));
+            creationFailures ->
+                new WriteDispatch(context, deadlineNanos, options, imported, admitted)
+                    .startWrites(writes, creationFailures)));
   }
 
   /** Calls back with the failure of each index that is missing and could not be created. */
-  private void prepareIndices(List<DocumentWrite> writes, long timeoutNanos, Callback<Map<String, Failure>> callback) {
+  private void prepareIndices(
+      List<DocumentWrite> writes, long timeoutNanos, Callback<Map<String, Failure>> callback) {
     long deadlineNanos = context.scheduler().getNanos() + timeoutNanos;
     clusterView.awaitLease(
         timeoutNanos,
         callback.onResult(
-            state -> autoCreator.createMissingIndices(state, writes, deadlineNanos,
-                creationFailures -> newIndexGate.awaitKnownIndices(writes, deadlineNanos, callback.onResult(_ -> callback.onSuccess(creationFailures))))));
+            state ->
+                autoCreator.createMissingIndices(
+                    state,
+                    writes,
+                    deadlineNanos,
+                    creationFailures ->
+                        newIndexGate.awaitKnownIndices(
+                            writes,
+                            deadlineNanos,
+                            callback.onResult(_ -> callback.onSuccess(creationFailures))))));
   }
 
   /** Reads the latest acknowledged value of each document. */
@@ -156,19 +163,35 @@ public final class DocumentCoordinator {
   }
 
   /** Sends a request that is safe to repeat to the primary of a shard, across failovers. */
-  public <R extends Message> void callPrimary(ShardId shardId, long timeoutNanos, RequestFactory<R> requests, Callback<R> callback) {
-    new SingleDispatch<>(context, context.scheduler().getNanos() + timeoutNanos, requests, callback).startCall(shardId);
+  public <R extends Message> void callPrimary(
+      ShardId shardId, long timeoutNanos, RequestFactory<R> requests, Callback<R> callback) {
+    new SingleDispatch<>(context, context.scheduler().getNanos() + timeoutNanos, requests, callback)
+        .startCall(shardId);
   }
 
   /** Succeeds once every shard has executed its items. After a failure, some can have. */
   public void writeJobBatch(JobWrite write, long timeoutNanos, Callback<JobWrite.Result> callback) {
-    long sourceBytes = write.items().stream().mapToLong(item -> item.write().action().countSourceBytes()).sum();
-    new JobWriteDispatch(context, context.scheduler().getNanos() + timeoutNanos, write, isImport(write.items().size(), sourceBytes), callback).startWrites();
+    long sourceBytes =
+        write.items().stream().mapToLong(item -> item.write().action().countSourceBytes()).sum();
+    new JobWriteDispatch(
+            context,
+            context.scheduler().getNanos() + timeoutNanos,
+            write,
+            isImport(write.items().size(), sourceBytes),
+            callback)
+        .startWrites();
   }
 
   /** Creates the index {@code name} if a write would, and fails if a write could not address it. */
   public void prepareWriteTarget(String name, boolean requireAlias, Callback<Unit> callback) {
-    DocumentWrite write = new DocumentWrite(name, null, null, new WriteItem.Index(new byte[0]), WriteItem.Condition.NONE, requireAlias);
+    DocumentWrite write =
+        new DocumentWrite(
+            name,
+            null,
+            null,
+            new WriteItem.Index(new byte[0]),
+            WriteItem.Condition.NONE,
+            requireAlias);
     prepareIndices(
         List.of(write),
         WriteOptions.DEFAULT.timeoutNanos(),
@@ -186,7 +209,10 @@ public final class DocumentCoordinator {
 
   /** Returns the 400 for a document without a routing value in an index that requires one. */
   public static WulanException createRoutingMissing(IndexMetadata index, String id) {
-    return new Failure(400, "routing_missing_exception", "routing is required for [" + index.name() + "]/[" + id + "]")
+    return new Failure(
+            400,
+            "routing_missing_exception",
+            "routing is required for [" + index.name() + "]/[" + id + "]")
         .withDetail("index", index.name())
         .toException();
   }

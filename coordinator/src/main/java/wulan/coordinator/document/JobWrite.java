@@ -17,7 +17,13 @@ import wulan.state.IndexMetadata;
  * @param items in ascending order of position
  */
 public record JobWrite(
-    IndexMetadata index, long jobId, int streamIndex, JobPosition confirmed, List<Item> items, @Nullable WriteFilter filter, int requiredCopyCount) {
+    IndexMetadata index,
+    long jobId,
+    int streamIndex,
+    JobPosition confirmed,
+    List<Item> items,
+    @Nullable WriteFilter filter,
+    int requiredCopyCount) {
   /** {@code seqNo} is the position of {@code write}, or -1 if its ID is. */
   public record Item(int shardNumber, long seqNo, WriteItem write) {}
 

@@ -23,16 +23,21 @@ import wulan.runtime.Failure;
  */
 final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteResponse> {
   private final JobWrite write;
-private final boolean imported;
+  private final boolean imported;
   private final Callback<JobWrite.Result> callback;
   private final Map<Integer, JobCursor> cursors = new TreeMap<>();
   private final List<ItemFailure> failures = new ArrayList<>();
   private @Nullable Failure refusal;
 
-  JobWriteDispatch(DispatchContext context, long deadlineNanos, JobWrite write, boolean imported, Callback<JobWrite.Result> callback) {
+  JobWriteDispatch(
+      DispatchContext context,
+      long deadlineNanos,
+      JobWrite write,
+      boolean imported,
+      Callback<JobWrite.Result> callback) {
     super(context, deadlineNanos);
     this.write = write;
-this.imported = imported;
+    this.imported = imported;
     this.callback = callback;
   }
 
@@ -42,28 +47,47 @@ this.imported = imported;
   }
 
   @Override
-  protected WriteRequest createRequest(long stateVersion, long timeoutNanos, List<ShardBatch<JobWrite.Item>> nodeBatches) {
+  protected WriteRequest createRequest(
+      long stateVersion, long timeoutNanos, List<ShardBatch<JobWrite.Item>> nodeBatches) {
     List<WriteRequest.Shard> shards = new ArrayList<>(nodeBatches.size());
     for (ShardBatch<JobWrite.Item> batch : nodeBatches) {
-      long[] seqNos = batch.items.stream().mapToLong(JobWrite.Item::seqNo).filter(seqNo -> seqNo >= 0).toArray();
+      long[] seqNos =
+          batch.items.stream()
+              .mapToLong(JobWrite.Item::seqNo)
+              .filter(seqNo -> seqNo >= 0)
+              .toArray();
       List<WriteItem> items = new ArrayList<>(batch.items.size() + 1);
       items.add(
           new WriteItem(
-              CursorRecord.ID, null, new WriteItem.Delete(), new WriteItem.AdvanceCursor(write.jobId(), write.streamIndex(), write.confirmed(), seqNos)));
+              CursorRecord.ID,
+              null,
+              new WriteItem.Delete(),
+              new WriteItem.AdvanceCursor(
+                  write.jobId(), write.streamIndex(), write.confirmed(), seqNos)));
       batch.items.forEach(item -> items.add(item.write()));
-      shards.add(new WriteRequest.Shard(batch.shardId, batch.primaryTerm, 1, false, -1, items, write.filter()));
+      shards.add(
+          new WriteRequest.Shard(
+              batch.shardId, batch.primaryTerm, 1, false, -1, items, write.filter()));
     }
     return new WriteRequest(
-        context.scheduler().getRandom().nextLong() | 1, stateVersion, timeoutNanos, RefreshPolicy.NONE, write.requiredCopyCount(), imported, shards);
+        context.scheduler().getRandom().nextLong() | 1,
+        stateVersion,
+        timeoutNanos,
+        RefreshPolicy.NONE,
+        write.requiredCopyCount(),
+        imported,
+        shards);
   }
 
   @Override
-  protected void handleOutcome(ShardBatch<JobWrite.Item> batch, WriteResponse response, int outcomeIndex) {
+  protected void handleOutcome(
+      ShardBatch<JobWrite.Item> batch, WriteResponse response, int outcomeIndex) {
     switch (response.shards().get(outcomeIndex)) {
       case WriteResponse.Completed(List<WriteResult> results) -> handleResults(batch, results);
       case WriteResponse.NotExecuted(Failure failure) -> failBatch(batch, failure);
       case WriteResponse.Unknown(Failure failure) -> failBatch(batch, failure);
-      case WriteResponse.RetryUnverified _ -> markAttemptLost(batch, "the primary took the batch for a retry");
+      case WriteResponse.RetryUnverified _ ->
+          markAttemptLost(batch, "the primary took the batch for a retry");
     }
   }
 
@@ -73,19 +97,22 @@ this.imported = imported;
       failBatch(batch, failure);
       return;
     }
-    cursors.put(batch.shardId.number(), JobBatchResolver.decodeCursor((WriteResult.Success) results.getFirst()));
+    cursors.put(
+        batch.shardId.number(),
+        JobBatchResolver.decodeCursor((WriteResult.Success) results.getFirst()));
     for (int i = 0; i < batch.items.size(); i++) {
-      if (!(results.get(i + 1) instanceof WriteResult.Failed(Failure failure))) {
-        continue;
-      } else if (!failure.isRetryable()) {
-        failures.add(new ItemFailure(batch.index.name(), batch.items.get(i).write().id(), failure));
-      } else if (i == 0) {
-        failBatch(batch, failure);
-        return;
-      } else {
-        batch.items.subList(0, i).clear();
-        resetBackoff();
-        return;
+      if (results.get(i + 1) instanceof WriteResult.Failed(Failure failure)) {
+        if (!failure.isRetryable()) {
+          failures.add(
+              new ItemFailure(batch.index.name(), batch.items.get(i).write().id(), failure));
+        } else if (i == 0) {
+          failBatch(batch, failure);
+          return;
+        } else {
+          batch.items.subList(0, i).clear();
+          resetBackoff();
+          return;
+        }
       }
     }
     finishBatch(batch);

@@ -1,7 +1,5 @@
 package wulan.coordinator.document;
 
-import wulan.api.search.FetchOptions;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -10,6 +8,7 @@ import java.util.function.Consumer;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
+import wulan.api.search.FetchOptions;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.search.HitsRequest;
@@ -35,7 +34,22 @@ import wulan.state.IndexResolver;
 public final class RefreshedReader {
   private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
   private static final HitsRequest ONE_HIT =
-      new HitsRequest(0, 1, List.of(), false, new FetchOptions(SourceFilter.ALL, true, true, true, false, List.of(), List.of(), null, List.of(), false));
+      new HitsRequest(
+          0,
+          1,
+          List.of(),
+          false,
+          new FetchOptions(
+              SourceFilter.ALL,
+              true,
+              true,
+              true,
+              false,
+              List.of(),
+              List.of(),
+              null,
+              List.of(),
+              false));
 
   private final Scheduler scheduler;
   private final ClusterView clusterView;

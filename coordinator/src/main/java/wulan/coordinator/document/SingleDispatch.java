@@ -18,7 +18,11 @@ final class SingleDispatch<R extends Message> extends PrimaryDispatch<Unit, R> {
   private final Callback<R> callback;
   private Runnable completion = () -> {};
 
-  SingleDispatch(DispatchContext context, long deadlineNanos, DocumentCoordinator.RequestFactory<R> requests, Callback<R> callback) {
+  SingleDispatch(
+      DispatchContext context,
+      long deadlineNanos,
+      DocumentCoordinator.RequestFactory<R> requests,
+      Callback<R> callback) {
     super(context, deadlineNanos);
     this.requests = requests;
     this.callback = callback;
@@ -35,7 +39,8 @@ final class SingleDispatch<R extends Message> extends PrimaryDispatch<Unit, R> {
   }
 
   @Override
-  protected Request<R> createRequest(long stateVersion, long timeoutNanos, List<ShardBatch<Unit>> nodeBatches) {
+  protected Request<R> createRequest(
+      long stateVersion, long timeoutNanos, List<ShardBatch<Unit>> nodeBatches) {
     return requests.createRequest(stateVersion, timeoutNanos);
   }
 

@@ -1,7 +1,5 @@
 package wulan.coordinator.document;
 
-import wulan.state.job.IndexSwap;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,7 +12,6 @@ import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.RefreshPolicy;
-import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.protocol.RequiredCopies;
@@ -30,6 +27,7 @@ import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexResolver;
 import wulan.state.ShardRouting;
+import wulan.state.job.IndexSwap;
 
 /**
  * Delivers the writes of one request. Every attempt carries the same request ID and the same items,
@@ -53,11 +51,11 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       DispatchContext context,
       long deadlineNanos,
       WriteOptions options,
- boolean imported,
+      boolean imported,
       Callback<List<WriteOutcome>> callback) {
     super(context, deadlineNanos);
     this.options = options;
- this.imported = imported;
+    this.imported = imported;
     this.callback = callback;
     requestId = context.scheduler().getRandom().nextLong() | 1;
     startNanos = context.scheduler().getNanos();
@@ -65,7 +63,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   /** {@code creationFailures} tells why each index that is still missing was not created. */
   void startWrites(List<DocumentWrite> newWrites, Map<String, Failure> creationFailures) {
- writes = newWrites;
+    writes = newWrites;
     ClusterState state = context.clusterView().getState();
     outcomes = new WriteOutcome[writes.size()];
     for (int i = 0; i < outcomes.length; i++) {
@@ -210,7 +208,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
                 ? ShardFailures.createUnknownOutcome(batch.shardId, batch.lastProblem)
                     .withDetail("index", batch.index.name())
                     .withCause(failure)
-                : replaced ? requireNonNull(batch.index.swap()).createReplacedFailure(batch.index) : failure);
+                : replaced
+                    ? requireNonNull(batch.index.swap()).createReplacedFailure(batch.index)
+                    : failure);
     for (int i = 0; i < batch.items.size(); i++) {
       recordResult(batch, i, result);
     }
@@ -226,7 +226,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     List<Integer> replacedItems = new ArrayList<>(0);
     long swapVersion = -1;
     for (int i = 0; i < outcomes.length; i++) {
-      if (outcomes[i].result() instanceof WriteResult.Failed(Failure failure) && IndexSwap.findReplacedVersion(failure) >= 0) {
+      if (outcomes[i].result() instanceof WriteResult.Failed(Failure failure)
+          && IndexSwap.findReplacedVersion(failure) >= 0) {
         replacedItems.add(i);
         swapVersion = Math.max(swapVersion, IndexSwap.findReplacedVersion(failure));
       }
@@ -252,11 +253,14 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               callback.onSuccess(Arrays.asList(outcomes));
             },
             _ -> callback.onSuccess(Arrays.asList(outcomes)));
-    context.clusterView().awaitState(
-        state -> state.version() >= swapVersion,
-        Math.max(MIN_EXECUTION_NANOS, deadlineNanos - context.scheduler().getNanos()),
-        merge.onResult(
-            _ -> new WriteDispatch(context, deadlineNanos, options, imported, merge)
-                .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of())));
+    context
+        .clusterView()
+        .awaitState(
+            state -> state.version() >= swapVersion,
+            Math.max(MIN_EXECUTION_NANOS, deadlineNanos - context.scheduler().getNanos()),
+            merge.onResult(
+                _ ->
+                    new WriteDispatch(context, deadlineNanos, options, imported, merge)
+                        .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of())));
   }
 }

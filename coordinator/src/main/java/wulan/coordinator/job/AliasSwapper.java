@@ -1,12 +1,13 @@
 package wulan.coordinator.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import wulan.replication.protocol.SummaryRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
@@ -19,15 +20,14 @@ import wulan.state.IndexMetadata;
 import wulan.state.IndexState;
 import wulan.state.MasterClient;
 import wulan.state.job.IndexSwap;
+import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
 
-import wulan.state.job.IndexSwap.Phase;
-
 /**
- * The steps of a live reindex on its owner. It copies the source, and then the operations since, until
- * a pass is short. Then the source holds its writes, the last ones are copied, and the alias moves.
- * An attempt that a fault interrupts is made again. Data loop only.
+ * The steps of a live reindex on its owner. It copies the source, and then the operations since,
+ * until a pass is short. Then the source holds its writes, the last ones are copied, and the alias
+ * moves. An attempt that a fault interrupts is made again. Data loop only.
  */
 final class AliasSwapper {
   /** Writes are held once a pass takes less than this, plus a margin for each pass that did not. */
@@ -64,22 +64,31 @@ final class AliasSwapper {
     runStep(
         this::checkDestination,
         callback.onResult(
-            _ -> streams.runPass(StreamScheduler.Pass.DOCUMENTS, callback.onResult(_ -> followSource(callback)))));
+            _ ->
+                streams.runPass(
+                    StreamScheduler.Pass.DOCUMENTS,
+                    callback.onResult(_ -> followSource(callback)))));
   }
 
   /**
-   * Waits until no node can resolve the alias to the source. A read through such a node would miss a
-   * write to the destination. The job must not end before that, whatever its timeout.
+   * Waits until no node can resolve the alias to the source. A read through such a node would miss
+   * a write to the destination. The job must not end before that, whatever its timeout.
    */
   void awaitOpening(Callback<Unit> callback) {
     phase = "swapping";
     long version = requireNonNull(findSwap(Phase.OPENING)).version();
     streams.retrier.<ClusterState>runStep(
-        reply -> context.masterClient().awaitAcknowledgement(version, JobContext.CALL_TIMEOUT_NANOS, reply),
+        reply ->
+            context
+                .masterClient()
+                .awaitAcknowledgement(version, JobContext.CALL_TIMEOUT_NANOS, reply),
         () -> false,
         Callback.createCallback(
             // A resumed job still has to read its counts, but writes wait, so it tries only once.
-            _ -> streams.loadCursors(Callback.createCallback(callback::onSuccess, _ -> callback.onSuccess(Unit.INSTANCE))),
+            _ ->
+                streams.loadCursors(
+                    Callback.createCallback(
+                        callback::onSuccess, _ -> callback.onSuccess(Unit.INSTANCE))),
             _ -> scheduleRetry(() -> continueAfterAttempt(callback))));
   }
 
@@ -88,15 +97,18 @@ final class AliasSwapper {
     IndexMetadata destination = context.requireIndex(swap.destination());
     long minTerm = requireNonNull(destination.swap()).minPrimaryTerm();
     ClusterState state = context.clusterView().getState();
-    if (requireNonNull(state.getIndex(swap.destination())).shards().stream().anyMatch(shard -> shard.primaryTerm() < minTerm)) {
-      throw WulanException.createRejection("a primary shard of [" + destination.name() + "] is not active");
+    if (requireNonNull(state.getIndex(swap.destination())).shards().stream()
+        .anyMatch(shard -> shard.primaryTerm() < minTerm)) {
+      throw WulanException.createRejection(
+          "a primary shard of [" + destination.name() + "] is not active");
     }
     summarizeIndex(
         swap.destination(),
         JobContext.continueWith(
             callback,
             summaries -> {
-              if (summaries.values().stream().anyMatch(shard -> shard.lastSeqNo() >= 0 && shard.cursors().isEmpty())) {
+              if (summaries.values().stream()
+                  .anyMatch(shard -> shard.lastSeqNo() >= 0 && shard.cursors().isEmpty())) {
                 throw createUsedDestinationFailure(destination);
               }
               callback.onSuccess(Unit.INSTANCE);
@@ -105,7 +117,9 @@ final class AliasSwapper {
 
   private static WulanException createUsedDestinationFailure(IndexMetadata destination) {
     return WulanException.createIllegalArgument(
-        "[swap_alias] needs a destination that has never been written to, but [" + destination.name() + "] has; delete it and create it again");
+        "[swap_alias] needs a destination that has never been written to, but ["
+            + destination.name()
+            + "] has; delete it and create it again");
   }
 
   private void followSource(Callback<Unit> callback) {
@@ -125,7 +139,8 @@ final class AliasSwapper {
                         } else if (context.scheduler().getNanos() - startNanos <= shortPassNanos) {
                           attemptSwap(callback);
                         } else {
-                          shortPassNanos = Math.min(MAX_SHORT_PASS_NANOS, shortPassNanos + PASS_MARGIN_NANOS);
+                          shortPassNanos =
+                              Math.min(MAX_SHORT_PASS_NANOS, shortPassNanos + PASS_MARGIN_NANOS);
                           followSource(callback);
                         }
                       }));
@@ -138,10 +153,15 @@ final class AliasSwapper {
     if (streams.isEnded()) {
       callback.onSuccess(Unit.INSTANCE);
     } else if (writer != null) {
-      throw WulanException.createRejection("task [" + writer.formatTaskId() + "] still writes to the source");
+      throw WulanException.createRejection(
+          "task [" + writer.formatTaskId() + "] still writes to the source");
     } else {
-      context.masterClient().awaitAcknowledgement(
-          state.version(), JobContext.CALL_TIMEOUT_NANOS, callback.onResult(_ -> refreshIndices(callback)));
+      context
+          .masterClient()
+          .awaitAcknowledgement(
+              state.version(),
+              JobContext.CALL_TIMEOUT_NANOS,
+              callback.onResult(_ -> refreshIndices(callback)));
     }
   }
 
@@ -165,7 +185,8 @@ final class AliasSwapper {
               if (hold == null) {
                 attempt.onSuccess(state);
               } else {
-                streams.runPass(StreamScheduler.Pass.DRAIN, attempt.onResult(_ -> moveAlias(hold, attempt)));
+                streams.runPass(
+                    StreamScheduler.Pass.DRAIN, attempt.onResult(_ -> moveAlias(hold, attempt)));
               }
             }));
   }
@@ -193,8 +214,11 @@ final class AliasSwapper {
                   state -> {
                     if (hold.equals(findSwap(Phase.HELD))) {
                       callback.onFailure(
-                          new WulanException(409, "illegal_state_exception",
-                              "the source has %d documents and the destination %d; the alias was not moved".formatted(sourceCount, destinationCount)));
+                          new WulanException(
+                              409,
+                              "illegal_state_exception",
+                              "the source has %d documents and the destination %d; the alias was not moved"
+                                  .formatted(sourceCount, destinationCount)));
                     } else {
                       callback.onSuccess(state);
                     }
@@ -206,15 +230,20 @@ final class AliasSwapper {
     }
     refreshIndices(
         callback.onResult(
-            _ -> ShardCalls.summarizeShards(
-                context,
-                listBothShards(),
-                job.getId(),
-                callback.onResult(
-                    summaries -> compareCounts.accept(countDocuments(summaries, swap.source()), countDocuments(summaries, swap.destination()))))));
+            _ ->
+                ShardCalls.summarizeShards(
+                    context,
+                    listBothShards(),
+                    job.getId(),
+                    callback.onResult(
+                        summaries ->
+                            compareCounts.accept(
+                                countDocuments(summaries, swap.source()),
+                                countDocuments(summaries, swap.destination()))))));
   }
 
-  private static long countDocuments(Map<ShardId, SummaryRequest.Summary> summaries, IndexUuid index) {
+  private static long countDocuments(
+      Map<ShardId, SummaryRequest.Summary> summaries, IndexUuid index) {
     return summaries.entrySet().stream()
         .filter(entry -> entry.getKey().index().equals(index))
         .mapToLong(entry -> entry.getValue().documentCount())
@@ -227,11 +256,18 @@ final class AliasSwapper {
 
   private List<ShardId> listBothShards() {
     ClusterState state = context.clusterView().getState();
-    return Stream.of(swap.source(), swap.destination()).flatMap(index -> ShardCalls.listShards(state, index).stream()).toList();
+    return Stream.of(swap.source(), swap.destination())
+        .flatMap(index -> ShardCalls.listShards(state, index).stream())
+        .toList();
   }
 
-  private void summarizeIndex(IndexUuid index, Callback<Map<ShardId, SummaryRequest.Summary>> callback) {
-    ShardCalls.summarizeShards(context, ShardCalls.listShards(context.clusterView().getState(), index), job.getId(), callback);
+  private void summarizeIndex(
+      IndexUuid index, Callback<Map<ShardId, SummaryRequest.Summary>> callback) {
+    ShardCalls.summarizeShards(
+        context,
+        ShardCalls.listShards(context.clusterView().getState(), index),
+        job.getId(),
+        callback);
   }
 
   private void runStep(Consumer<Callback<Unit>> step, Callback<Unit> callback) {
@@ -245,7 +281,14 @@ final class AliasSwapper {
   /** Repeats the request until the applied state shows whether it has taken effect. */
   private void submitRequest(JobRequest request, Callback<ClusterState> callback) {
     streams.retrier.<ClusterState>runStep(
-        reply -> context.masterClient().submitRequest(request, MasterClient.Completion.APPLIED_LOCALLY, JobContext.CALL_TIMEOUT_NANOS, reply),
+        reply ->
+            context
+                .masterClient()
+                .submitRequest(
+                    request,
+                    MasterClient.Completion.APPLIED_LOCALLY,
+                    JobContext.CALL_TIMEOUT_NANOS,
+                    reply),
         () -> false,
         Callback.createCallback(
             callback::onSuccess,

@@ -1,18 +1,21 @@
 package wulan.coordinator.job;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import wulan.api.job.JobPosition;
 import wulan.api.query.Query;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.JobWrite;
+import wulan.coordinator.job.JobMessages.BatchResult;
+import wulan.coordinator.job.JobMessages.RunBatch;
 import wulan.replication.Operation;
 import wulan.replication.protocol.ScanRequest;
 import wulan.runtime.Callback;
@@ -23,12 +26,9 @@ import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.job.Job;
 
-import wulan.coordinator.job.JobMessages.BatchResult;
-import wulan.coordinator.job.JobMessages.RunBatch;
-
 /**
- * Reads and writes the batches of the source shards whose primary is on this node, so that documents
- * do not pass through a job's owner. Data loop only.
+ * Reads and writes the batches of the source shards whose primary is on this node, so that
+ * documents do not pass through a job's owner. Data loop only.
  */
 final class BatchWorker {
   /** Each batch holds a few megabytes at most. */
@@ -51,7 +51,8 @@ final class BatchWorker {
 
   void runBatch(RunBatch request, Callback<BatchResult> reply) {
     if (batchCount >= MAX_BATCH_COUNT) {
-      throw WulanException.createRejection("this node already runs " + MAX_BATCH_COUNT + " batches of jobs");
+      throw WulanException.createRejection(
+          "this node already runs " + MAX_BATCH_COUNT + " batches of jobs");
     }
     batchCount++;
     Callback<BatchResult> done =
@@ -67,10 +68,15 @@ final class BatchWorker {
               batchCount--;
               reply.onFailure(failure);
             });
-    context.clusterView().awaitState(
-        state -> state.version() >= request.stateVersion(),
-        JobContext.CALL_TIMEOUT_NANOS,
-        JobContext.continueWith(done, state -> new Batch(getDefinition(state, request.jobId()), request, done).readItems()));
+    context
+        .clusterView()
+        .awaitState(
+            state -> state.version() >= request.stateVersion(),
+            JobContext.CALL_TIMEOUT_NANOS,
+            JobContext.continueWith(
+                done,
+                state ->
+                    new Batch(getDefinition(state, request.jobId()), request, done).readItems()));
   }
 
   private DocumentJob getDefinition(ClusterState state, long jobId) {
@@ -78,7 +84,8 @@ final class BatchWorker {
     if (job == null) {
       throw JobService.createMissingFailure(Long.toString(jobId));
     }
-    return definitions.computeIfAbsent(jobId, _ -> requireNonNull(job.definition()).decodeMessage(DocumentJob.class));
+    return definitions.computeIfAbsent(
+        jobId, _ -> requireNonNull(job.definition()).decodeMessage(DocumentJob.class));
   }
 
   /** One request, from its read until every shard has executed its writes. */
@@ -114,10 +121,17 @@ final class BatchWorker {
         writeItems(request.after(), page.complete(), null);
       } else if (job.parameters().action() instanceof JobAction.Copy copy) {
         boolean matchesAll = filter != null && filter.query() instanceof Query.MatchAll;
-        copyOperations(new ScanRequest.Documents(page.matches(), matchesAll ? null : filter, copy.sourceFilter()), page.complete());
+        copyOperations(
+            new ScanRequest.Documents(
+                page.matches(), matchesAll ? null : filter, copy.sourceFilter()),
+            page.complete());
       } else {
         for (ScanRequest.Match match : page.matches()) {
-          items.add(new JobWrite.Item(stream.shardId().number(), -1, JobItems.convertMatch(job.parameters().action(), match)));
+          items.add(
+              new JobWrite.Item(
+                  stream.shardId().number(),
+                  -1,
+                  JobItems.convertMatch(job.parameters().action(), match)));
         }
         writeItems(JobPosition.ofId(page.matches().getLast().id()), page.complete(), filter);
       }
@@ -134,16 +148,23 @@ final class BatchWorker {
               scan -> {
                 IndexMetadata destination = context.requireIndex(requireNonNull(job.destination()));
                 boolean mirrors = selection instanceof ScanRequest.Changes;
-                if (mirrors && scan.droppedSeqNo() > Math.max(request.after().seqNo(), stream.startSeqNo())) {
+                if (mirrors
+                    && scan.droppedSeqNo()
+                        > Math.max(request.after().seqNo(), stream.startSeqNo())) {
                   throw new WulanException(
                       409,
                       "illegal_state_exception",
-                      "shard %s has dropped a tombstone that was not copied; raise [index.gc_deletes] and start again".formatted(stream.shardId()));
+                      "shard %s has dropped a tombstone that was not copied; raise [index.gc_deletes] and start again"
+                          .formatted(stream.shardId()));
                 }
                 for (Operation operation : scan.operations()) {
-                  addOperation(destination, operation, selection instanceof ScanRequest.Documents ? -1 : operation.seqNo());
+                  addOperation(
+                      destination,
+                      operation,
+                      selection instanceof ScanRequest.Documents ? -1 : operation.seqNo());
                 }
-                writeItems(request.after().advanceTo(scan.end()), scan.complete() && lastSelection, null);
+                writeItems(
+                    request.after().advanceTo(scan.end()), scan.complete() && lastSelection, null);
               }));
     }
 
@@ -156,14 +177,18 @@ final class BatchWorker {
       if (routing == null && destination.mapping().isRoutingRequired() && !operation.isDelete()) {
         throw DocumentCoordinator.createRoutingMissing(destination, item.id());
       }
-      int shardNumber = DocumentRouting.computeShardNumber(destination, requireNonNullElse(routing, item.id()));
+      int shardNumber =
+          DocumentRouting.computeShardNumber(destination, requireNonNullElse(routing, item.id()));
       items.add(new JobWrite.Item(shardNumber, seqNo, item));
       // A later operation can have replaced a copied version whose routing leads to another shard.
-      if (routing != null && operation.seqNo() > stream.startSeqNo() && job.parameters().action() instanceof JobAction.Mirror) {
+      if (routing != null
+          && operation.seqNo() > stream.startSeqNo()
+          && job.parameters().action() instanceof JobAction.Mirror) {
         IndexMetadata source = context.requireIndex(stream.shardId().index());
         boolean splits =
             source.shardCount() != destination.shardCount()
-                || DocumentRouting.getRoutingShardCount(source) != DocumentRouting.getRoutingShardCount(destination);
+                || DocumentRouting.getRoutingShardCount(source)
+                    != DocumentRouting.getRoutingShardCount(destination);
         for (int number = 0; splits && number < destination.shardCount(); number++) {
           if (number != shardNumber) {
             items.add(new JobWrite.Item(number, seqNo, JobItems.createEviction(operation)));
@@ -173,18 +198,24 @@ final class BatchWorker {
     }
 
     private void writeItems(JobPosition end, boolean complete, @Nullable WriteFilter filter) {
-      context.documents().writeJobBatch(
-          new JobWrite(
-              context.requireIndex(requireNonNullElse(job.destination(), stream.shardId().index())),
-              request.jobId(),
-              request.streamIndex(),
-              request.after(),
-              items,
-              filter,
-              job.parameters().requiredCopyCount()),
-          JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
-          callback.onResult(
-              result -> callback.onSuccess(new BatchResult(end, complete, items.size(), result.cursors(), result.failures()))));
+      context
+          .documents()
+          .writeJobBatch(
+              new JobWrite(
+                  context.requireIndex(
+                      requireNonNullElse(job.destination(), stream.shardId().index())),
+                  request.jobId(),
+                  request.streamIndex(),
+                  request.after(),
+                  items,
+                  filter,
+                  job.parameters().requiredCopyCount()),
+              JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
+              callback.onResult(
+                  result ->
+                      callback.onSuccess(
+                          new BatchResult(
+                              end, complete, items.size(), result.cursors(), result.failures()))));
     }
   }
 }

@@ -1,13 +1,12 @@
 package wulan.coordinator.job;
 
-import wulan.coordinator.search.Preference;
-
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCursor;
 import wulan.api.query.Query;
 import wulan.api.write.WriteFilter;
+import wulan.coordinator.search.Preference;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Message;
 import wulan.runtime.ShardId;
@@ -45,7 +44,9 @@ public record DocumentJob(
   /** Returns what the documents of {@code index} must match. */
   Query getQuery(IndexUuid index) {
     Query filter = aliasFilters.get(index);
-    return filter == null ? parameters.query() : Query.Bool.createFiltered(parameters.query(), filter);
+    return filter == null
+        ? parameters.query()
+        : Query.Bool.createFiltered(parameters.query(), filter);
   }
 
   /** Returns the query for a primary to evaluate, or null if a document alone cannot decide it. */
@@ -63,7 +64,9 @@ public record DocumentJob(
   }
 
   List<IndexUuid> listWrittenIndices() {
-    return destination == null ? streams.stream().map(stream -> stream.shardId().index()).distinct().toList() : List.of(destination);
+    return destination == null
+        ? streams.stream().map(stream -> stream.shardId().index()).distinct().toList()
+        : List.of(destination);
   }
 
   /** Returns the shards that hold the job's cursors. */

@@ -21,10 +21,22 @@ import wulan.runtime.Unit;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
 
-/** Passes the first hits of a search to a consumer, one page at a time. Single use; data loop only. */
+/**
+ * Passes the first hits of a search to a consumer, one page at a time. Single use; data loop only.
+ */
 final class HitScroller {
   private static final FetchOptions FETCH_OPTIONS =
-      new FetchOptions(SourceFilter.NONE, true, false, true, false, List.of(), List.of(), null, List.of(), false);
+      new FetchOptions(
+          SourceFilter.NONE,
+          true,
+          false,
+          true,
+          false,
+          List.of(),
+          List.of(),
+          null,
+          List.of(),
+          false);
   private static final int MAX_PAGE_SIZE = 10_000;
 
   private final SearchCoordinator searches;
@@ -36,7 +48,10 @@ final class HitScroller {
 
   /** {@code pageConsumer} completes its callback to get the next page. */
   HitScroller(
-      SearchCoordinator searches, long keepAliveNanos, BiConsumer<List<Hit>, Callback<Unit>> pageConsumer, Callback<Unit> callback) {
+      SearchCoordinator searches,
+      long keepAliveNanos,
+      BiConsumer<List<Hit>, Callback<Unit>> pageConsumer,
+      Callback<Unit> callback) {
     this.searches = searches;
     this.keepAliveNanos = keepAliveNanos;
     this.pageConsumer = pageConsumer;
@@ -61,9 +76,18 @@ final class HitScroller {
   void scrollHits(SearchScope scope, Query query, List<SortKey> sort, int pageSize, long maxCount) {
     HitsRequest hits =
         new HitsRequest(
-            0, (int) Math.min(pageSize, maxCount), sort.isEmpty() ? List.of(new SortKey.Doc(false)) : sort, false, FETCH_OPTIONS);
+            0,
+            (int) Math.min(pageSize, maxCount),
+            sort.isEmpty() ? List.of(new SortKey.Doc(false)) : sort,
+            false,
+            FETCH_OPTIONS);
     searches.openScroll(
-        new SearchRequest(scope, SearchBody.createBody(query, hits), SearchRequest.DEFAULT_TIMEOUT_NANOS, false, false),
+        new SearchRequest(
+            scope,
+            SearchBody.createBody(query, hits),
+            SearchRequest.DEFAULT_TIMEOUT_NANOS,
+            false,
+            false),
         keepAliveNanos,
         callback.onResult(
             page -> {
@@ -84,7 +108,8 @@ final class HitScroller {
               if (count == 0 || remainingCount == 0 || scrollId == null) {
                 callback.onSuccess(done);
               } else {
-                searches.continueScroll(scrollId, keepAliveNanos, callback.onResult(this::handlePage));
+                searches.continueScroll(
+                    scrollId, keepAliveNanos, callback.onResult(this::handlePage));
               }
             }));
   }
@@ -93,7 +118,8 @@ final class HitScroller {
   private void closeScroll() {
     if (scrollId != null) {
       searches.selectContexts(
-          new ContextMessages.SelectContexts(true, List.of(scrollId), true), Callback.createCallback(_ -> {}, _ -> {}));
+          new ContextMessages.SelectContexts(true, List.of(scrollId), true),
+          Callback.createCallback(_ -> {}, _ -> {}));
     }
   }
 }

@@ -21,7 +21,12 @@ public sealed interface JobAction {
    */
   @TypeId(3)
   record Copy(
-      String destination, SourceFilter sourceFilter, boolean createOnly, VersionType versionType, String routing, boolean requireAlias)
+      String destination,
+      SourceFilter sourceFilter,
+      boolean createOnly,
+      VersionType versionType,
+      String routing,
+      boolean requireAlias)
       implements JobAction {
     Copy withRouting(String newRouting) {
       return new Copy(destination, sourceFilter, createOnly, versionType, newRouting, requireAlias);

@@ -1,7 +1,5 @@
 package wulan.coordinator.job;
 
-import wulan.runtime.NodeId;
-
 import java.util.function.Consumer;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.search.SearchCoordinator;
@@ -9,6 +7,7 @@ import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterView;

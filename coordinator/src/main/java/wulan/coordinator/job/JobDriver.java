@@ -1,22 +1,22 @@
 package wulan.coordinator.job;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCounts;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
-import wulan.runtime.codec.EncodedMessage;
 import wulan.state.job.Job;
 
 /**
- * Drives one job through its phases on its owner, and reports on it. Another owner can have run a part
- * of the job, and can still be running it without knowing that it has been replaced. Data loop only.
+ * Drives one job through its phases on its owner, and reports on it. Another owner can have run a
+ * part of the job, and can still be running it without knowing that it has been replaced. Data loop
+ * only.
  */
 final class JobDriver {
   /** Bounds the size of the outcomes that the cluster state retains for a long time. */
@@ -52,7 +52,9 @@ final class JobDriver {
   void startJob(Consumer<JobSummary> onOutcome) {
     Consumer<@Nullable Failure> finish = cause -> onOutcome.accept(createSummary(cause, true));
     Callback<Unit> done =
-        Callback.createCallback(_ -> refreshIndices(null, finish), failure -> refreshIndices(failure.getFailure(), finish));
+        Callback.createCallback(
+            _ -> refreshIndices(null, finish),
+            failure -> refreshIndices(failure.getFailure(), finish));
     if (swapper != null && swapper.hasMovedAlias()) {
       swapper.awaitOpening(done);
       return;
@@ -64,7 +66,8 @@ final class JobDriver {
               if (swapper != null) {
                 swapper.swapAlias(done);
               } else {
-                streams.runPass(StreamScheduler.Pass.DOCUMENTS, done.onResult(_ -> copyTombstones(done)));
+                streams.runPass(
+                    StreamScheduler.Pass.DOCUMENTS, done.onResult(_ -> copyTombstones(done)));
               }
             }));
   }
@@ -85,11 +88,14 @@ final class JobDriver {
     JobSummary summary = createSummary(null, false);
     long doneCount = countDone();
     long totalCount = Math.max(job.totalCount(), doneCount);
-    long elapsedMillis = Nanos.toMillis(context.scheduler().getNanos() - baselineNanos + streams.throttle.getDelayNanos());
+    long elapsedMillis =
+        Nanos.toMillis(
+            context.scheduler().getNanos() - baselineNanos + streams.throttle.getDelayNanos());
     long remainingMillis =
         baselineNanos == 0 || doneCount <= baselineCount
             ? -1
-            : (long) ((double) (totalCount - doneCount) * elapsedMillis / (doneCount - baselineCount));
+            : (long)
+                ((double) (totalCount - doneCount) * elapsedMillis / (doneCount - baselineCount));
     return new JobProgress(
         swapper == null ? phase : swapper.getPhase(),
         doneCount,
@@ -99,7 +105,9 @@ final class JobDriver {
         summary);
   }
 
-  /** Tombstones follow all documents, so that one of a source does not refuse a document of another. */
+  /**
+   * Tombstones follow all documents, so that one of a source does not refuse a document of another.
+   */
   private void copyTombstones(Callback<Unit> callback) {
     if (job.destination() == null || streams.isEnded()) {
       callback.onSuccess(Unit.INSTANCE);
@@ -117,9 +125,14 @@ final class JobDriver {
     }
     phase = "refreshing";
     streams.retrier.<Unit>runStep(
-        reply -> context.documents().refreshShardsById(job.listWrittenShards(context.clusterView().getState()), reply),
+        reply ->
+            context
+                .documents()
+                .refreshShardsById(job.listWrittenShards(context.clusterView().getState()), reply),
         () -> cause != null || streams.isCancelled(),
-        Callback.createCallback(_ -> finish.accept(cause), failure -> finish.accept(requireNonNullElse(cause, failure.getFailure()))));
+        Callback.createCallback(
+            _ -> finish.accept(cause),
+            failure -> finish.accept(requireNonNullElse(cause, failure.getFailure()))));
   }
 
   /** A live reindex writes an edited document several times. */
@@ -140,13 +153,17 @@ final class JobDriver {
     return new JobSummary(
         true,
         Nanos.toMillis(context.scheduler().getNanos() - startNanos),
-        Math.min(job.parameters().maxDocumentCount(), complete ? processedCount : Math.max(job.totalCount(), processedCount)),
+        Math.min(
+            job.parameters().maxDocumentCount(),
+            complete ? processedCount : Math.max(job.totalCount(), processedCount)),
         job.parameters().batchSize(),
         streams.ledger.listSliceCounts(),
         streams.retrier.getRetryCount(),
         Nanos.toMillis(streams.throttle.getThrottledNanos()),
         ended ? 0 : Nanos.toMillis(streams.throttle.getDelayNanos()),
-        failures.stream().limit(header.detached() ? MAX_DETACHED_FAILURE_COUNT : Long.MAX_VALUE).toList(),
+        failures.stream()
+            .limit(header.detached() ? MAX_DETACHED_FAILURE_COUNT : Long.MAX_VALUE)
+            .toList(),
         abortCause,
         swapper != null && swapper.hasMovedAlias());
   }

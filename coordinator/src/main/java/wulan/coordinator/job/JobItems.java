@@ -1,7 +1,8 @@
 package wulan.coordinator.job;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 import wulan.replication.Operation;
 import wulan.replication.protocol.ScanRequest;
@@ -11,13 +12,14 @@ import wulan.replication.protocol.ScanRequest;
  * job does to a document.
  */
 final class JobItems {
-  private static final WriteItem.Action REINDEX = new WriteItem.Update("{}".getBytes(UTF_8), null, false, false);
+  private static final WriteItem.Action REINDEX =
+      new WriteItem.Update("{}".getBytes(UTF_8), null, false, false);
 
   private JobItems() {}
 
   /**
-   * Returns the write of a write by query. It names the version that the search saw; if the document
-   * has another by then, the primary evaluates the query on that one.
+   * Returns the write of a write by query. It names the version that the search saw; if the
+   * document has another by then, the primary evaluates the query on that one.
    */
   static WriteItem convertMatch(JobAction action, ScanRequest.Match match) {
     return new WriteItem(
@@ -44,8 +46,10 @@ final class JobItems {
           default -> copy.routing().substring(1);
         };
     if (source != null) {
-      WriteItem.Action action = copy.createOnly() ? new WriteItem.Create(source) : new WriteItem.Index(source);
-      return new WriteItem(operation.id(), routing, action, createCondition(copy.versionType(), operation));
+      WriteItem.Action action =
+          copy.createOnly() ? new WriteItem.Create(source) : new WriteItem.Index(source);
+      return new WriteItem(
+          operation.id(), routing, action, createCondition(copy.versionType(), operation));
     }
     // Otherwise a live document of the destination can have another origin.
     boolean deletes =
@@ -60,22 +64,31 @@ final class JobItems {
             operation.id(),
             routing,
             new WriteItem.Delete(),
-            copyVersions(operation, deletes ? WriteItem.CopyMode.KEEP_NEWER : WriteItem.CopyMode.KEEP_LIVE));
+            copyVersions(
+                operation, deletes ? WriteItem.CopyMode.KEEP_NEWER : WriteItem.CopyMode.KEEP_LIVE));
   }
 
-  /** Returns the delete of the copy that an earlier routing of the document put in another shard. */
+  /**
+   * Returns the delete of the copy that an earlier routing of the document put in another shard.
+   */
   static WriteItem createEviction(Operation operation) {
     return new WriteItem(
-        operation.id(), operation.routing(), new WriteItem.Delete(), copyVersions(operation, WriteItem.CopyMode.EVICT));
+        operation.id(),
+        operation.routing(),
+        new WriteItem.Delete(),
+        copyVersions(operation, WriteItem.CopyMode.EVICT));
   }
 
-  private static WriteItem.Condition createCondition(JobAction.VersionType type, Operation operation) {
+  private static WriteItem.Condition createCondition(
+      JobAction.VersionType type, Operation operation) {
     return switch (type) {
       case UNSET -> copyVersions(operation, WriteItem.CopyMode.KEEP_NEWER);
       case INTERNAL -> copyVersions(operation, WriteItem.CopyMode.OVERWRITE);
       case EXTERNAL, EXTERNAL_GTE ->
           WriteItem.ExternalVersion.createForCopy(
-              operation.version(), operation.externalVersion(), type == JobAction.VersionType.EXTERNAL_GTE);
+              operation.version(),
+              operation.externalVersion(),
+              type == JobAction.VersionType.EXTERNAL_GTE);
     };
   }
 

@@ -1,5 +1,7 @@
 package wulan.coordinator.job;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -7,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobCursor;
@@ -24,7 +25,7 @@ final class JobLedger {
 
   private final boolean proceedsOnConflict;
   private final int sliceCount;
-private final int maxFailureCount;
+  private final int maxFailureCount;
   private final JobPosition[] positions;
   private final JobCounts[] streamCounts;
   private final Map<CursorKey, JobCounts> countsByCursor = new HashMap<>();
@@ -35,7 +36,7 @@ private final int maxFailureCount;
   JobLedger(DocumentJob job) {
     proceedsOnConflict = job.parameters().proceedsOnConflict();
     sliceCount = job.parameters().sliceCount();
-maxFailureCount = Math.min(MAX_FAILURE_COUNT, job.parameters().batchSize());
+    maxFailureCount = Math.min(MAX_FAILURE_COUNT, job.parameters().batchSize());
     positions = new JobPosition[job.streams().size()];
     streamCounts = new JobCounts[positions.length];
     Arrays.fill(positions, JobPosition.START);
@@ -45,13 +46,17 @@ maxFailureCount = Math.min(MAX_FAILURE_COUNT, job.parameters().batchSize());
   void recordBatch(int streamIndex, JobMessages.BatchResult result) {
     positions[streamIndex] = positions[streamIndex].advanceTo(result.end());
     result.cursors().forEach(this::recordCursor);
-    result.failures().stream().filter(this::endsJob).limit(maxFailureCount - failures.size()).forEach(failures::add);
+    result.failures().stream()
+        .filter(this::endsJob)
+        .limit(maxFailureCount - failures.size())
+        .forEach(failures::add);
   }
 
   void recordCursor(int shardNumber, JobCursor cursor) {
     int streamIndex = cursor.streamIndex();
     positions[streamIndex] = positions[streamIndex].advanceTo(cursor.confirmed());
-    JobCounts previous = countsByCursor.put(new CursorKey(streamIndex, shardNumber), cursor.counts());
+    JobCounts previous =
+        countsByCursor.put(new CursorKey(streamIndex, shardNumber), cursor.counts());
     JobCounts change = cursor.counts().subtractCounts(requireNonNullElse(previous, JobCounts.ZERO));
     streamCounts[streamIndex] = streamCounts[streamIndex].addCounts(change);
     totalCounts = totalCounts.addCounts(change);

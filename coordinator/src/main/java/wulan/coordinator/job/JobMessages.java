@@ -26,7 +26,13 @@ final class JobMessages {
    */
   @TypeId(7362)
   record RunBatch(
-      long stateVersion, long jobId, int streamIndex, JobPosition after, int maxCount, long quota, boolean tombstones)
+      long stateVersion,
+      long jobId,
+      int streamIndex,
+      JobPosition after,
+      int maxCount,
+      long quota,
+      boolean tombstones)
       implements Request<BatchResult> {}
 
   /**
@@ -37,6 +43,10 @@ final class JobMessages {
    */
   @TypeId(7363)
   record BatchResult(
-      JobPosition end, boolean complete, int itemCount, Map<Integer, JobCursor> cursors, List<ItemFailure> failures)
+      JobPosition end,
+      boolean complete,
+      int itemCount,
+      Map<Integer, JobCursor> cursors,
+      List<ItemFailure> failures)
       implements Message {}
 }

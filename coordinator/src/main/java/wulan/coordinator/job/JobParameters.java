@@ -30,7 +30,19 @@ public record JobParameters(
     long timeoutNanos,
     long keepAliveNanos) {
   JobParameters withAction(JobAction newAction) {
-    return new JobParameters(newAction, scope, query, sort, batchSize, maxDocumentCount, sliceCount, proceedsOnConflict, refreshes, requiredCopyCount, timeoutNanos, keepAliveNanos);
+    return new JobParameters(
+        newAction,
+        scope,
+        query,
+        sort,
+        batchSize,
+        maxDocumentCount,
+        sliceCount,
+        proceedsOnConflict,
+        refreshes,
+        requiredCopyCount,
+        timeoutNanos,
+        keepAliveNanos);
   }
 
   boolean isLimited() {

@@ -1,6 +1,7 @@
 package wulan.coordinator.job;
 
-import wulan.coordinator.search.Preference;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,13 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
+import wulan.coordinator.job.DocumentJob.JobStream;
+import wulan.coordinator.search.Preference;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchedShard;
 import wulan.replication.protocol.ScanRequest;
@@ -36,11 +37,9 @@ import wulan.state.IndexSettings;
 import wulan.state.IndexState;
 import wulan.state.job.IndexSwap;
 
-import wulan.coordinator.job.DocumentJob.JobStream;
-
 /**
- * Turns a client's request into the definition of a job: resolves its indices, checks its query, and
- * divides the work into streams. Single use; data loop only.
+ * Turns a client's request into the definition of a job: resolves its indices, checks its query,
+ * and divides the work into streams. Single use; data loop only.
  */
 final class JobPlanner {
   /** Shards with more matches are divided, so that a node lists few at a time and runs several. */
@@ -91,24 +90,34 @@ final class JobPlanner {
     // A search of these could otherwise miss an acknowledged write.
     List<ShardId> staleShards =
         sources.keySet().stream()
-            .filter(shardId -> IndexSettings.REFRESH_INTERVAL.getValue(requireNonNull(sources.get(shardId)).settings()) != 0)
+            .filter(
+                shardId ->
+                    IndexSettings.REFRESH_INTERVAL.getValue(
+                            requireNonNull(sources.get(shardId)).settings())
+                        != 0)
             .toList();
     context.documents().refreshShardsById(staleShards, continueWith(_ -> countMatches()));
   }
 
   private void countMatches() {
-    context.searches().executeSearch(
-        new SearchRequest(
-            parameters.scope(), SearchBody.createBody(parameters.query(), HitsRequest.NONE), SearchRequest.DEFAULT_TIMEOUT_NANOS, false, false),
-        continueWith(
-            response -> {
-              matchCount = response.hits().totalCount();
-              if (parameters.selectsBySort() && matchCount > 0) {
-                computeQuotas();
-              } else {
-                planDestination();
-              }
-            }));
+    context
+        .searches()
+        .executeSearch(
+            new SearchRequest(
+                parameters.scope(),
+                SearchBody.createBody(parameters.query(), HitsRequest.NONE),
+                SearchRequest.DEFAULT_TIMEOUT_NANOS,
+                false,
+                false),
+            continueWith(
+                response -> {
+                  matchCount = response.hits().totalCount();
+                  if (parameters.selectsBySort() && matchCount > 0) {
+                    computeQuotas();
+                  } else {
+                    planDestination();
+                  }
+                }));
   }
 
   /** Counts how many of the first matches in the order of the sort each shard has. */
@@ -123,14 +132,21 @@ final class JobPlanner {
                 HitContent content = requireNonNull(hit.content());
                 IndexMetadata index = indices.get(content.index());
                 if (index != null) {
-                  int number = DocumentRouting.computeShardNumber(index, requireNonNullElse(content.routing(), content.id()));
+                  int number =
+                      DocumentRouting.computeShardNumber(
+                          index, requireNonNullElse(content.routing(), content.id()));
                   quotas.merge(new ShardId(index.uuid(), number), 1L, Long::sum);
                 }
               }
               next.onSuccess(Unit.INSTANCE);
             },
             continueWith(_ -> planDestination()))
-        .scrollHits(parameters.scope(), parameters.query(), parameters.sort(), parameters.batchSize(), parameters.maxDocumentCount());
+        .scrollHits(
+            parameters.scope(),
+            parameters.query(),
+            parameters.sort(),
+            parameters.batchSize(),
+            parameters.maxDocumentCount());
   }
 
   /** A missing destination is created only if there is a document or a tombstone to copy. */
@@ -142,10 +158,12 @@ final class JobPlanner {
     } else {
       ShardCalls.<ScanResponse>callShards(
           List.copyOf(sources.keySet()),
-          (shardId, reply) -> ShardCalls.scanShard(context, shardId, new ScanRequest.Tombstones(-1), 1, reply),
+          (shardId, reply) ->
+              ShardCalls.scanShard(context, shardId, new ScanRequest.Tombstones(-1), 1, reply),
           continueWith(
               scans -> {
-                if (scans.values().stream().allMatch(scan -> scan.complete() && scan.operations().isEmpty())) {
+                if (scans.values().stream()
+                    .allMatch(scan -> scan.complete() && scan.operations().isEmpty())) {
                   completePlan(null, false);
                 } else {
                   resolveDestination(copy);
@@ -156,27 +174,36 @@ final class JobPlanner {
 
   private void resolveDestination(JobAction.Copy copy) {
     String routing = copy.routing().startsWith("=") ? copy.routing().substring(1) : null;
-    context.documents().prepareWriteTarget(
-        copy.destination(),
-        copy.requireAlias(),
-        continueWith(
-            _ -> {
-              IndexResolver.DocumentTarget target = findDestination(copy.destination(), routing);
-              if (target == null) {
-                throw IndexResolver.createIndexNotFound(copy.destination());
-              }
-              if (target.routing() != null) {
-                parameters = parameters.withAction(copy.withRouting("=" + target.routing()));
-              }
-              completePlan(target.index().metadata().uuid(), !sources.isEmpty());
-            }));
+    context
+        .documents()
+        .prepareWriteTarget(
+            copy.destination(),
+            copy.requireAlias(),
+            continueWith(
+                _ -> {
+                  IndexResolver.DocumentTarget target =
+                      findDestination(copy.destination(), routing);
+                  if (target == null) {
+                    throw IndexResolver.createIndexNotFound(copy.destination());
+                  }
+                  if (target.routing() != null) {
+                    parameters = parameters.withAction(copy.withRouting("=" + target.routing()));
+                  }
+                  completePlan(target.index().metadata().uuid(), !sources.isEmpty());
+                }));
   }
 
-  private IndexResolver.@Nullable DocumentTarget findDestination(String name, @Nullable String routing) {
-    IndexResolver.DocumentTarget target = IndexResolver.findWriteTarget(context.clusterView().getState(), name, routing);
-    if (target != null && sources.values().stream().anyMatch(source -> source.uuid().equals(target.index().metadata().uuid()))) {
+  private IndexResolver.@Nullable DocumentTarget findDestination(
+      String name, @Nullable String routing) {
+    IndexResolver.DocumentTarget target =
+        IndexResolver.findWriteTarget(context.clusterView().getState(), name, routing);
+    if (target != null
+        && sources.values().stream()
+            .anyMatch(source -> source.uuid().equals(target.index().metadata().uuid()))) {
       throw WulanException.createValidationError(
-          "reindex cannot write into an index its reading from [" + target.index().metadata().name() + "]");
+          "reindex cannot write into an index its reading from ["
+              + target.index().metadata().name()
+              + "]");
     }
     return target;
   }
@@ -187,16 +214,20 @@ final class JobPlanner {
     List<IndexState> aliased = state.getAliasedIndices(mirror.alias());
     if (aliased.size() != 1
         || sources.isEmpty()
-        || sources.keySet().stream().anyMatch(shardId -> !shardId.index().equals(aliased.getFirst().metadata().uuid()))) {
+        || sources.keySet().stream()
+            .anyMatch(shardId -> !shardId.index().equals(aliased.getFirst().metadata().uuid()))) {
       throw WulanException.createIllegalArgument(
           "[swap_alias] must be an alias of exactly one index, which is the source, but [%s] is an alias of %s"
-              .formatted(mirror.alias(), aliased.stream().map(index -> index.metadata().name()).toList()));
+              .formatted(
+                  mirror.alias(), aliased.stream().map(index -> index.metadata().name()).toList()));
     }
     IndexMetadata source = aliased.getFirst().metadata();
     IndexState destination = state.getIndex(mirror.destination());
     if (findDestination(mirror.destination(), null) == null || destination == null) {
       throw WulanException.createIllegalArgument(
-          "[swap_alias] needs a destination index that exists; create [" + mirror.destination() + "] first");
+          "[swap_alias] needs a destination index that exists; create ["
+              + mirror.destination()
+              + "] first");
     }
     List<ShardId> sourceShards = ShardCalls.listShards(state, source.uuid());
     sources.clear();
@@ -208,8 +239,12 @@ final class JobPlanner {
         0,
         continueWith(
             summaries -> {
-              summaries.forEach((shardId, summary) -> startSeqNos.put(shardId, summary.lastSeqNo()));
-              matchCount = summaries.values().stream().mapToLong(SummaryRequest.Summary::documentCount).sum();
+              summaries.forEach(
+                  (shardId, summary) -> startSeqNos.put(shardId, summary.lastSeqNo()));
+              matchCount =
+                  summaries.values().stream()
+                      .mapToLong(SummaryRequest.Summary::documentCount)
+                      .sum();
               completePlan(destination.metadata().uuid(), true);
             }));
   }
@@ -224,19 +259,32 @@ final class JobPlanner {
     for (ShardId shardId : sources.keySet()) {
       long quota = parameters.selectsBySort() ? quotas.getOrDefault(shardId, 0L) : Long.MAX_VALUE;
       for (int part = 0; part < partCount; part++) {
-        streams.add(new JobStream(shardId, new Query.Slice(part, partCount), quota, startSeqNos.getOrDefault(shardId, -1L)));
+        streams.add(
+            new JobStream(
+                shardId,
+                new Query.Slice(part, partCount),
+                quota,
+                startSeqNos.getOrDefault(shardId, -1L)));
       }
     }
     callback.onSuccess(
         new DocumentJob(
-            parameters, destination, resolvePreference(), aliasFilters, streams, Math.min(matchCount, parameters.maxDocumentCount()), context.scheduler().getWallMillis()));
+            parameters,
+            destination,
+            resolvePreference(),
+            aliasFilters,
+            streams,
+            Math.min(matchCount, parameters.maxDocumentCount()),
+            context.scheduler().getWallMillis()));
   }
 
   /** Throws the block of a written index, or returns false if a swap has just replaced one. */
   private boolean checkWritable(@Nullable IndexUuid destination) {
-    for (IndexMetadata planned : destination == null ? sources.values() : List.of(context.requireIndex(destination))) {
+    for (IndexMetadata planned :
+        destination == null ? sources.values() : List.of(context.requireIndex(destination))) {
       IndexMetadata index = context.requireIndex(planned.uuid());
-      if (IndexSwap.hasPhase(index, IndexSwap.Phase.REPLACED) && !IndexSwap.hasPhase(planned, IndexSwap.Phase.REPLACED)) {
+      if (IndexSwap.hasPhase(index, IndexSwap.Phase.REPLACED)
+          && !IndexSwap.hasPhase(planned, IndexSwap.Phase.REPLACED)) {
         return false;
       }
       Failure block = IndexBlock.findWriteBlock(index);
@@ -255,15 +303,26 @@ final class JobPlanner {
       case NONE -> new Preference(List.of(), Preference.Rule.PRIMARY, List.of());
       case LOCAL -> new Preference(List.of(), Preference.Rule.PREFER_NODES, List.of(localId));
       case ONLY_LOCAL -> new Preference(List.of(), Preference.Rule.ONLY_NODES, List.of(localId));
-      default -> new Preference(List.of(), requested.rule(), requested.arguments().stream().map(node -> node.equals("_local") ? localId : node).toList());
+      default ->
+          new Preference(
+              List.of(),
+              requested.rule(),
+              requested.arguments().stream()
+                  .map(node -> node.equals("_local") ? localId : node)
+                  .toList());
     };
   }
 
   private int computePartCount() {
-    if (sources.isEmpty() || parameters.selectsBySort() || parameters.action() instanceof JobAction.Mirror) {
+    if (sources.isEmpty()
+        || parameters.selectsBySort()
+        || parameters.action() instanceof JobAction.Mirror) {
       return 1;
     }
-    long automaticCount = Math.min(MAX_AUTOMATIC_PART_COUNT, Math.ceilDiv(matchCount / sources.size(), MATCHES_PER_STREAM));
+    long automaticCount =
+        Math.min(
+            MAX_AUTOMATIC_PART_COUNT,
+            Math.ceilDiv(matchCount / sources.size(), MATCHES_PER_STREAM));
     return (int) Math.max(automaticCount, Math.ceilDiv(parameters.sliceCount(), sources.size()));
   }
 

@@ -1,23 +1,20 @@
 package wulan.coordinator.job;
 
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
@@ -61,18 +58,32 @@ public final class JobService {
   private record OwnedJob(int startCount, JobDriver driver) {}
 
   public JobService(
-      NodeRuntime runtime, ClusterView clusterView, MasterClient masterClient, DocumentCoordinator documents, SearchCoordinator searches) {
+      NodeRuntime runtime,
+      ClusterView clusterView,
+      MasterClient masterClient,
+      DocumentCoordinator documents,
+      SearchCoordinator searches) {
     lane = runtime.getLane(Lane.Kind.DATA);
     identity = runtime.getIdentity();
     context =
-        new JobContext(identity.id(),
-            lane.scheduler(), runtime.getExecutor(NodeRuntime.Pool.WRITE, lane.scheduler()), clusterView, masterClient, documents, searches);
+        new JobContext(
+            identity.id(),
+            lane.scheduler(),
+            runtime.getExecutor(NodeRuntime.Pool.WRITE, lane.scheduler()),
+            clusterView,
+            masterClient,
+            documents,
+            searches);
     worker = new BatchWorker(context);
     starter = new JobStarter(context);
     MessageTypes.registerTypes(JobSummary.class);
     MessageTypes.registerTypes(DocumentJob.class);
-    lane.rpc().registerHandler(JobMessages.RunBatch.class, (_, request, reply) -> worker.runBatch(request, reply));
-    lane.rpc().registerHandler(JobMessages.GetProgress.class, (_, request, reply) -> reportProgress(request, reply));
+    lane.rpc()
+        .registerHandler(
+            JobMessages.RunBatch.class, (_, request, reply) -> worker.runBatch(request, reply));
+    lane.rpc()
+        .registerHandler(
+            JobMessages.GetProgress.class, (_, request, reply) -> reportProgress(request, reply));
     clusterView.addListener(
         (previous, current, _) -> {
           if (previous.jobs().running() != current.jobs().running()) {
@@ -84,14 +95,17 @@ public final class JobService {
 
   public static WulanException createMissingFailure(String taskId) {
     return new WulanException(
-        404, "resource_not_found_exception", "task [" + taskId + "] isn't running and hasn't stored its results");
+        404,
+        "resource_not_found_exception",
+        "task [" + taskId + "] isn't running and hasn't stored its results");
   }
 
   /**
    * Starts a reindex or a write by query. Calls back with the job once every node knows it if it is
    * {@code detached}, and otherwise once it has ended.
    */
-  public void startJob(JobParameters parameters, double rate, boolean detached, Callback<Job> callback) {
+  public void startJob(
+      JobParameters parameters, double rate, boolean detached, Callback<Job> callback) {
     starter.startJob(parameters, rate, detached, callback);
   }
 
@@ -102,7 +116,9 @@ public final class JobService {
 
   /** Has no effect on a job that has ended. */
   public void rethrottleJob(long jobId, double rate, Callback<ClusterState> callback) {
-    submitRequest(new JobRequest.Rethrottle(Ids.generateId(lane.scheduler().getRandom()), jobId, rate), callback);
+    submitRequest(
+        new JobRequest.Rethrottle(Ids.generateId(lane.scheduler().getRandom()), jobId, rate),
+        callback);
   }
 
   /** Asks the owners of {@code jobs} for their progress. Never fails. */
@@ -128,28 +144,31 @@ public final class JobService {
       if (owner == null || job.outcome() != null) {
         addStatus.accept(null);
       } else {
-        lane.rpc().callNode(
-            owner.address(),
-            new JobMessages.GetProgress(state.version(), job.getId()),
-            PROGRESS_TIMEOUT_NANOS,
-            Callback.createCallback(addStatus::accept, _ -> addStatus.accept(null)));
+        lane.rpc()
+            .callNode(
+                owner.address(),
+                new JobMessages.GetProgress(state.version(), job.getId()),
+                PROGRESS_TIMEOUT_NANOS,
+                Callback.createCallback(addStatus, _ -> addStatus.accept(null)));
       }
     }
   }
 
   private void reportProgress(JobMessages.GetProgress request, Callback<JobProgress> reply) {
-    context.clusterView().awaitState(
-        state -> state.version() >= request.stateVersion(),
-        PROGRESS_TIMEOUT_NANOS,
-        reply.onResult(
-            _ -> {
-              OwnedJob owned = ownedJobs.get(request.jobId());
-              if (owned == null) {
-                reply.onFailure(createMissingFailure(Long.toString(request.jobId())));
-              } else {
-                reply.onSuccess(owned.driver().getProgress());
-              }
-            }));
+    context
+        .clusterView()
+        .awaitState(
+            state -> state.version() >= request.stateVersion(),
+            PROGRESS_TIMEOUT_NANOS,
+            reply.onResult(
+                _ -> {
+                  OwnedJob owned = ownedJobs.get(request.jobId());
+                  if (owned == null) {
+                    reply.onFailure(createMissingFailure(Long.toString(request.jobId())));
+                  } else {
+                    reply.onSuccess(owned.driver().getProgress());
+                  }
+                }));
   }
 
   private void reconcileDrivers(ClusterState state) {
@@ -168,23 +187,41 @@ public final class JobService {
         DocumentJob definition = requireNonNull(job.definition()).decodeMessage(DocumentJob.class);
         OwnedJob owned = new OwnedJob(job.startCount(), new JobDriver(context, job, definition));
         ownedJobs.put(job.getId(), owned);
-        owned.driver().startJob(
-            outcome -> finishJob(owned, new JobRequest.Finish(job.getId(), job.startCount(), EncodedMessage.encodeMessage(outcome))));
+        owned
+            .driver()
+            .startJob(
+                outcome ->
+                    finishJob(
+                        owned,
+                        new JobRequest.Finish(
+                            job.getId(), job.startCount(), EncodedMessage.encodeMessage(outcome))));
       }
     }
   }
 
   private void finishJob(OwnedJob owned, JobRequest.Finish request) {
     if (owned.equals(ownedJobs.get(request.jobId()))) {
-      context.masterClient().submitRequest(
-          request,
-          MasterClient.Completion.APPLIED_LOCALLY,
-          JobContext.CALL_TIMEOUT_NANOS,
-          Callback.createCallback(_ -> {}, _ -> lane.scheduler().scheduleTask(RETRY_DELAY_NANOS, () -> finishJob(owned, request))));
+      context
+          .masterClient()
+          .submitRequest(
+              request,
+              MasterClient.Completion.APPLIED_LOCALLY,
+              JobContext.CALL_TIMEOUT_NANOS,
+              Callback.createCallback(
+                  _ -> {},
+                  _ ->
+                      lane.scheduler()
+                          .scheduleTask(RETRY_DELAY_NANOS, () -> finishJob(owned, request))));
     }
   }
 
   private void submitRequest(JobRequest request, Callback<ClusterState> callback) {
-    context.masterClient().submitRequest(request, MasterClient.Completion.APPLIED_LOCALLY, JobContext.CALL_TIMEOUT_NANOS, callback);
+    context
+        .masterClient()
+        .submitRequest(
+            request,
+            MasterClient.Completion.APPLIED_LOCALLY,
+            JobContext.CALL_TIMEOUT_NANOS,
+            callback);
   }
 }

@@ -1,16 +1,16 @@
 package wulan.coordinator.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import wulan.api.query.Query;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeId;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
@@ -27,20 +27,33 @@ record JobStarter(JobContext context) {
 
   /** See {@link JobService#startJob}. */
   void startJob(JobParameters parameters, double rate, boolean detached, Callback<Job> callback) {
-    int queryBytes = RecordCodec.getCodec(Query.class).encodeValue(parameters.query(), FormatVersions.getLatest()).length;
+    int queryBytes =
+        RecordCodec.getCodec(Query.class)
+            .encodeValue(parameters.query(), FormatVersions.getLatest())
+            .length;
     if (queryBytes > MAX_QUERY_BYTES) {
       callback.onFailure(
           WulanException.createIllegalArgument(
-              "the [query] of a job must have at most %d bytes, but had %d; divide it into several requests".formatted(MAX_QUERY_BYTES, queryBytes)));
+              "the [query] of a job must have at most %d bytes, but had %d; divide it into several requests"
+                  .formatted(MAX_QUERY_BYTES, queryBytes)));
       return;
     }
     long startMillis = context.scheduler().getWallMillis();
     long startNanos = context.scheduler().getNanos();
     Consumer<@Nullable Failure> endAtOnce =
         failure -> {
-          JobSummary summary = JobSummary.createEmpty(parameters, Nanos.toMillis(context.scheduler().getNanos() - startNanos), failure);
+          JobSummary summary =
+              JobSummary.createEmpty(
+                  parameters, Nanos.toMillis(context.scheduler().getNanos() - startNanos), failure);
           Job job =
-              new Job(createHeader(parameters, null, startMillis, detached), null, null, 0, rate, false, EncodedMessage.encodeMessage(summary));
+              new Job(
+                  createHeader(parameters, null, startMillis, detached),
+                  null,
+                  null,
+                  0,
+                  rate,
+                  false,
+                  EncodedMessage.encodeMessage(summary));
           if (detached) {
             submitJob(job, callback);
           } else {
@@ -66,7 +79,12 @@ record JobStarter(JobContext context) {
                   if (definition.streams().isEmpty()) {
                     endAtOnce.accept(null);
                   } else {
-                    submitJob(Job.createJob(createHeader(parameters, definition, startMillis, detached), definition, rate), submitted);
+                    submitJob(
+                        Job.createJob(
+                            createHeader(parameters, definition, startMillis, detached),
+                            definition,
+                            rate),
+                        submitted);
                   }
                 },
                 failure -> endAtOnce.accept(failure.getFailure())))
@@ -84,60 +102,81 @@ record JobStarter(JobContext context) {
                 awaitOutcome(job, callback);
               }
             });
-    context.masterClient().submitRequest(
-        new JobRequest.Start(job),
-        detached ? MasterClient.Completion.ACKNOWLEDGED : MasterClient.Completion.APPLIED_LOCALLY,
-        JobContext.CALL_TIMEOUT_NANOS,
-        Callback.createCallback(
-            started::onSuccess,
-            failure -> {
-              if (failure.hasType(MasterClient.NOT_ACKNOWLEDGED)) {
-                started.onSuccess(job);
-              } else if (failure.getFailure().status() == 503 && !failure.hasType(JobRequest.INDEX_REPLACED)) {
-                callback.onFailure(
-                    new Failure(
-                            503, ShardFailures.UNKNOWN_OUTCOME, "no master has confirmed task [" + job.formatTaskId() + "], which may or may not start")
-                        .withCause(failure.getFailure())
-                        .toException());
-              } else {
-                callback.onFailure(failure);
-              }
-            }));
+    context
+        .masterClient()
+        .submitRequest(
+            new JobRequest.Start(job),
+            detached
+                ? MasterClient.Completion.ACKNOWLEDGED
+                : MasterClient.Completion.APPLIED_LOCALLY,
+            JobContext.CALL_TIMEOUT_NANOS,
+            Callback.createCallback(
+                started::onSuccess,
+                failure -> {
+                  if (failure.hasType(MasterClient.NOT_ACKNOWLEDGED)) {
+                    started.onSuccess(job);
+                  } else if (failure.getFailure().status() == 503
+                      && !failure.hasType(JobRequest.INDEX_REPLACED)) {
+                    callback.onFailure(
+                        new Failure(
+                                503,
+                                ShardFailures.UNKNOWN_OUTCOME,
+                                "no master has confirmed task ["
+                                    + job.formatTaskId()
+                                    + "], which may or may not start")
+                            .withCause(failure.getFailure())
+                            .toException());
+                  } else {
+                    callback.onFailure(failure);
+                  }
+                }));
   }
 
   private void awaitOutcome(Job job, Callback<Job> callback) {
-    context.clusterView().awaitState(
-        state -> !state.jobs().running().containsKey(job.getId()),
-        Units.MAX_NANOS / 2,
-        callback.onResult(
-            state -> {
-              Job ended = state.jobs().findJob(job.getId());
-              if (ended == null) {
-                callback.onFailure(JobService.createMissingFailure(job.formatTaskId()));
-              } else {
-                callback.onSuccess(ended);
-              }
-            }));
+    context
+        .clusterView()
+        .awaitState(
+            state -> !state.jobs().running().containsKey(job.getId()),
+            Units.MAX_NANOS / 2,
+            callback.onResult(
+                state -> {
+                  Job ended = state.jobs().findJob(job.getId());
+                  if (ended == null) {
+                    callback.onFailure(JobService.createMissingFailure(job.formatTaskId()));
+                  } else {
+                    callback.onSuccess(ended);
+                  }
+                }));
   }
 
-  private Job.Header createHeader(JobParameters parameters, @Nullable DocumentJob definition, long startMillis, boolean detached) {
+  private Job.Header createHeader(
+      JobParameters parameters,
+      @Nullable DocumentJob definition,
+      long startMillis,
+      boolean detached) {
     String sources = parameters.scope().toIndexExpression();
     record Names(String action, String description, String target) {}
     Names names =
         switch (parameters.action()) {
-          case JobAction.Delete _ -> new Names("delete/byquery", "delete-by-query [" + sources + "]", sources);
-          case JobAction.Update _ -> new Names("update/byquery", "update-by-query [" + sources + "]", sources);
+          case JobAction.Delete _ ->
+              new Names("delete/byquery", "delete-by-query [" + sources + "]", sources);
+          case JobAction.Update _ ->
+              new Names("update/byquery", "update-by-query [" + sources + "]", sources);
           case JobAction.Copy copy ->
-              new Names("reindex", "reindex from [%s] to [%s]".formatted(sources, copy.destination()), copy.destination());
+              new Names(
+                  "reindex",
+                  "reindex from [%s] to [%s]".formatted(sources, copy.destination()),
+                  copy.destination());
           case JobAction.Mirror mirror ->
               new Names(
                   "reindex",
-                  "reindex from [%s] to [%s], then swap alias [%s]".formatted(sources, mirror.destination(), mirror.alias()),
+                  "reindex from [%s] to [%s], then swap alias [%s]"
+                      .formatted(sources, mirror.destination(), mirror.alias()),
                   mirror.destination());
         };
     return new Job.Header(
         Ids.generateId(context.scheduler().getRandom()),
-context.localNodeId(),
+        context.localNodeId(),
         "indices:data/write/" + names.action(),
         names.description(),
         names.target(),
@@ -145,7 +184,10 @@ context.localNodeId(),
         detached,
         definition == null ? List.of() : definition.listWrittenIndices(),
         definition != null && parameters.action() instanceof JobAction.Mirror mirror
-            ? new Job.Swap(mirror.alias(), definition.streams().getFirst().shardId().index(), requireNonNull(definition.destination()))
+            ? new Job.Swap(
+                mirror.alias(),
+                definition.streams().getFirst().shardId().index(),
+                requireNonNull(definition.destination()))
             : null);
   }
 }

@@ -34,9 +34,23 @@ public record JobSummary(
     @Nullable Failure abortCause,
     boolean swapped)
     implements Message {
-  /** Returns the outcome of a job that had nothing to do, or that {@code failure} kept from starting. */
-  static JobSummary createEmpty(JobParameters parameters, long tookMillis, @Nullable Failure failure) {
+  /**
+   * Returns the outcome of a job that had nothing to do, or that {@code failure} kept from
+   * starting.
+   */
+  static JobSummary createEmpty(
+      JobParameters parameters, long tookMillis, @Nullable Failure failure) {
     return new JobSummary(
-        failure == null, tookMillis, 0, parameters.batchSize(), Collections.nCopies(parameters.sliceCount(), JobCounts.ZERO), 0, 0, 0, List.of(), failure, false);
+        failure == null,
+        tookMillis,
+        0,
+        parameters.batchSize(),
+        Collections.nCopies(parameters.sliceCount(), JobCounts.ZERO),
+        0,
+        0,
+        0,
+        List.of(),
+        failure,
+        false);
   }
 }

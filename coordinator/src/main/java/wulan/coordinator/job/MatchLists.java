@@ -1,5 +1,7 @@
 package wulan.coordinator.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,12 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import static java.util.Objects.requireNonNull;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.coordinator.search.Preference;
 import wulan.coordinator.search.SearchScope;
+import wulan.replication.protocol.ScanRequest.Match;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
@@ -26,11 +28,9 @@ import wulan.state.IndexMetadata;
 import wulan.state.IndexOptions;
 import wulan.state.IndexResolver;
 
-import wulan.replication.protocol.ScanRequest.Match;
-
 /**
- * The matches that this node has listed for the streams that it serves, in the order of their IDs. It
- * is only a cache: a list that is lost is searched again. Data loop only.
+ * The matches that this node has listed for the streams that it serves, in the order of their IDs.
+ * It is only a cache: a list that is lost is searched again. Data loop only.
  */
 final class MatchLists {
   /** A stream with more matches is searched again for the next ones. */
@@ -88,7 +88,8 @@ final class MatchLists {
     Key key = new Key(request.jobId(), request.streamIndex());
     String afterId = request.after().id();
     MatchList list = lists.get(key);
-    Callback<Unit> readAgain = JobContext.continueWith(callback, _ -> readPage(job, request, callback));
+    Callback<Unit> readAgain =
+        JobContext.continueWith(callback, _ -> readPage(job, request, callback));
     if (list != null && !list.loaded) {
       list.waiters.add(readAgain);
     } else if (list != null && list.coversNext(afterId)) {
@@ -96,7 +97,9 @@ final class MatchLists {
       int found = Collections.binarySearch(list.matches, new Match(afterId, null, 0, 0), ID_ORDER);
       int start = found >= 0 ? found + 1 : -found - 1;
       int end = Math.min(list.matches.size(), start + request.maxCount());
-      callback.onSuccess(new Page(list.matches.subList(start, end), end == list.matches.size() && !list.truncated));
+      callback.onSuccess(
+          new Page(
+              list.matches.subList(start, end), end == list.matches.size() && !list.truncated));
     } else if (!context.clusterView().getState().jobs().running().containsKey(request.jobId())) {
       throw WulanException.createRejection("job [" + request.jobId() + "] has ended");
     } else {
@@ -105,7 +108,8 @@ final class MatchLists {
       MatchList newList = new MatchList(afterId);
       newList.waiters.add(readAgain);
       lists.put(key, newList);
-      queuedSearches.add(() -> searchMatches(job, request, newList, createCompletion(key, newList)));
+      queuedSearches.add(
+          () -> searchMatches(job, request, newList, createCompletion(key, newList)));
       startQueuedSearch();
     }
   }
@@ -116,7 +120,8 @@ final class MatchLists {
       lists.values().removeIf(list -> list.loaded && nowNanos - list.usedNanos > IDLE_NANOS);
     }
     if (countMatches() >= MAX_MATCH_COUNT) {
-      throw WulanException.createRejection("this node holds " + MAX_MATCH_COUNT + " matches of other jobs and shards");
+      throw WulanException.createRejection(
+          "this node holds " + MAX_MATCH_COUNT + " matches of other jobs and shards");
     }
   }
 
@@ -146,16 +151,19 @@ final class MatchLists {
         },
         failure -> {
           lists.remove(key, list);
-          // The copy that a scroll reads can be lost at any time, and another search finds a new one.
+          // The copy that a scroll reads can be lost at any time, and another search finds a new
+          // one.
           WulanException reported =
-              failure.getFailure().status() == 404 && !failure.hasType(IndexResolver.INDEX_NOT_FOUND)
+              failure.getFailure().status() == 404
+                      && !failure.hasType(IndexResolver.INDEX_NOT_FOUND)
                   ? WulanException.createRejection(failure.getFailure().reason())
                   : failure;
           complete.accept(waiter -> waiter.onFailure(reported));
         });
   }
 
-  private void searchMatches(DocumentJob job, JobMessages.RunBatch request, MatchList list, Callback<Unit> callback) {
+  private void searchMatches(
+      DocumentJob job, JobMessages.RunBatch request, MatchList list, Callback<Unit> callback) {
     DocumentJob.JobStream stream = job.streams().get(request.streamIndex());
     ShardId shardId = stream.shardId();
     Query query = job.getQuery(shardId.index());
@@ -165,30 +173,38 @@ final class MatchLists {
             job.parameters().keepAliveNanos(),
             (hits, next) -> addHits(list, hits, next),
             callback.onResult(_ -> sortMatches(list, callback)));
-    context.clusterView().awaitLease(
-        JobContext.CALL_TIMEOUT_NANOS,
-        JobContext.continueWith(
-            callback,
-            _ -> {
-              IndexMetadata index = context.requireIndex(shardId.index());
-              scroller.scrollHits(
-                  new SearchScope(
-                      List.of(index.name()),
-                      IndexOptions.DEFAULT,
-                      List.of(),
-                      new Preference(List.of(shardId.number()), job.preference().rule(), job.preference().arguments())),
-                  stream.part().sliceCount() == 1 ? query : Query.Bool.createFiltered(query, stream.part()),
-                  job.parameters().selectsBySort() ? job.parameters().sort() : List.of(),
-                  HitScroller.getPageSize(index),
-                  request.quota());
-            }));
+    context
+        .clusterView()
+        .awaitLease(
+            JobContext.CALL_TIMEOUT_NANOS,
+            JobContext.continueWith(
+                callback,
+                _ -> {
+                  IndexMetadata index = context.requireIndex(shardId.index());
+                  scroller.scrollHits(
+                      new SearchScope(
+                          List.of(index.name()),
+                          IndexOptions.DEFAULT,
+                          List.of(),
+                          new Preference(
+                              List.of(shardId.number()),
+                              job.preference().rule(),
+                              job.preference().arguments())),
+                      stream.part().sliceCount() == 1
+                          ? query
+                          : Query.Bool.createFiltered(query, stream.part()),
+                      job.parameters().selectsBySort() ? job.parameters().sort() : List.of(),
+                      HitScroller.getPageSize(index),
+                      request.quota());
+                }));
   }
 
   private void addHits(MatchList list, List<Hit> hits, Callback<Unit> callback) {
     for (Hit hit : hits) {
       HitContent content = requireNonNull(hit.content());
       if (content.id().compareTo(list.afterId) > 0) {
-        list.matches.add(new Match(content.id(), content.routing(), hit.seqNo(), content.primaryTerm()));
+        list.matches.add(
+            new Match(content.id(), content.routing(), hit.seqNo(), content.primaryTerm()));
       }
     }
     if (list.matches.size() > MAX_LIST_SIZE * 3 / 2) {
@@ -200,13 +216,19 @@ final class MatchLists {
 
   private void sortMatches(MatchList list, Callback<Unit> callback) {
     List<Match> unsorted = list.matches;
-    context.executor().submitTask(
-        () -> unsorted.stream().sorted(ID_ORDER).limit(MAX_LIST_SIZE).collect(Collectors.toCollection(ArrayList::new)),
-        callback.onResult(
-            sorted -> {
-              list.truncated |= sorted.size() < unsorted.size();
-              list.matches = sorted;
-              callback.onSuccess(Unit.INSTANCE);
-            }));
+    context
+        .executor()
+        .submitTask(
+            () ->
+                unsorted.stream()
+                    .sorted(ID_ORDER)
+                    .limit(MAX_LIST_SIZE)
+                    .collect(Collectors.toCollection(ArrayList::new)),
+            callback.onResult(
+                sorted -> {
+                  list.truncated |= sorted.size() < unsorted.size();
+                  list.matches = sorted;
+                  callback.onSuccess(Unit.INSTANCE);
+                }));
   }
 }

@@ -11,14 +11,16 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
 /**
- * Repeats the steps of one job after retryable failures, and tells what the job waits for. Data loop
- * only.
+ * Repeats the steps of one job after retryable failures, and tells what the job waits for. Data
+ * loop only.
  */
 final class Retrier {
   private static final long MIN_BACKOFF_NANOS = Nanos.ofMillis(20);
   private static final long MAX_BACKOFF_NANOS = Nanos.ofSeconds(1);
 
-  /** A failed read fails its copy, and another one takes over. An error that outlasts that is final. */
+  /**
+   * A failed read fails its copy, and another one takes over. An error that outlasts that is final.
+   */
   private static final int MAX_SERVER_ERROR_COUNT = 10;
 
   private final Scheduler scheduler;
@@ -84,8 +86,13 @@ final class Retrier {
 
     @Override
     public void onFailure(WulanException failure) {
-      boolean retryable = failure.getFailure().isRetryable() || (failure.getFailure().status() == 500 && ++serverErrorCount <= MAX_SERVER_ERROR_COUNT);
-      if (!retryable || givesUp.getAsBoolean() || scheduler.getNanos() - startNanos >= timeoutNanos) {
+      boolean retryable =
+          failure.getFailure().isRetryable()
+              || (failure.getFailure().status() == 500
+                  && ++serverErrorCount <= MAX_SERVER_ERROR_COUNT);
+      if (!retryable
+          || givesUp.getAsBoolean()
+          || scheduler.getNanos() - startNanos >= timeoutNanos) {
         complete(() -> callback.onFailure(failure));
         return;
       }

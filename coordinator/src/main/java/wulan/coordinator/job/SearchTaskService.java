@@ -41,7 +41,8 @@ public final class SearchTaskService {
     rpc.registerHandler(
         SelectSearches.class,
         (_, request, reply) -> {
-          Callback<List<RunningSearch>> done = reply.onResult(list -> reply.onSuccess(new SearchList(list)));
+          Callback<List<RunningSearch>> done =
+              reply.onResult(list -> reply.onSuccess(new SearchList(list)));
           Long cancelledId = request.cancelledId();
           if (cancelledId == null) {
             searches.listSearches(done);
@@ -79,6 +80,10 @@ public final class SearchTaskService {
 
   /** Has no effect on a search that has ended. */
   public void cancelSearch(NodeInfo node, long id, Callback<Unit> callback) {
-    rpc.callNode(node.getAddress(), new SelectSearches(id), CALL_TIMEOUT_NANOS, callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
+    rpc.callNode(
+        node.getAddress(),
+        new SelectSearches(id),
+        CALL_TIMEOUT_NANOS,
+        callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
   }
 }

@@ -26,7 +26,10 @@ final class ShardCalls<R extends Message> {
   private int startedCount;
   private boolean failed;
 
-  private ShardCalls(List<ShardId> shards, BiConsumer<ShardId, Callback<R>> call, Callback<Map<ShardId, R>> callback) {
+  private ShardCalls(
+      List<ShardId> shards,
+      BiConsumer<ShardId, Callback<R>> call,
+      Callback<Map<ShardId, R>> callback) {
     this.shards = shards;
     this.call = call;
     this.callback = callback;
@@ -35,31 +38,51 @@ final class ShardCalls<R extends Message> {
   /** Returns the shards of an index; none if it does not exist. */
   static List<ShardId> listShards(ClusterState state, IndexUuid uuid) {
     IndexState index = state.getIndex(uuid);
-    return IntStream.range(0, index == null ? 0 : index.shards().size()).mapToObj(number -> new ShardId(uuid, number)).toList();
+    return IntStream.range(0, index == null ? 0 : index.shards().size())
+        .mapToObj(number -> new ShardId(uuid, number))
+        .toList();
   }
 
   static void summarizeShards(
-      JobContext context, List<ShardId> shards, long jobId, Callback<Map<ShardId, SummaryRequest.Summary>> callback) {
+      JobContext context,
+      List<ShardId> shards,
+      long jobId,
+      Callback<Map<ShardId, SummaryRequest.Summary>> callback) {
     callShards(
         shards,
         (shardId, reply) ->
-            context.documents().callPrimary(
-                shardId, JobContext.CALL_TIMEOUT_NANOS, (version, timeoutNanos) -> new SummaryRequest(version, timeoutNanos, shardId, jobId), reply),
+            context
+                .documents()
+                .callPrimary(
+                    shardId,
+                    JobContext.CALL_TIMEOUT_NANOS,
+                    (version, timeoutNanos) ->
+                        new SummaryRequest(version, timeoutNanos, shardId, jobId),
+                    reply),
         callback);
   }
 
   static void scanShard(
-      JobContext context, ShardId shardId, ScanRequest.Selection selection, int maxCount, Callback<ScanResponse> callback) {
-    context.documents().callPrimary(
-        shardId,
-        JobContext.CALL_TIMEOUT_NANOS,
-        (version, timeoutNanos) -> new ScanRequest(version, timeoutNanos, shardId, selection, maxCount),
-        callback);
+      JobContext context,
+      ShardId shardId,
+      ScanRequest.Selection selection,
+      int maxCount,
+      Callback<ScanResponse> callback) {
+    context
+        .documents()
+        .callPrimary(
+            shardId,
+            JobContext.CALL_TIMEOUT_NANOS,
+            (version, timeoutNanos) ->
+                new ScanRequest(version, timeoutNanos, shardId, selection, maxCount),
+            callback);
   }
 
   /** Runs {@code call} for each of the distinct {@code shards}. Fails with the first that fails. */
   static <R extends Message> void callShards(
-      List<ShardId> shards, BiConsumer<ShardId, Callback<R>> call, Callback<Map<ShardId, R>> callback) {
+      List<ShardId> shards,
+      BiConsumer<ShardId, Callback<R>> call,
+      Callback<Map<ShardId, R>> callback) {
     ShardCalls<R> calls = new ShardCalls<>(shards, call, callback);
     if (shards.isEmpty()) {
       callback.onSuccess(Map.of());

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobPosition;
+import wulan.coordinator.job.JobMessages.BatchResult;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
@@ -22,12 +24,9 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.job.Job;
 
-import java.util.function.IntConsumer;
-import wulan.coordinator.job.JobMessages.BatchResult;
-
 /**
- * Runs the streams of one job: asks the nodes of their source primaries for one batch after another,
- * within the job's throttle and limit. Data loop only.
+ * Runs the streams of one job: asks the nodes of their source primaries for one batch after
+ * another, within the job's throttle and limit. Data loop only.
  */
 final class StreamScheduler {
   /** What a pass over the streams reads, and how many batches it runs on one node at a time. */
@@ -109,7 +108,9 @@ final class StreamScheduler {
         callback.onResult(
             _ -> {
               readyStreams.clear();
-              IntStream.range(0, job.streams().size()).filter(this::belongsToPass).forEach(readyStreams::add);
+              IntStream.range(0, job.streams().size())
+                  .filter(this::belongsToPass)
+                  .forEach(readyStreams::add);
               passCallback = callback;
               advancePass();
             }));
@@ -119,7 +120,8 @@ final class StreamScheduler {
     if (pass == Pass.TOMBSTONES) {
       return job.streams().get(streamIndex).part().sliceIndex() == 0;
     }
-    return job.parameters().action() instanceof JobAction.Mirror || ledger.getPosition(streamIndex).seqNo() < 0;
+    return job.parameters().action() instanceof JobAction.Mirror
+        || ledger.getPosition(streamIndex).seqNo() < 0;
   }
 
   private void advancePass() {
@@ -140,7 +142,9 @@ final class StreamScheduler {
       } else if (pass == Pass.DRAIN) {
         callback.onFailure(failure);
       } else {
-        loadCursors(Callback.createCallback(_ -> callback.onFailure(failure), _ -> callback.onFailure(failure)));
+        loadCursors(
+            Callback.createCallback(
+                _ -> callback.onFailure(failure), _ -> callback.onFailure(failure)));
       }
     }
   }
@@ -206,33 +210,42 @@ final class StreamScheduler {
     IndexMetadata index = context.requireIndex(stream.shardId().index());
     if (findPrimaryNode(streamIndex).isEmpty()) {
       throw new WulanException(
-          503, ShardFailures.NOT_PRIMARY, "[%s][%d] primary shard is not active".formatted(index.name(), stream.shardId().number()));
+          503,
+          ShardFailures.NOT_PRIMARY,
+          "[%s][%d] primary shard is not active"
+              .formatted(index.name(), stream.shardId().number()));
     }
     JobPosition after = ledger.getPosition(streamIndex);
     JobCounts counts = ledger.getStreamCounts(streamIndex);
     boolean tombstones = pass == Pass.TOMBSTONES;
-    long remainingCount = Math.min(countRemainingWrites(), tombstones ? Long.MAX_VALUE : stream.quota() - counts.countProcessed());
+    long remainingCount =
+        Math.min(
+            countRemainingWrites(),
+            tombstones ? Long.MAX_VALUE : stream.quota() - counts.countProcessed());
     if (remainingCount <= 0) {
       callback.onSuccess(new BatchResult(after, true, 0, Map.of(), List.of()));
       return;
     }
     int maxCount = (int) Math.min(job.parameters().batchSize(), remainingCount);
     int[] attemptCount = {0};
-    context.documents().callPrimary(
-        stream.shardId(),
-        JobContext.CALL_TIMEOUT_NANOS,
-        (version, _) -> {
-          ledgerStale |= attemptCount[0]++ > 0;
-          // A search no longer finds the documents that the job has deleted.
-          long quota = stream.quota() - (job.destination() == null ? counts.deletedCount() : 0);
-          return new JobMessages.RunBatch(version, jobId, streamIndex, after, maxCount, quota, tombstones);
-        },
-        Callback.createCallback(
-            callback::onSuccess,
-            failure -> {
-              ledgerStale = true;
-              callback.onFailure(failure);
-            }));
+    context
+        .documents()
+        .callPrimary(
+            stream.shardId(),
+            JobContext.CALL_TIMEOUT_NANOS,
+            (version, _) -> {
+              ledgerStale |= attemptCount[0]++ > 0;
+              // A search no longer finds the documents that the job has deleted.
+              long quota = stream.quota() - (job.destination() == null ? counts.deletedCount() : 0);
+              return new JobMessages.RunBatch(
+                  version, jobId, streamIndex, after, maxCount, quota, tombstones);
+            },
+            Callback.createCallback(
+                callback::onSuccess,
+                failure -> {
+                  ledgerStale = true;
+                  callback.onFailure(failure);
+                }));
   }
 
   /** Reads the cursors of the shards, if the ledger can be behind them. No batch may be running. */
@@ -253,7 +266,10 @@ final class StreamScheduler {
         callback.onResult(
             summaries -> {
               summaries.forEach(
-                  (shardId, summary) -> summary.cursors().forEach(cursor -> ledger.recordCursor(shardId.number(), cursor)));
+                  (shardId, summary) ->
+                      summary
+                          .cursors()
+                          .forEach(cursor -> ledger.recordCursor(shardId.number(), cursor)));
               ledgerStale = false;
               callback.onSuccess(Unit.INSTANCE);
             }));
@@ -266,6 +282,7 @@ final class StreamScheduler {
   private Optional<NodeId> findPrimaryNode(int streamIndex) {
     ClusterState state = context.clusterView().getState();
     ShardRouting shard = state.getShard(job.streams().get(streamIndex).shardId());
-    return Optional.ofNullable(shard == null ? null : shard.findActivePrimary(state)).map(ShardCopy::nodeId);
+    return Optional.ofNullable(shard == null ? null : shard.findActivePrimary(state))
+        .map(ShardCopy::nodeId);
   }
 }

@@ -3,7 +3,9 @@ package wulan.coordinator.job;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Units;
 
-/** Spaces the batches of one job so that it writes {@code rate} documents a second. Data loop only. */
+/**
+ * Spaces the batches of one job so that it writes {@code rate} documents a second. Data loop only.
+ */
 final class Throttle {
   private final Scheduler scheduler;
   private double rate;

@@ -107,11 +107,16 @@ final class DocumentCheck {
 
   /** Two primaries that both acknowledge writes reuse sequence numbers, also on different keys. */
   private void checkSequenceNumbers() {
-    Map<Map.Entry<Integer, Long>, Write> writesByPosition = new HashMap<>();
+    record Position(long generation, int shardNumber, long seqNo) {}
+    Map<Position, Write> writesByPosition = new HashMap<>();
     for (Write write : history.selectEvents(Write.class)) {
       Integer shardNumber = shardsByKey.get(write.key());
       if (shardNumber != null && write.revision() != null) {
-        Write other = writesByPosition.put(Map.entry(shardNumber, write.revision().seqNo()), write);
+        Write other =
+            writesByPosition.put(
+                new Position(
+                    write.revision().computeGeneration(), shardNumber, write.revision().seqNo()),
+                write);
         if (other != null) {
           violations.add(
               Violation.createViolation(

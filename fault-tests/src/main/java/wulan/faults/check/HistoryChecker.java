@@ -64,7 +64,13 @@ public final class HistoryChecker {
   /** A repeated metadata change may find that an earlier attempt took effect, which is a 4xx. */
   private static boolean isUnexpectedError(Event event) {
     int status = event.call().status();
+    // Only a compare-and-set token from before a live reindex fails, instead of being a conflict.
+    boolean outdatedToken =
+        status == 409
+            && event instanceof Event.Write write
+            && write.kind() == Event.WriteKind.COMPARE_AND_SET;
     return !event.succeeded()
+        && !outdatedToken
         && status >= (event instanceof MetadataChange ? 500 : 400)
         && !OVERLOAD_AND_OUTAGE_STATUSES.contains(status);
   }

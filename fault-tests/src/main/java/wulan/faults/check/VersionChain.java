@@ -136,7 +136,7 @@ final class VersionChain {
                 write,
                 source));
       }
-    } else if (!knownRevision.equals(revision)) {
+    } else if (!knownRevision.canBeSameWrite(revision)) {
       violations.add(
           Violation.createViolation(
               Rule.REPEATED_WRITE,

@@ -184,4 +184,10 @@ public final class LoadedCluster implements AutoCloseable {
     }
     return response.json();
   }
+
+  /** Returns once a live reindex that has not ended yet has moved the alias. */
+  public void waitForSwap() throws TimeoutException {
+    int swapCount = workload.getSwapCount();
+    waitUntil(() -> workload.getSwapCount() > swapCount, () -> "a live reindex");
+  }
 }

@@ -280,7 +280,8 @@ final class IndexClient {
           case "created", "not_found" -> Outcome.APPLIED_TO_ABSENT;
           case "updated", "deleted" -> Outcome.APPLIED_TO_EXISTING;
           case "noop" -> Outcome.UNCHANGED;
-          default -> classifyError(call);
+          default ->
+              isTokenFromEarlierIndex(edit, call, json) ? Outcome.FAILED : classifyError(call);
         };
     boolean unchanged = outcome == Outcome.UNCHANGED;
     Revision revision = json.has("result") && !unchanged ? parseRevision(json) : null;
@@ -298,6 +299,14 @@ final class IndexClient {
   }
 
   /** Follows the table of failed writes in docs/documents.md. */
+  /** Such a conflict says nothing about the document's version. */
+  private static boolean isTokenFromEarlierIndex(Edit edit, Call call, JsonNode json) {
+    return call.status() == 409
+        && edit.expected != null
+        && edit.expected.computeGeneration()
+            < LiveReindexClient.parseGeneration(json.at("/error/index").asText());
+  }
+
   private static Outcome classifyError(Call call) {
     if (call.error().startsWith("version_conflict_engine_exception")) {
       return Outcome.CONFLICT;

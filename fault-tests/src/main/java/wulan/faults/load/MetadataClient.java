@@ -110,6 +110,7 @@ final class MetadataClient {
         session.sendGet(
             "/_cluster/state/version,cluster_manager_node,routing_table/"
                 + options.indexName
+                + (options.liveReindex ? ".*" : "")
                 + "?local=true");
     JsonNode json = response.json();
     Map<String, String> nodesByActiveCopy = new TreeMap<>();

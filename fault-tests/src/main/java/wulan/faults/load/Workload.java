@@ -29,6 +29,7 @@ public final class Workload implements AutoCloseable {
   private static final int METADATA_READS_PER_SECOND = 8;
   private static final long PROBE_KEYS_PER_SHARD = 12;
   private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration SWAP_INTERVAL = Duration.ofSeconds(2);
 
   private final List<String> nodes;
   private final WorkloadOptions options;
@@ -43,6 +44,7 @@ public final class Workload implements AutoCloseable {
   private final ExecutorService generatorExecutor =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
   private final Set<HttpSession> runningSessions = ConcurrentHashMap.newKeySet();
+  private final LiveReindexClient reindexClient;
   private volatile boolean stopped;
   private volatile @Nullable Throwable clientFailure;
 
@@ -51,6 +53,10 @@ public final class Workload implements AutoCloseable {
     this.nodes = nodes;
     this.options = options;
     this.metadataClient = new MetadataClient(options);
+    RandomGenerator nodeRandom = new SplittableRandom(options.seed);
+    this.reindexClient =
+        new LiveReindexClient(
+            options, () -> HttpSession.createProbe(recording, chooseNode(nodeRandom)));
   }
 
   public Recording getRecording() {
@@ -78,6 +84,9 @@ public final class Workload implements AutoCloseable {
         METADATA_READS_PER_SECOND,
         random.split(),
         (session, _) -> metadataClient.readMetadata(session));
+    if (options.liveReindex) {
+      executor.execute(this::swapAliasRepeatedly);
+    }
     for (String node : nodes) {
       executor.execute(
           () -> {
@@ -155,6 +164,31 @@ public final class Workload implements AutoCloseable {
     recording.close();
   }
 
+  /** Returns how many live reindexes have moved the alias. */
+  public int getSwapCount() {
+    return reindexClient.getSwapCount();
+  }
+
+  /**
+   * Returns the body that creates the load's index. {@code aliases} are members of a JSON object.
+   */
+  static String describeIndex(WorkloadOptions options, String aliases) {
+    return """
+        {"settings": {"number_of_shards": %d, "number_of_replicas": %d}, "mappings": %s, "aliases": {%s}}"""
+        .formatted(options.shardCount, options.replicaCount, Sources.MAPPINGS, aliases);
+  }
+
+  private void swapAliasRepeatedly() {
+    try {
+      while (!stopped) {
+        reindexClient.swapAlias(createDeadline());
+        LockSupport.parkNanos(SWAP_INTERVAL.toNanos());
+      }
+    } catch (TimeoutException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
   private void createIndex() throws TimeoutException {
     HttpSession session = new HttpSession(recording, nodes.getLast());
     createDeadline()
@@ -166,10 +200,11 @@ public final class Workload implements AutoCloseable {
     Response response =
         session.sendRequest(
             "PUT",
-            "/" + options.indexName,
-            """
-        {"settings": {"number_of_shards": %d, "number_of_replicas": %d}, "mappings": %s}"""
-                .formatted(options.shardCount, options.replicaCount, Sources.MAPPINGS));
+            "/"
+                + (options.liveReindex
+                    ? LiveReindexClient.formatIndexName(options, 0)
+                    : options.indexName),
+            describeIndex(options, options.liveReindex ? "\"" + options.indexName + "\": {}" : ""));
     if (!response.json().path("acknowledged").asBoolean()) {
       throw new IllegalStateException(
           "could not create index " + options.indexName + ": " + response);

@@ -34,6 +34,11 @@ public final class WorkloadOptions {
           "New documents add fields to the mapping, and searches filter on them. Such writes fail while there is no master.")
   public boolean dynamicFields;
 
+  @Option(
+      names = "--live-reindex",
+      description = "Makes --index an alias, which live reindexes keep moving to new indices.")
+  public boolean liveReindex;
+
   @Option(names = "--seed", description = "Selects the operations and keys.")
   public long seed = 1;
 

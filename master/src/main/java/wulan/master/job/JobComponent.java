@@ -49,7 +49,8 @@ public final class JobComponent implements MasterComponent {
     ClusterState state = builder.getState();
     for (Job job : state.jobs().running().values()) {
       NodeIdentity owner = job.owner();
-      NodeIdentity newOwner = owner != null && canOwnJobs(state.findProcess(owner)) ? null : selectOwner(state);
+      NodeIdentity newOwner =
+          owner != null && canOwnJobs(state.findProcess(owner)) ? null : selectOwner(state);
       if (newOwner != null) {
         builder.applyChange(new StateChange.PutJob(job.withOwner(newOwner)));
         swaps.liftHold(builder, job);
@@ -65,17 +66,20 @@ public final class JobComponent implements MasterComponent {
     }
     if (job.outcome() == null) {
       if (state.jobs().running().size() >= MAX_RUNNING_COUNT) {
-        throw WulanException.createRejection("the cluster already runs " + MAX_RUNNING_COUNT + " jobs");
+        throw WulanException.createRejection(
+            "the cluster already runs " + MAX_RUNNING_COUNT + " jobs");
       }
       swaps.admitJob(builder, job);
     }
     builder.applyChange(
-        new StateChange.PutJob(canOwnJobs(state.findProcess(sender)) ? job.withOwner(sender) : job));
+        new StateChange.PutJob(
+            canOwnJobs(state.findProcess(sender)) ? job.withOwner(sender) : job));
   }
 
   private void changeJob(StateBuilder builder, Job job, boolean fromOwner, JobRequest request) {
     switch (request) {
-      case JobRequest.Cancel _ when !job.cancelled() && !SwapTransitions.hasMovedAlias(builder.getState(), job) -> {
+      case JobRequest.Cancel _
+          when !job.cancelled() && !SwapTransitions.hasMovedAlias(builder.getState(), job) -> {
         builder.applyChange(new StateChange.PutJob(job.withCancellation()));
         swaps.liftHold(builder, job);
       }
@@ -85,14 +89,17 @@ public final class JobComponent implements MasterComponent {
         swaps.releaseIndices(builder, job);
         builder.applyChange(new StateChange.PutJob(job.withOutcome(finish.outcome())));
       }
-      case JobRequest.HoldWrites _ when fromOwner && !job.cancelled() -> swaps.holdWrites(builder, job);
-      case JobRequest.MoveAlias move when fromOwner -> swaps.moveAlias(builder, job, move.heldVersion());
+      case JobRequest.HoldWrites _ when fromOwner && !job.cancelled() ->
+          swaps.holdWrites(builder, job);
+      case JobRequest.MoveAlias move when fromOwner ->
+          swaps.moveAlias(builder, job, move.heldVersion());
       default -> {} // The sender learns from the state that nothing has changed.
     }
   }
 
   private @Nullable NodeIdentity selectOwner(ClusterState state) {
-    List<NodeInfo> nodes = state.nodes().values().stream().filter(JobComponent::canOwnJobs).toList();
+    List<NodeInfo> nodes =
+        state.nodes().values().stream().filter(JobComponent::canOwnJobs).toList();
     List<NodeInfo> dataNodes = nodes.stream().filter(NodeInfo::dataNode).toList();
     List<NodeInfo> candidates = dataNodes.isEmpty() ? nodes : dataNodes;
     return candidates.isEmpty()

@@ -1,11 +1,12 @@
 package wulan.master.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
@@ -23,9 +24,8 @@ import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.job.IndexSwap;
-import wulan.state.job.Job;
-
 import wulan.state.job.IndexSwap.Phase;
+import wulan.state.job.Job;
 
 /**
  * Moves the two indices of a live reindex through their {@linkplain Phase phases}. A method does
@@ -127,11 +127,15 @@ final class SwapTransitions {
     IndexMetadata destination = addAlias(state, swap);
     if (findMaxTerm(source) >= requireNonNull(destination.swap()).minPrimaryTerm()) {
       throw WulanException.createIllegalArgument(
-          "a primary term of [%s] has reached those of [%s]".formatted(source.metadata().name(), destination.name()));
+          "a primary term of [%s] has reached those of [%s]"
+              .formatted(source.metadata().name(), destination.name()));
     }
     SortedMap<String, Alias> aliases = new TreeMap<>(source.metadata().aliases());
     aliases.remove(swap.alias());
-    changePhase(builder, source.metadata().withAliases(aliases).withBlock(IndexBlock.WRITE), Phase.REPLACED);
+    changePhase(
+        builder,
+        source.metadata().withAliases(aliases).withBlock(IndexBlock.WRITE),
+        Phase.REPLACED);
     changePhase(builder, destination, Phase.OPENING);
   }
 
@@ -153,15 +157,18 @@ final class SwapTransitions {
     IndexMetadata destination = requireIndex(state, swap.destination()).metadata();
     for (IndexMetadata index : List.of(source.metadata(), destination)) {
       if (index.swap() != null && !IndexSwap.hasPhase(index, Phase.REPLACED)) {
-        throw WulanException.createIllegalArgument("index [" + index.name() + "] is part of another live reindex");
+        throw WulanException.createIllegalArgument(
+            "index [" + index.name() + "] is part of another live reindex");
       }
     }
     long version = state.version() + 1;
     long minTerm = findMaxTerm(source) + PRIMARY_TERM_GAP;
     builder.applyChange(
-        new StateChange.PutIndex(source.metadata().withSwap(new IndexSwap(jobId, Phase.FOLLOWED, version, minTerm))));
+        new StateChange.PutIndex(
+            source.metadata().withSwap(new IndexSwap(jobId, Phase.FOLLOWED, version, minTerm))));
     builder.applyChange(
-        new StateChange.PutIndex(destination.withSwap(new IndexSwap(jobId, Phase.FILLING, version, minTerm))));
+        new StateChange.PutIndex(
+            destination.withSwap(new IndexSwap(jobId, Phase.FILLING, version, minTerm))));
   }
 
   /** Returns the destination with the alias, or throws if the alias cannot move there. */
@@ -171,7 +178,8 @@ final class SwapTransitions {
     Alias alias = source.aliases().get(swap.alias());
     if (alias == null || state.getAliasedIndices(swap.alias()).size() != 1) {
       throw WulanException.createIllegalArgument(
-          "[swap_alias] must be an alias of only the source [%s], but was [%s]".formatted(source.name(), swap.alias()));
+          "[swap_alias] must be an alias of only the source [%s], but was [%s]"
+              .formatted(source.name(), swap.alias()));
     }
     IndexBlock.READ_ONLY.checkNotSet(source);
     for (IndexBlock block : IndexBlock.values()) {
@@ -188,7 +196,8 @@ final class SwapTransitions {
     IndexSwap swap = requireNonNull(index.swap());
     long version = builder.getBaseState().version() + 1;
     builder.applyChange(
-        new StateChange.PutIndex(index.withSwap(new IndexSwap(swap.jobId(), phase, version, swap.minPrimaryTerm()))));
+        new StateChange.PutIndex(
+            index.withSwap(new IndexSwap(swap.jobId(), phase, version, swap.minPrimaryTerm()))));
   }
 
   private static long findMaxTerm(IndexState index) {

@@ -60,7 +60,7 @@ final class IndexSettingsUpdate {
         metadata.mapping(),
         metadata.aliases(),
         metadata.analysisVersion(),
-metadata.swap());
+        metadata.swap());
   }
 
   /**

@@ -1,7 +1,5 @@
 package wulan.master.protocol;
 
-import wulan.state.job.JobRequest;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -25,6 +23,7 @@ import wulan.state.admin.CancelCopyRequest;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.admin.MoveCopyRequest;
 import wulan.state.backup.BackupRequest;
+import wulan.state.job.JobRequest;
 import wulan.state.shard.ShardRequest;
 
 /** The calls that only the elected master serves, on the state lane. */

@@ -1,11 +1,12 @@
 package wulan.replication.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
@@ -16,8 +17,8 @@ import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.TypeId;
 
 /**
- * The {@link JobCursor}s of a shard. They are stored as the routing of a tombstone whose ID no client
- * can use, so the log, the store and every kind of recovery carry them like any document.
+ * The {@link JobCursor}s of a shard. They are stored as the routing of a tombstone whose ID no
+ * client can use, so the log, the store and every kind of recovery carry them like any document.
  *
  * <p>The record precedes the operations of its batch in the log, and lists their steps. A failover
  * can keep any prefix of those operations, and the term history tells which. So a cursor covers
@@ -70,13 +71,15 @@ public record CursorRecord(List<JobCursor> cursors, List<Step> steps) {
    *
    * @param terms the terms of the log, which ends at {@code lastSeqNo}
    */
-  public static List<JobCursor> readCursors(@Nullable StoredDocument stored, TermHistory terms, long lastSeqNo)
-      throws IOException {
+  public static List<JobCursor> readCursors(
+      @Nullable StoredDocument stored, TermHistory terms, long lastSeqNo) throws IOException {
     if (stored == null) {
       return List.of();
     }
     CursorRecord record =
-        CODEC.decodeVersioned(Base64.getDecoder().decode(requireNonNull(stored.routing())), "the record of job cursors");
+        CODEC.decodeVersioned(
+            Base64.getDecoder().decode(requireNonNull(stored.routing())),
+            "the record of job cursors");
     return record.applySteps(terms.findTermEnd(stored.seqNo(), lastSeqNo) - stored.seqNo());
   }
 
@@ -95,7 +98,13 @@ public record CursorRecord(List<JobCursor> cursors, List<Step> steps) {
     }
     List<JobCursor> advanced = new ArrayList<>(cursors.subList(0, cursors.size() - 1));
     advanced.add(
-        new JobCursor(cursor.jobId(), cursor.streamIndex(), position, cursor.confirmed(), counts, cursor.failure()));
+        new JobCursor(
+            cursor.jobId(),
+            cursor.streamIndex(),
+            position,
+            cursor.confirmed(),
+            counts,
+            cursor.failure()));
     return advanced;
   }
 

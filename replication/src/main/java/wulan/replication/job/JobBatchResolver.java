@@ -1,6 +1,7 @@
 package wulan.replication.job;
 
-import wulan.runtime.codec.UnsupportedFormatException;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,8 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobCursor;
@@ -17,26 +16,28 @@ import wulan.api.job.JobPosition;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.StoredDocument;
+import wulan.replication.job.CursorRecord.Outcome;
 import wulan.replication.log.TermHistory;
 import wulan.runtime.Failure;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.ClusterState;
 import wulan.state.DocumentRouting;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexState;
 import wulan.state.job.Job;
 
-import wulan.replication.job.CursorRecord.Outcome;
-
 /**
- * Resolves one part of a job's batch on a primary: skips the items that the shard's cursor covers, has the
- * others resolved, and builds the {@link CursorRecord} that precedes their operations. Single use.
+ * Resolves one part of a job's batch on a primary: skips the items that the shard's cursor covers,
+ * has the others resolved, and builds the {@link CursorRecord} that precedes their operations.
+ * Single use.
  */
 public final class JobBatchResolver {
   private static final Codec<JobCursor> CURSOR_CODEC = RecordCodec.getCodec(JobCursor.class);
-  private static final WriteResult SKIPPED = new WriteResult.Success(WriteResult.Kind.NOOP, 0, -1, 0, 0, 0, null);
+  private static final WriteResult SKIPPED =
+      new WriteResult.Success(WriteResult.Kind.NOOP, 0, -1, 0, 0, 0, null);
 
   /** The resolution of the request that holds the batch. */
   public interface ItemResolver {
@@ -53,7 +54,8 @@ public final class JobBatchResolver {
    * @param firstResult replaces the result of the request's first item, and holds the new cursor
    * @param recordRouting null if these items change nothing
    */
-  public record Resolution(List<WriteResult> results, WriteResult firstResult, @Nullable String recordRouting) {}
+  public record Resolution(
+      List<WriteResult> results, WriteResult firstResult, @Nullable String recordRouting) {}
 
   private final ClusterState state;
   private final IndexMetadata index;
@@ -78,22 +80,36 @@ public final class JobBatchResolver {
 
   /** Returns the job of a shard's request, or 0 if a client sent it. */
   public static long findJobId(List<WriteItem> items) {
-    return !items.isEmpty() && items.getFirst().condition() instanceof WriteItem.AdvanceCursor advance ? advance.jobId() : 0;
+    return !items.isEmpty()
+            && items.getFirst().condition() instanceof WriteItem.AdvanceCursor advance
+        ? advance.jobId()
+        : 0;
   }
 
   /** {@code terms} are those of the log, which ends at {@code lastSeqNo}. */
-  public Resolution resolvePart(List<WriteItem> items, int startIndex, TermHistory terms, long lastSeqNo) throws IOException {
+  public Resolution resolvePart(
+      List<WriteItem> items, int startIndex, TermHistory terms, long lastSeqNo) throws IOException {
     WriteItem.AdvanceCursor advance = (WriteItem.AdvanceCursor) items.getFirst().condition();
     Job job = state.jobs().running().get(advance.jobId());
     if (job == null) {
       // Its cursors can be gone, and the destination of a swap now belongs to clients.
-      WriteResult ended = new WriteResult.Failed(new Failure(404, "resource_not_found_exception", "job [" + advance.jobId() + "] has ended"));
+      WriteResult ended =
+          new WriteResult.Failed(
+              new Failure(
+                  404, "resource_not_found_exception", "job [" + advance.jobId() + "] has ended"));
       return new Resolution(Collections.nCopies(items.size() - startIndex, ended), ended, null);
     }
     List<JobCursor> cursors = new ArrayList<>();
     JobCursor cursor =
-        new JobCursor(job.getId(), advance.streamIndex(), JobPosition.START, JobPosition.START, JobCounts.ZERO, null);
-    for (JobCursor stored : CursorRecord.readCursors(resolver.findRecord(CursorRecord.ID), terms, lastSeqNo)) {
+        new JobCursor(
+            job.getId(),
+            advance.streamIndex(),
+            JobPosition.START,
+            JobPosition.START,
+            JobCounts.ZERO,
+            null);
+    for (JobCursor stored :
+        CursorRecord.readCursors(resolver.findRecord(CursorRecord.ID), terms, lastSeqNo)) {
       if (stored.jobId() == job.getId() && stored.streamIndex() == advance.streamIndex()) {
         cursor = stored;
       } else if (state.jobs().running().containsKey(stored.jobId())) {
@@ -101,31 +117,46 @@ public final class JobBatchResolver {
       }
     }
     firstFailure = cursor.failure();
-    List<WriteResult> results = resolveItems(job, items, startIndex, advance.seqNos(), cursor.position());
+    List<WriteResult> results =
+        resolveItems(job, items, startIndex, advance.seqNos(), cursor.position());
     cursors.add(
         new JobCursor(
-            job.getId(), advance.streamIndex(), cursor.position(), cursor.confirmed().advanceTo(advance.confirmed()), cursor.counts(), firstFailure));
+            job.getId(),
+            advance.streamIndex(),
+            cursor.position(),
+            cursor.confirmed().advanceTo(advance.confirmed()),
+            cursor.counts(),
+            firstFailure));
     CursorRecord record = new CursorRecord(cursors, steps);
     WriteResult firstResult =
         new WriteResult.Success(
             WriteResult.Kind.NOOP,
-            0, -1, 0, 0, 0,
-            CURSOR_CODEC.encodeVersioned(record.applySteps(Long.MAX_VALUE).getLast(), state.formatVersion()));
-    return new Resolution(results, firstResult, steps.isEmpty() ? null : record.encodeRouting(state.formatVersion()));
+            0,
+            -1,
+            0,
+            0,
+            0,
+            CURSOR_CODEC.encodeVersioned(
+                record.applySteps(Long.MAX_VALUE).getLast(), state.formatVersion()));
+    return new Resolution(
+        results, firstResult, steps.isEmpty() ? null : record.encodeRouting(state.formatVersion()));
   }
 
   /** A retryable failure ends the batch, so that the cursor leaves no gap. */
-  private List<WriteResult> resolveItems(Job job, List<WriteItem> items, int startIndex, long[] seqNos, JobPosition done)
+  private List<WriteResult> resolveItems(
+      Job job, List<WriteItem> items, int startIndex, long[] seqNos, JobPosition done)
       throws IOException {
     List<WriteResult> results = new ArrayList<>(items.size());
     WriteResult deferral = null;
     if (startIndex == 0) {
-results.add(SKIPPED);
-}
-for (int itemIndex = Math.max(1, startIndex); itemIndex < items.size(); itemIndex++) {
+      results.add(SKIPPED);
+    }
+    for (int itemIndex = Math.max(1, startIndex); itemIndex < items.size(); itemIndex++) {
       WriteItem item = items.get(itemIndex);
       JobPosition position =
-          seqNos.length == 0 ? JobPosition.ofId(item.id()) : JobPosition.ofSeqNo(seqNos[itemIndex - 1]);
+          seqNos.length == 0
+              ? JobPosition.ofId(item.id())
+              : JobPosition.ofSeqNo(seqNos[itemIndex - 1]);
       if (deferral != null || position.compareTo(done) <= 0) {
         results.add(deferral != null ? deferral : SKIPPED);
         continue;
@@ -160,10 +191,14 @@ for (int itemIndex = Math.max(1, startIndex); itemIndex < items.size(); itemInde
     boolean live = latest != null && !latest.deleted();
     if (latest == null
         || Objects.equals(latest.routing(), item.routing())
-        || computeShard(source, item.id(), latest.routing()) == computeShard(source, item.id(), item.routing())) {
+        || computeShard(source, item.id(), latest.routing())
+            == computeShard(source, item.id(), item.routing())) {
       return copied.mode() == WriteItem.CopyMode.EVICT && !live ? SKIPPED : null;
     } else if (item.action() instanceof WriteItem.Delete) {
-      boolean needed = !live && copied.mode() == WriteItem.CopyMode.MIRROR && copied.externalVersion() > latest.externalVersion();
+      boolean needed =
+          !live
+              && copied.mode() == WriteItem.CopyMode.MIRROR
+              && copied.externalVersion() > latest.externalVersion();
       return needed ? null : SKIPPED;
     }
     return !live
@@ -180,7 +215,8 @@ for (int itemIndex = Math.max(1, startIndex); itemIndex < items.size(); itemInde
   }
 
   private Outcome classifyResult(WriteItem item, WriteResult result) {
-    boolean tombstone = item.action() instanceof WriteItem.Delete && item.condition() instanceof WriteItem.Copied;
+    boolean tombstone =
+        item.action() instanceof WriteItem.Delete && item.condition() instanceof WriteItem.Copied;
     return switch (result) {
       case WriteResult.Success success ->
           switch (success.kind()) {

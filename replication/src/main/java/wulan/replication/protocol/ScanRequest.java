@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.write.WriteFilter;
-
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
@@ -32,11 +31,12 @@ public record ScanRequest(
   public record Changes(long afterSeqNo, SourceFilter sourceFilter) implements Selection {}
 
   /**
-   * The current versions of {@code matches}, in their order, without those that have been deleted or
-   * that no longer match {@code filter}.
+   * The current versions of {@code matches}, in their order, without those that have been deleted
+   * or that no longer match {@code filter}.
    */
   @TypeId(3)
-  public record Documents(List<Match> matches, @Nullable WriteFilter filter, SourceFilter sourceFilter)
+  public record Documents(
+      List<Match> matches, @Nullable WriteFilter filter, SourceFilter sourceFilter)
       implements Selection {}
 
   /** A version of a document that a search has found. */

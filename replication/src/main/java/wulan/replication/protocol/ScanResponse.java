@@ -16,5 +16,6 @@ import wulan.runtime.codec.TypeId;
  *     selection of documents
  */
 @TypeId(7342)
-public record ScanResponse(List<Operation> operations, JobPosition end, boolean complete, long droppedSeqNo)
+public record ScanResponse(
+    List<Operation> operations, JobPosition end, boolean complete, long droppedSeqNo)
     implements Message {}

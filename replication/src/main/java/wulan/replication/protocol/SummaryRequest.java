@@ -8,8 +8,8 @@ import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
 
 /**
- * Asks a primary what its shard holds of a job. The answer includes every write that was acknowledged
- * before the request. Sent over the data lane, and safe to repeat.
+ * Asks a primary what its shard holds of a job. The answer includes every write that was
+ * acknowledged before the request. Sent over the data lane, and safe to repeat.
  */
 @TypeId(7343)
 public record SummaryRequest(long stateVersion, long timeoutNanos, ShardId shardId, long jobId)
@@ -21,5 +21,6 @@ public record SummaryRequest(long stateVersion, long timeoutNanos, ShardId shard
    * @param documentCount the live documents as of the last refresh
    */
   @TypeId(7344)
-  public record Summary(List<JobCursor> cursors, long lastSeqNo, long documentCount) implements Message {}
+  public record Summary(List<JobCursor> cursors, long lastSeqNo, long documentCount)
+      implements Message {}
 }

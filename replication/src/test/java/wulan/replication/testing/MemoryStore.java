@@ -1,7 +1,5 @@
 package wulan.replication.testing;
 
-import wulan.replication.job.CursorRecord;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -23,6 +21,7 @@ import wulan.replication.StoreFile;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.StoredDocument;
 import wulan.replication.backup.StoreExport;
+import wulan.replication.job.CursorRecord;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.ByteChunk;
@@ -390,7 +389,7 @@ public final class MemoryStore implements ShardStore {
       if (operation.isDelete()
           && operation.elapsedMillis() < expiryMillis
           && !operation.id().equals(CursorRecord.ID)
-&& operation.seqNo() <= maxSeqNo) {
+          && operation.seqNo() <= maxSeqNo) {
         documents.remove(operation.id());
         visibleDocuments.remove(operation.id(), operation);
         droppedSeqNo = Math.max(droppedSeqNo, operation.seqNo());

@@ -5,7 +5,6 @@ import wulan.coordinator.document.RefreshedReader;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestRouter;
-import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
 import wulan.state.ClusterView;
 

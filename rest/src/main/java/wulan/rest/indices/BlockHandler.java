@@ -49,7 +49,7 @@ public record BlockHandler(AdminContext context, Operation operation) implements
         request,
         state -> {
           IndexParameters.checkDestructive(state, request.getList("index"));
- List<IndexState> indices = resolveIndices.apply(state);
+          List<IndexState> indices = resolveIndices.apply(state);
           indices.stream()
               .map(IndexState::metadata)
               .filter(index -> block.isSet(index) == opens)

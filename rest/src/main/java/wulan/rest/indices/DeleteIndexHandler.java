@@ -22,8 +22,10 @@ public record DeleteIndexHandler(AdminContext context) implements RestHandler {
     return context.prepareUpdate(
         request,
         state -> {
- IndexParameters.checkDestructive(state, expression);
- return new MetadataRequest.DeleteIndices(IndexParameters.listUuids(IndexResolver.resolveConcreteIndices(state, expression, options)));
-});
+          IndexParameters.checkDestructive(state, expression);
+          return new MetadataRequest.DeleteIndices(
+              IndexParameters.listUuids(
+                  IndexResolver.resolveConcreteIndices(state, expression, options)));
+        });
   }
 }

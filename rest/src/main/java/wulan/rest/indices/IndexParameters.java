@@ -1,13 +1,12 @@
 package wulan.rest.indices;
 
-import wulan.runtime.WulanException;
-import wulan.state.ClusterSettings;
-
 import java.util.List;
 import java.util.function.Function;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 import wulan.state.IndexOptions;
 import wulan.state.IndexResolver;
@@ -58,7 +57,9 @@ public final class IndexParameters {
   /** Throws a 400 if {@code expression} is more than names, and the cluster requires names. */
   static void checkDestructive(ClusterState state, List<String> expression) {
     if (ClusterSettings.DESTRUCTIVE_REQUIRES_NAME.getValue(state)
-        && (expression.isEmpty() || expression.contains("_all") || expression.stream().anyMatch(Wildcards::isPattern))) {
+        && (expression.isEmpty()
+            || expression.contains("_all")
+            || expression.stream().anyMatch(Wildcards::isPattern))) {
       throw WulanException.createIllegalArgument(
           "Wildcard expressions or all indices are not allowed, because [%s] is true; name the indices instead of %s"
               .formatted(ClusterSettings.DESTRUCTIVE_REQUIRES_NAME.key(), expression));

@@ -28,14 +28,26 @@ record JobReport(Job job, JobSummary summary, boolean human) {
     }
     ObjectNode json = renderOutcome();
     return RestResponse.ofJson(
-        json.path("failures").valueStream().mapToInt(failure -> failure.path("status").asInt()).max().orElse(200), json);
+        json.path("failures")
+            .valueStream()
+            .mapToInt(failure -> failure.path("status").asInt())
+            .max()
+            .orElse(200),
+        json);
   }
 
   ObjectNode renderOutcome() {
-    ObjectNode json = Json.createObject().put("took", summary.tookMillis()).put("timed_out", false).setAll(renderStatus());
+    ObjectNode json =
+        Json.createObject()
+            .put("took", summary.tookMillis())
+            .put("timed_out", false)
+            .setAll(renderStatus());
     ArrayNode failures = json.putArray("failures");
     for (ItemFailure item : summary.failures()) {
-      addCause(failures.addObject().put("index", item.index()).put("id", item.id()), "cause", item.failure());
+      addCause(
+          failures.addObject().put("index", item.index()).put("id", item.id()),
+          "cause",
+          item.failure());
     }
     if (summary.abortCause() != null) {
       addCause(failures.addObject(), "reason", summary.abortCause());
@@ -47,7 +59,10 @@ record JobReport(Job job, JobSummary summary, boolean human) {
     List<JobCounts> slices = summary.slices();
     ObjectNode json = renderCounts(slices, summary.totalCount(), summary.retryCount());
     for (int i = 0; slices.size() > 1 && i < slices.size(); i++) {
-      json.withArrayProperty("slices").add(renderCounts(List.of(slices.get(i)), slices.get(i).countProcessed(), 0).put("slice_id", i));
+      json.withArrayProperty("slices")
+          .add(
+              renderCounts(List.of(slices.get(i)), slices.get(i).countProcessed(), 0)
+                  .put("slice_id", i));
     }
     if (job.header().swap() != null) {
       json.put("alias_swapped", summary.swapped());
@@ -62,15 +77,24 @@ record JobReport(Job job, JobSummary summary, boolean human) {
       json.put("updated", counts.updatedCount()).put("created", counts.createdCount());
     }
     json.put("deleted", counts.deletedCount())
-        .put("batches", slices.stream().mapToLong(slice -> Math.ceilDiv(slice.countProcessed(), summary.batchSize())).sum())
+        .put(
+            "batches",
+            slices.stream()
+                .mapToLong(slice -> Math.ceilDiv(slice.countProcessed(), summary.batchSize()))
+                .sum())
         .put("version_conflicts", counts.conflictCount())
         .put("noops", counts.noopCount());
     json.putObject("retries").put("bulk", retryCount).put("search", 0);
     json.put("throttled_millis", summary.throttledMillis())
-        .put("requests_per_second", Double.isInfinite(job.rate()) ? -1.0 : job.rate() * slices.size() / summary.slices().size())
+        .put(
+            "requests_per_second",
+            Double.isInfinite(job.rate())
+                ? -1.0
+                : job.rate() * slices.size() / summary.slices().size())
         .put("throttled_until_millis", summary.delayMillis());
     return human
-        ? json.put("throttled", Quantity.formatMillis(summary.throttledMillis())).put("throttled_until", Quantity.formatMillis(summary.delayMillis()))
+        ? json.put("throttled", Quantity.formatMillis(summary.throttledMillis()))
+            .put("throttled_until", Quantity.formatMillis(summary.delayMillis()))
         : json;
   }
 

@@ -1,11 +1,12 @@
 package wulan.rest.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import wulan.api.document.WriteOptions;
 import wulan.api.query.Query;
 import wulan.api.write.RefreshPolicy;
@@ -30,12 +31,19 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
   private static final int MAX_SLICE_COUNT = 128;
 
   /** Reads the rest of the URL and of the body. {@code sort} is in JSON form. */
-  JobParameters parseParameters(JobAction action, SearchScope scope, Query query, @Nullable JsonNode sort, int batchSize) {
+  JobParameters parseParameters(
+      JobAction action, SearchScope scope, Query query, @Nullable JsonNode sort, int batchSize) {
     if (batchSize < 1) {
-      throw WulanException.createValidationError("the batch size must be at least 1, but was [" + batchSize + "]");
+      throw WulanException.createValidationError(
+          "the batch size must be at least 1, but was [" + batchSize + "]");
     }
     int sliceCount = parseSliceCount();
-    String conflicts = WriteSpec.parseChoice("conflicts", request.getString("conflicts", body.getString("conflicts", "abort")), "abort", "proceed");
+    String conflicts =
+        WriteSpec.parseChoice(
+            "conflicts",
+            request.getString("conflicts", body.getString("conflicts", "abort")),
+            "abort",
+            "proceed");
     long maxDocumentCount = parseMaxDocumentCount(sliceCount);
     body.checkFullyRead();
     WriteOptions options = WriteParameters.parseOptions(request);
@@ -68,8 +76,14 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
                 job ->
                     callback.onSuccess(
                         waits
-                            ? new JobReport(job, requireNonNull(new JobService.JobStatus(job, null).findSummary()), human).toResponse()
-                            : RestResponse.ofJson(200, Json.createObject().put("task", job.formatTaskId())))));
+                            ? new JobReport(
+                                    job,
+                                    requireNonNull(
+                                        new JobService.JobStatus(job, null).findSummary()),
+                                    human)
+                                .toResponse()
+                            : RestResponse.ofJson(
+                                200, Json.createObject().put("task", job.formatTaskId())))));
   }
 
   /** Returns documents a second, or infinity. */
@@ -77,7 +91,9 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
     double rate = text.matches("\\d{1,15}(\\.\\d{1,15})?") ? Double.parseDouble(text) : 0;
     if (rate == 0 && !text.matches("-1(\\.0+)?")) {
       throw WulanException.createIllegalArgument(
-          "[requests_per_second] must be a number greater than 0, or -1 to disable throttling, but was [" + text + "]");
+          "[requests_per_second] must be a number greater than 0, or -1 to disable throttling, but was ["
+              + text
+              + "]");
     }
     return rate == 0 ? Double.POSITIVE_INFINITY : rate;
   }
@@ -87,21 +103,29 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
     int sliceCount = "auto".equals(request.getString("slices")) ? 1 : request.getInt("slices", 1);
     if (sliceCount < 1 || sliceCount > MAX_SLICE_COUNT) {
       throw WulanException.createIllegalArgument(
-          "[slices] must be a positive integer or the string \"auto\", and at most %d, but was [%d]".formatted(MAX_SLICE_COUNT, sliceCount));
+          "[slices] must be a positive integer or the string \"auto\", and at most %d, but was [%d]"
+              .formatted(MAX_SLICE_COUNT, sliceCount));
     }
     return sliceCount;
   }
 
   private long parseMaxDocumentCount(int sliceCount) {
     List<String> values =
-        Stream.of(body.findString("max_docs"), body.findString("size"), request.getString("max_docs")).filter(Objects::nonNull).distinct().toList();
+        Stream.of(
+                body.findString("max_docs"), body.findString("size"), request.getString("max_docs"))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     if (values.size() > 1) {
       throw WulanException.createIllegalArgument(
-          "[max_docs] set to two different values [%s] and [%s]".formatted(values.get(0), values.get(1)));
+          "[max_docs] set to two different values [%s] and [%s]"
+              .formatted(values.get(0), values.get(1)));
     }
-    long count = values.isEmpty() ? Long.MAX_VALUE : WriteSpec.parseLong("max_docs", values.getFirst());
+    long count =
+        values.isEmpty() ? Long.MAX_VALUE : WriteSpec.parseLong("max_docs", values.getFirst());
     if (count < sliceCount) {
-      throw WulanException.createValidationError("max_docs must be greater than 0 and at least [slices], but was [" + count + "]");
+      throw WulanException.createValidationError(
+          "max_docs must be greater than 0 and at least [slices], but was [" + count + "]");
     }
     return count;
   }

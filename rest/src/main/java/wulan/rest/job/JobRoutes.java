@@ -11,17 +11,31 @@ import wulan.state.ClusterView;
 public final class JobRoutes {
   private JobRoutes() {}
 
-  public static void registerRoutes(RestRouter router, Scheduler scheduler, ClusterView clusterView, JobService jobs, SearchTaskService searchTasks) {
-    router.registerRoute("POST", Access.WRITE, new WriteByQueryHandler(jobs, true), "/{index}/_delete_by_query");
-    router.registerRoute("POST", Access.WRITE, new WriteByQueryHandler(jobs, false), "/{index}/_update_by_query");
+  public static void registerRoutes(
+      RestRouter router,
+      Scheduler scheduler,
+      ClusterView clusterView,
+      JobService jobs,
+      SearchTaskService searchTasks) {
+    router.registerRoute(
+        "POST", Access.WRITE, new WriteByQueryHandler(jobs, true), "/{index}/_delete_by_query");
+    router.registerRoute(
+        "POST", Access.WRITE, new WriteByQueryHandler(jobs, false), "/{index}/_update_by_query");
     router.registerRoute("POST", null, new ReindexHandler(jobs), "/_reindex");
 
-    TaskHandlers tasks = new TaskHandlers(scheduler, new TaskFinder(clusterView, jobs, searchTasks), jobs, searchTasks);
+    TaskHandlers tasks =
+        new TaskHandlers(
+            scheduler, new TaskFinder(clusterView, jobs, searchTasks), jobs, searchTasks);
     router.registerRoute("GET", null, tasks::prepareList, "/_tasks");
     router.registerRoute("GET", null, tasks::prepareGet, "/_tasks/{task_id}");
-    router.registerRoute("POST", null, tasks::prepareCancel, "/_tasks/_cancel", "/_tasks/{task_id}/_cancel");
     router.registerRoute(
-        "POST", null, tasks::prepareRethrottle,
-        "/_reindex/{task_id}/_rethrottle", "/_delete_by_query/{task_id}/_rethrottle", "/_update_by_query/{task_id}/_rethrottle");
+        "POST", null, tasks::prepareCancel, "/_tasks/_cancel", "/_tasks/{task_id}/_cancel");
+    router.registerRoute(
+        "POST",
+        null,
+        tasks::prepareRethrottle,
+        "/_reindex/{task_id}/_rethrottle",
+        "/_delete_by_query/{task_id}/_rethrottle",
+        "/_update_by_query/{task_id}/_rethrottle");
   }
 }

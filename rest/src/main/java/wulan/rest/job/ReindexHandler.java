@@ -28,15 +28,22 @@ record ReindexHandler(JobService jobs) implements RestHandler {
     JsonOptions source = new JsonOptions("source", body.getNode("source"));
     SearchScope scope = parseScope(source);
     JobAction.Copy copy =
-        parseDestination(new JsonOptions("dest", body.getNode("dest")), parseSourceFilter(source), request.getBoolean("require_alias", false));
+        parseDestination(
+            new JsonOptions("dest", body.getNode("dest")),
+            parseSourceFilter(source),
+            request.getBoolean("require_alias", false));
     String alias = body.findString("swap_alias");
     JsonNode query = source.findNode("query");
     JobRequestParser parser = new JobRequestParser(request, body);
     JobParameters parameters =
         parser.parseParameters(
-            alias == null ? copy : new JobAction.Mirror(copy.destination(), copy.sourceFilter(), alias),
+            alias == null
+                ? copy
+                : new JobAction.Mirror(copy.destination(), copy.sourceFilter(), alias),
             scope,
-            SearchBodyParser.applySlice(query == null ? Query.MATCH_ALL : QueryParser.parseQuery(query), source.findNode("slice")),
+            SearchBodyParser.applySlice(
+                query == null ? Query.MATCH_ALL : QueryParser.parseQuery(query),
+                source.findNode("slice")),
             source.findNode("sort"),
             source.getInt("size", JobRequestParser.DEFAULT_BATCH_SIZE, 1));
     source.checkFullyRead();
@@ -44,7 +51,8 @@ record ReindexHandler(JobService jobs) implements RestHandler {
     authorizer.authorizeRequest(Access.READ, scope.toIndexExpression());
     authorizer.authorizeRequest(Access.WRITE, copy.destination());
     if (alias != null) {
-      authorizer.authorizeRequest(Access.ADMIN, String.join(",", scope.toIndexExpression(), copy.destination(), alias));
+      authorizer.authorizeRequest(
+          Access.ADMIN, String.join(",", scope.toIndexExpression(), copy.destination(), alias));
       checkSwapParameters(parameters, copy);
     }
     return parser.prepareStart(jobs, parameters);
@@ -66,15 +74,19 @@ record ReindexHandler(JobService jobs) implements RestHandler {
         (name, used) -> {
           if (used) {
             throw WulanException.createValidationError(
-                "[swap_alias] copies every document with its versions and routing, so it cannot be combined with [" + name + "]");
+                "[swap_alias] copies every document with its versions and routing, so it cannot be combined with ["
+                    + name
+                    + "]");
           }
         });
   }
 
   private static SearchScope parseScope(JsonOptions source) {
-    List<String> indices = source.getStrings("index").stream().flatMap(names -> Stream.of(names.split(","))).toList();
+    List<String> indices =
+        source.getStrings("index").stream().flatMap(names -> Stream.of(names.split(","))).toList();
     if (indices.isEmpty()) {
-      throw WulanException.createValidationError("use _all if you really want to copy from all existing indexes");
+      throw WulanException.createValidationError(
+          "use _all if you really want to copy from all existing indexes");
     }
     return SearchScope.createScope(indices);
   }
@@ -88,7 +100,8 @@ record ReindexHandler(JobService jobs) implements RestHandler {
     return filter;
   }
 
-  private static JobAction.Copy parseDestination(JsonOptions dest, SourceFilter sourceFilter, boolean requireAlias) {
+  private static JobAction.Copy parseDestination(
+      JsonOptions dest, SourceFilter sourceFilter, boolean requireAlias) {
     JobAction.Copy copy =
         new JobAction.Copy(
             dest.getString("index"),
@@ -99,10 +112,14 @@ record ReindexHandler(JobService jobs) implements RestHandler {
             requireAlias);
     dest.checkFullyRead();
     if (!copy.routing().matches("(?s)keep|discard|=.+")) {
-      throw WulanException.createValidationError("routing must be unset, [keep], [discard] or [=<some new value>]");
+      throw WulanException.createValidationError(
+          "routing must be unset, [keep], [discard] or [=<some new value>]");
     }
-    if (copy.createOnly() && (copy.versionType() == JobAction.VersionType.EXTERNAL || copy.versionType() == JobAction.VersionType.EXTERNAL_GTE)) {
-      throw WulanException.createValidationError("create operations only support internal versioning. use index instead");
+    if (copy.createOnly()
+        && (copy.versionType() == JobAction.VersionType.EXTERNAL
+            || copy.versionType() == JobAction.VersionType.EXTERNAL_GTE)) {
+      throw WulanException.createValidationError(
+          "create operations only support internal versioning. use index instead");
     }
     return copy;
   }
@@ -111,7 +128,8 @@ record ReindexHandler(JobService jobs) implements RestHandler {
     if (dest.findNode("version_type") == null) {
       return JobAction.VersionType.UNSET;
     }
-    return switch (dest.getChoice("version_type", "internal", "external", "external_gt", "external_gte")) {
+    return switch (dest.getChoice(
+        "version_type", "internal", "external", "external_gt", "external_gte")) {
       case "internal" -> JobAction.VersionType.INTERNAL;
       case "external_gte" -> JobAction.VersionType.EXTERNAL_GTE;
       default -> JobAction.VersionType.EXTERNAL;

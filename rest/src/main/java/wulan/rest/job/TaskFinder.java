@@ -31,13 +31,15 @@ record TaskFinder(ClusterView clusterView, JobService jobs, SearchTaskService se
   private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   /**
-   * Which tasks to find. A task ID also finds a job that has ended, and is a 404 or a 403 instead of
-   * an empty result.
+   * Which tasks to find. A task ID also finds a job that has ended, and is a 404 or a 403 instead
+   * of an empty result.
    *
-   * @param nodes patterns of the IDs or names of the nodes that received the requests; empty for all
+   * @param nodes patterns of the IDs or names of the nodes that received the requests; empty for
+   *     all
    * @param actions patterns; empty for all
    */
-  record Selector(Authorizer authorizer, @Nullable String taskId, List<String> nodes, List<String> actions) {
+  record Selector(
+      Authorizer authorizer, @Nullable String taskId, List<String> nodes, List<String> actions) {
     static Selector parseId(RestRequest request) {
       String id = request.getRequiredString("task_id");
       if (!id.matches("[^:]+:\\d{1,19}")) {
@@ -47,7 +49,8 @@ record TaskFinder(ClusterView clusterView, JobService jobs, SearchTaskService se
     }
 
     static Selector parseFilters(RestRequest request) {
-      return new Selector(request.getAuthorizer(), null, request.getList("nodes"), request.getList("actions"));
+      return new Selector(
+          request.getAuthorizer(), null, request.getList("nodes"), request.getList("actions"));
     }
 
     private boolean matchesNode(ClusterState state, NodeId nodeId) {
@@ -91,36 +94,55 @@ record TaskFinder(ClusterView clusterView, JobService jobs, SearchTaskService se
             callback,
             state -> {
               List<Job> selectedJobs = selectJobs(state, selector);
-              boolean listsSearches = selector.matchesAction(TaskView.SEARCH_ACTION) && (selector.taskId == null || selectedJobs.isEmpty());
+              boolean listsSearches =
+                  selector.matchesAction(TaskView.SEARCH_ACTION)
+                      && (selector.taskId == null || selectedJobs.isEmpty());
               List<NodeInfo> nodes =
-                  state.nodes().values().stream().filter(node -> listsSearches && node.online() && selector.matchesNode(state, node.getId())).toList();
+                  state.nodes().values().stream()
+                      .filter(
+                          node ->
+                              listsSearches
+                                  && node.online()
+                                  && selector.matchesNode(state, node.getId()))
+                      .toList();
               jobs.fetchStatuses(
                   selectedJobs,
                   statuses -> {
                     Callback<SearchTaskService.Listing> combine =
-                        AdminContext.continueWith(callback, listing -> nextStep.accept(combineTasks(selector, statuses, listing)));
+                        AdminContext.continueWith(
+                            callback,
+                            listing -> nextStep.accept(combineTasks(selector, statuses, listing)));
                     searchTasks.listSearches(nodes, combine::onSuccess);
                   });
             }));
   }
 
   private static List<Job> selectJobs(ClusterState state, Selector selector) {
-    return (selector.taskId == null ? state.jobs().running().values() : state.jobs().listJobs()).stream()
-        .filter(job -> selector.matchesNode(state, job.header().originNodeId()))
-        .filter(job -> selector.matchesAction(job.header().action()))
-        .filter(job -> selector.permitsTask(job.formatTaskId(), Access.WRITE, job.header().target()))
-        .toList();
+    return (selector.taskId == null ? state.jobs().running().values() : state.jobs().listJobs())
+        .stream()
+            .filter(job -> selector.matchesNode(state, job.header().originNodeId()))
+            .filter(job -> selector.matchesAction(job.header().action()))
+            .filter(
+                job ->
+                    selector.permitsTask(job.formatTaskId(), Access.WRITE, job.header().target()))
+            .toList();
   }
 
-  private Result combineTasks(Selector selector, List<JobService.JobStatus> statuses, SearchTaskService.Listing listing) {
+  private Result combineTasks(
+      Selector selector, List<JobService.JobStatus> statuses, SearchTaskService.Listing listing) {
     List<TaskView> tasks = new ArrayList<>();
     statuses.forEach(status -> tasks.add(new TaskView.OfJob(status)));
-    listing.searches().forEach(
-        (nodeId, searches) ->
-            searches.stream()
-                .map(search -> new TaskView.OfSearch(nodeId, search))
-                .filter(task -> selector.permitsTask(task.formatTaskId(), Access.ADMIN, task.search().indexExpression()))
-                .forEach(tasks::add));
+    listing
+        .searches()
+        .forEach(
+            (nodeId, searches) ->
+                searches.stream()
+                    .map(search -> new TaskView.OfSearch(nodeId, search))
+                    .filter(
+                        task ->
+                            selector.permitsTask(
+                                task.formatTaskId(), Access.ADMIN, task.search().indexExpression()))
+                    .forEach(tasks::add));
     if (selector.taskId != null && tasks.isEmpty()) {
       throw JobService.createMissingFailure(selector.taskId);
     }

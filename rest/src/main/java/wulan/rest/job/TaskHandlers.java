@@ -17,6 +17,7 @@ import wulan.rest.http.FailureWriter;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
+import wulan.rest.job.TaskFinder.Selector;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
@@ -25,15 +26,16 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.NodeInfo;
 
-import wulan.rest.job.TaskFinder.Selector;
-
 /** Lists, gets, cancels and rethrottles tasks. */
-record TaskHandlers(Scheduler scheduler, TaskFinder finder, JobService jobs, SearchTaskService searchTasks) {
+record TaskHandlers(
+    Scheduler scheduler, TaskFinder finder, JobService jobs, SearchTaskService searchTasks) {
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(100);
 
   RestHandler.Action prepareList(RestRequest request) {
     Selector selector = Selector.parseFilters(request);
-    String grouping = WriteSpec.parseChoice("group_by", request.getString("group_by", "nodes"), "nodes", "parents", "none");
+    String grouping =
+        WriteSpec.parseChoice(
+            "group_by", request.getString("group_by", "nodes"), "nodes", "parents", "none");
     request.getBoolean("detailed", false); // Every task has its details.
     // A search is listed while it runs, so waiting for none would not end on a busy cluster.
     return preparePoll(
@@ -44,13 +46,22 @@ record TaskHandlers(Scheduler scheduler, TaskFinder finder, JobService jobs, Sea
   }
 
   RestHandler.Action prepareGet(RestRequest request) {
-    Function<TaskFinder.Result, ObjectNode> render = result -> result.tasks().getFirst().renderResult(result.state());
-    return preparePoll(request, Selector.parseId(request), result -> render.apply(result).path("completed").asBoolean(), render);
+    Function<TaskFinder.Result, ObjectNode> render =
+        result -> result.tasks().getFirst().renderResult(result.state());
+    return preparePoll(
+        request,
+        Selector.parseId(request),
+        result -> render.apply(result).path("completed").asBoolean(),
+        render);
   }
 
   RestHandler.Action prepareCancel(RestRequest request) {
-    Selector selector = request.getString("task_id") == null ? Selector.parseFilters(request) : Selector.parseId(request);
-    return callback -> finder.findTasks(selector, callback, result -> cancelTasks(result, callback));
+    Selector selector =
+        request.getString("task_id") == null
+            ? Selector.parseFilters(request)
+            : Selector.parseId(request);
+    return callback ->
+        finder.findTasks(selector, callback, result -> cancelTasks(result, callback));
   }
 
   RestHandler.Action prepareRethrottle(RestRequest request) {
@@ -62,18 +73,30 @@ record TaskHandlers(Scheduler scheduler, TaskFinder finder, JobService jobs, Sea
             callback,
             found -> {
               TaskView task = found.tasks().getFirst();
-              if (!(task instanceof TaskView.OfJob(JobService.JobStatus status)) || status.job().outcome() != null) {
-                throw new WulanException(404, "resource_not_found_exception", "task [" + task.formatTaskId() + "] is not a running job");
+              if (!(task instanceof TaskView.OfJob(JobService.JobStatus status))
+                  || status.job().outcome() != null) {
+                throw new WulanException(
+                    404,
+                    "resource_not_found_exception",
+                    "task [" + task.formatTaskId() + "] is not a running job");
               }
               jobs.rethrottleJob(
                   task.getNumber(),
                   rate,
-                  callback.onResult(_ -> finder.findTasks(selector, callback, result -> respond(callback, renderList(result, "nodes")))));
+                  callback.onResult(
+                      _ ->
+                          finder.findTasks(
+                              selector,
+                              callback,
+                              result -> respond(callback, renderList(result, "nodes")))));
             });
   }
 
   private RestHandler.Action preparePoll(
-      RestRequest request, Selector selector, Predicate<TaskFinder.Result> isComplete, Function<TaskFinder.Result, ObjectNode> render) {
+      RestRequest request,
+      Selector selector,
+      Predicate<TaskFinder.Result> isComplete,
+      Function<TaskFinder.Result, ObjectNode> render) {
     boolean waits = request.getBoolean("wait_for_completion", false);
     long timeoutNanos = AdminContext.parseTimeout(request);
     return callback ->
@@ -86,7 +109,11 @@ record TaskHandlers(Scheduler scheduler, TaskFinder finder, JobService jobs, Sea
   }
 
   private void pollTasks(
-      Selector selector, Predicate<TaskFinder.Result> isComplete, long deadlineNanos, Callback<RestResponse> callback, Consumer<TaskFinder.Result> nextStep) {
+      Selector selector,
+      Predicate<TaskFinder.Result> isComplete,
+      long deadlineNanos,
+      Callback<RestResponse> callback,
+      Consumer<TaskFinder.Result> nextStep) {
     finder.findTasks(
         selector,
         callback,
@@ -95,9 +122,15 @@ record TaskHandlers(Scheduler scheduler, TaskFinder finder, JobService jobs, Sea
             nextStep.accept(result);
           } else if (scheduler.getNanos() >= deadlineNanos) {
             throw new WulanException(
-                408, "timeout_exception", "Timed out waiting for completion of task [" + result.tasks().getFirst().formatTaskId() + "]");
+                408,
+                "timeout_exception",
+                "Timed out waiting for completion of task ["
+                    + result.tasks().getFirst().formatTaskId()
+                    + "]");
           } else {
-            scheduler.scheduleTask(POLL_INTERVAL_NANOS, () -> pollTasks(selector, isComplete, deadlineNanos, callback, nextStep));
+            scheduler.scheduleTask(
+                POLL_INTERVAL_NANOS,
+                () -> pollTasks(selector, isComplete, deadlineNanos, callback, nextStep));
           }
         });
   }
@@ -141,13 +174,19 @@ record TaskHandlers(Scheduler scheduler, TaskFinder finder, JobService jobs, Sea
 
   private static ObjectNode renderList(TaskFinder.Result result, String grouping) {
     ObjectNode json = Json.createObject();
-    result.nodeFailures().forEach(
-        (nodeId, failure) ->
-            json.withArrayProperty("node_failures")
-                .add(FailureWriter.toJson(
-                    new Failure(failure.status(), "failed_node_exception", "Failed node [" + nodeId + "]")
-                        .withDetail("node_id", nodeId.toString())
-                        .withCause(failure))));
+    result
+        .nodeFailures()
+        .forEach(
+            (nodeId, failure) ->
+                json.withArrayProperty("node_failures")
+                    .add(
+                        FailureWriter.toJson(
+                            new Failure(
+                                    failure.status(),
+                                    "failed_node_exception",
+                                    "Failed node [" + nodeId + "]")
+                                .withDetail("node_id", nodeId.toString())
+                                .withCause(failure))));
     if (grouping.equals("none")) {
       ArrayNode tasks = json.putArray("tasks");
       result.tasks().forEach(task -> tasks.add(task.renderTask(result.state())));
@@ -160,8 +199,11 @@ record TaskHandlers(Scheduler scheduler, TaskFinder finder, JobService jobs, Sea
         ObjectNode nodeJson = groups.withObjectProperty(task.getNodeId().toString());
         NodeInfo node = result.state().getNode(task.getNodeId());
         if (node != null) {
-          nodeJson.put("name", node.name()).put("transport_address", node.getAddress().toString())
-              .put("host", node.getAddress().host()).put("ip", node.getAddress().toString());
+          nodeJson
+              .put("name", node.name())
+              .put("transport_address", node.getAddress().toString())
+              .put("host", node.getAddress().host())
+              .put("ip", node.getAddress().toString());
         }
         tasks = nodeJson.withObjectProperty("tasks");
       }

@@ -1,7 +1,8 @@
 package wulan.rest.job;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import wulan.coordinator.job.JobProgress;
 import wulan.coordinator.job.JobService;
 import wulan.coordinator.job.JobSummary;
@@ -36,7 +37,8 @@ sealed interface TaskView {
     return Json.createObject().put("completed", false).set("task", renderTask(state));
   }
 
-  private ObjectNode renderCommon(String action, String description, long startMillis, long runningNanos, boolean cancelled) {
+  private ObjectNode renderCommon(
+      String action, String description, long startMillis, long runningNanos, boolean cancelled) {
     ObjectNode json =
         Json.createObject()
             .put("node", getNodeId().toString())
@@ -69,8 +71,13 @@ sealed interface TaskView {
       Job job = status.job();
       JobSummary summary = status.findSummary();
       ObjectNode json =
-          ((TaskView) this).renderCommon(
-              job.header().action(), job.header().description(), job.header().startMillis(), summary == null ? 0 : Nanos.ofMillis(summary.tookMillis()), job.cancelled());
+          ((TaskView) this)
+              .renderCommon(
+                  job.header().action(),
+                  job.header().description(),
+                  job.header().startMillis(),
+                  summary == null ? 0 : Nanos.ofMillis(summary.tookMillis()),
+                  job.cancelled());
       if (summary != null) {
         json.set("status", new JobReport(job, summary, false).renderStatus());
       }
@@ -89,18 +96,24 @@ sealed interface TaskView {
       JobReport report = new JobReport(status.job(), requireNonNull(status.findSummary()), false);
       Failure startFailure = report.findStartFailure();
       json.put("completed", true);
-      return startFailure == null ? json.set("response", report.renderOutcome()) : json.set("error", FailureWriter.toJson(startFailure));
+      return startFailure == null
+          ? json.set("response", report.renderOutcome())
+          : json.set("error", FailureWriter.toJson(startFailure));
     }
 
     private ObjectNode renderProgress(ClusterState state) {
       NodeIdentity owner = status.job().owner();
       NodeInfo ownerNode = owner == null ? null : state.getNode(owner.id());
-      ObjectNode json = Json.createObject().put("owner", ownerNode == null ? null : ownerNode.name());
+      ObjectNode json =
+          Json.createObject().put("owner", ownerNode == null ? null : ownerNode.name());
       JobProgress progress = status.progress();
       if (progress == null) {
-        return json.put("phase", "resuming").put("waiting_for", "the node that runs the job does not answer");
+        return json.put("phase", "resuming")
+            .put("waiting_for", "the node that runs the job does not answer");
       }
-      json.put("phase", progress.phase()).put("done", progress.doneCount()).put("total", progress.totalCount());
+      json.put("phase", progress.phase())
+          .put("done", progress.doneCount())
+          .put("total", progress.totalCount());
       if (progress.remainingMillis() >= 0) {
         json.put("remaining_millis", progress.remainingMillis());
       }
@@ -122,8 +135,13 @@ sealed interface TaskView {
 
     @Override
     public ObjectNode renderTask(ClusterState state) {
-      return ((TaskView) this).renderCommon(
-          SEARCH_ACTION, "indices[" + search.indexExpression() + "]", search.startMillis(), search.runningNanos(), search.cancelled());
+      return ((TaskView) this)
+          .renderCommon(
+              SEARCH_ACTION,
+              "indices[" + search.indexExpression() + "]",
+              search.startMillis(),
+              search.runningNanos(),
+              search.cancelled());
     }
   }
 }

@@ -18,7 +18,8 @@ record WriteByQueryHandler(JobService jobs, boolean deletes) implements RestHand
   @Override
   public Action prepareAction(RestRequest request) {
     request.getAuthorizer().authorizeRequest(Access.READ, request.getRequiredString("index"));
-    JsonOptions body = new JsonOptions(deletes ? "delete_by_query" : "update_by_query", request.getJsonBody());
+    JsonOptions body =
+        new JsonOptions(deletes ? "delete_by_query" : "update_by_query", request.getJsonBody());
     JsonNode bodyQuery = body.findNode("query");
     Query query = QueryParser.parseUriQuery(request);
     if (query == null) {

@@ -1,37 +1,45 @@
 package wulan.server.admin;
 
-import java.io.PrintWriter;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.concurrent.Callable;
-import wulan.rest.cat.Quantity;
-
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
+import wulan.rest.cat.Quantity;
 
 /** Shows the running jobs. */
-@Command(name = "jobs", description = "Shows the progress of the running reindexes and writes by query, with the time left.")
+@Command(
+    name = "jobs",
+    description =
+        "Shows the progress of the running reindexes and writes by query, with the time left.")
 final class JobsCommand implements Callable<Integer> {
   @Mixin private AdminClient client = new AdminClient();
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JsonNode tasks = client.sendRequest("GET", "/_tasks?actions=indices:data/write/*&group_by=parents", null).path("tasks");
+    JsonNode tasks =
+        client
+            .sendRequest("GET", "/_tasks?actions=indices:data/write/*&group_by=parents", null)
+            .path("tasks");
     PrintWriter output = spec.commandLine().getOut();
     if (tasks.isEmpty()) {
       output.println("no job is running");
     }
-    tasks.properties().forEach(task -> output.println(task.getKey() + " " + formatTask(task.getValue())));
+    tasks
+        .properties()
+        .forEach(task -> output.println(task.getKey() + " " + formatTask(task.getValue())));
     return 0;
   }
 
   private static String formatTask(JsonNode task) {
     JsonNode progress = task.path("progress");
-    StringBuilder line = new StringBuilder(task.path("description").asText() + ": " + progress.path("phase").asText());
+    StringBuilder line =
+        new StringBuilder(
+            task.path("description").asText() + ": " + progress.path("phase").asText());
     if (progress.has("total")) {
       long doneCount = progress.path("done").asLong();
       long totalCount = progress.path("total").asLong();
@@ -42,7 +50,9 @@ final class JobsCommand implements Callable<Integer> {
                   totalCount == 0 ? 100 : 100 * doneCount / totalCount,
                   doneCount,
                   totalCount,
-                  remainingMillis.isNumber() ? Quantity.formatMillis(remainingMillis.asLong()) : "an unknown time"));
+                  remainingMillis.isNumber()
+                      ? Quantity.formatMillis(remainingMillis.asLong())
+                      : "an unknown time"));
     }
     if (progress.has("waiting_for")) {
       line.append("; waiting: ").append(progress.path("waiting_for").asText());

@@ -49,7 +49,8 @@ final class DocumentModel {
                   && live != null
                   && latest.seqNo() == seqNo
                   && latest.primaryTerm() == term;
-          case WriteItem.Copied _, WriteItem.AdvanceCursor _ -> throw new IllegalArgumentException("no client sends " + item);
+          case WriteItem.Copied _, WriteItem.AdvanceCursor _ ->
+              throw new IllegalArgumentException("no client sends " + item);
           case WriteItem.ExternalVersion external ->
               externalVersion > previousExternal
                   || (externalVersion == previousExternal && external.allowEqual());

@@ -1,7 +1,5 @@
 package wulan.simulator.check;
 
-import wulan.replication.job.CursorRecord;
-
 import static java.util.Objects.requireNonNull;
 import static wulan.simulator.check.Checks.checkCondition;
 
@@ -14,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
+import wulan.replication.job.CursorRecord;
 import wulan.replication.testing.MemoryStore;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;

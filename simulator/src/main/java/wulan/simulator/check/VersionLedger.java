@@ -53,10 +53,13 @@ public final class VersionLedger {
         write.version = success.version();
         Checks.checkCondition(
             write.version >= write.minVersion && writesByVersion.put(write.version, write) == null,
-            () -> "P1: a write of %s got version %d, which an acknowledged write already had".formatted(name, write.version));
+            () ->
+                "P1: a write of %s got version %d, which an acknowledged write already had"
+                    .formatted(name, write.version));
         acknowledgedVersion = Math.max(acknowledgedVersion, write.version);
       }
-      case WriteResult.Failed(Failure failure) -> write.refused = !failure.type().equals(ShardFailures.UNKNOWN_OUTCOME);
+      case WriteResult.Failed(Failure failure) ->
+          write.refused = !failure.type().equals(ShardFailures.UNKNOWN_OUTCOME);
     }
   }
 
@@ -66,16 +69,28 @@ public final class VersionLedger {
         document != null
             ? document.version() >= minVersion
             : minVersion == 0
-                || writes.stream().anyMatch(write -> write.deletes && !write.refused && (write.version == 0 || write.version >= minVersion));
-    Checks.checkCondition(current, () -> "P4: a get of %s missed version %d: %s".formatted(name, minVersion, document));
+                || writes.stream()
+                    .anyMatch(
+                        write ->
+                            write.deletes
+                                && !write.refused
+                                && (write.version == 0 || write.version >= minVersion));
+    Checks.checkCondition(
+        current,
+        () -> "P4: a get of %s missed version %d: %s".formatted(name, minVersion, document));
   }
 
-  /** Checks the last version: the clients' writes and {@code otherCount} more have each applied once. */
+  /**
+   * Checks the last version: the clients' writes and {@code otherCount} more have each applied
+   * once.
+   */
   public void checkWriteCount(long otherCount) {
     long minCount = writesByVersion.size() + otherCount;
     long maxCount = writes.stream().filter(write -> !write.refused).count() + otherCount;
     Checks.checkCondition(
         minCount <= acknowledgedVersion && acknowledgedVersion <= maxCount,
-        () -> "%s has version %d after %d to %d writes".formatted(name, acknowledgedVersion, minCount, maxCount));
+        () ->
+            "%s has version %d after %d to %d writes"
+                .formatted(name, acknowledgedVersion, minCount, maxCount));
   }
 }

@@ -1,5 +1,8 @@
 package wulan.simulator.client;
 
+import static java.util.Objects.requireNonNull;
+import static wulan.simulator.check.Checks.checkCondition;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -7,9 +10,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
@@ -29,9 +32,9 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.check.GuaranteeChecker;
 import wulan.simulator.check.VersionLedger;
+import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.history.ClientHistory;
 import wulan.state.Alias;
@@ -40,12 +43,9 @@ import wulan.state.CreateIndexRequest;
 import wulan.state.Settings;
 import wulan.state.job.Job;
 
-import static wulan.simulator.check.Checks.checkCondition;
-import java.util.random.RandomGenerator;
-
 /**
- * Runs jobs on indices of its own, while it edits and reads their documents: a live reindex behind an
- * alias, and updates by query and reindexes of an index whose documents are never deleted.
+ * Runs jobs on indices of its own, while it edits and reads their documents: a live reindex behind
+ * an alias, and updates by query and reindexes of an index whose documents are never deleted.
  */
 public final class JobClient {
   public static final String ALIAS = "jobs-alias";
@@ -73,7 +73,11 @@ public final class JobClient {
   private int failedRequestCount;
   private boolean stopped;
 
-  public JobClient(SimulatedCluster cluster, ClientHistory history, GuaranteeChecker checker, AdminClient admin) {
+  public JobClient(
+      SimulatedCluster cluster,
+      ClientHistory history,
+      GuaranteeChecker checker,
+      AdminClient admin) {
     this.cluster = cluster;
     this.history = history;
     this.checker = checker;
@@ -81,7 +85,12 @@ public final class JobClient {
     random = cluster.getSimulation().getRandom();
     CreateIndexRequest old = describeIndex("jobs-old");
     missingIndices.add(
-        new CreateIndexRequest(old.uuid(), old.name(), old.settings(), old.mapping(), List.of(new Alias(ALIAS, null, null, null, null, null))));
+        new CreateIndexRequest(
+            old.uuid(),
+            old.name(),
+            old.settings(),
+            old.mapping(),
+            List.of(new Alias(ALIAS, null, null, null, null, null))));
     missingIndices.add(describeIndex(NEW_INDEX));
     missingIndices.add(describeIndex(FIXED_INDEX));
     IntStream.range(0, ID_COUNT).forEach(i -> missingIds.add("id" + i));
@@ -100,7 +109,8 @@ public final class JobClient {
         startRandomJob(process);
       } else {
         String index = random.nextInt(4) == 0 ? FIXED_INDEX : ALIAS;
-        List<String> ids = random.ints(random.nextInt(1, 4), 0, ID_COUNT).mapToObj(i -> "id" + i).toList();
+        List<String> ids =
+            random.ints(random.nextInt(1, 4), 0, ID_COUNT).mapToObj(i -> "id" + i).toList();
         if (random.nextBoolean()) {
           writeDocuments(process, index, ids, index.equals(ALIAS) && random.nextInt(4) == 0);
         } else {
@@ -108,7 +118,10 @@ public final class JobClient {
         }
       }
     }
-    cluster.getSimulation().scheduleEvent(random.nextLong(2 * STEP_NANOS) * (isPrepared() ? 1 : 5), () -> runSteps(startsJobs));
+    cluster
+        .getSimulation()
+        .scheduleEvent(
+            random.nextLong(2 * STEP_NANOS) * (isPrepared() ? 1 : 5), () -> runSteps(startsJobs));
   }
 
   public void stopClient() {
@@ -135,15 +148,31 @@ public final class JobClient {
   /** A document that is created twice is a conflict, which fails the job. */
   public void startReindex(NodeProcess process) {
     startJob(
-        process, new JobAction.Copy("jobs-copy-" + jobCount, SourceFilter.ALL, true, JobAction.VersionType.UNSET, "keep", false), FIXED_INDEX);
+        process,
+        new JobAction.Copy(
+            "jobs-copy-" + jobCount,
+            SourceFilter.ALL,
+            true,
+            JobAction.VersionType.UNSET,
+            "keep",
+            false),
+        FIXED_INDEX);
   }
 
   /** Returns false once a fault has destroyed acknowledged data of one of the indices. */
   public boolean isCheckable() {
     ClusterState state = checker.getLatestState();
     return state.listShardIds().stream()
-        .filter(shardId -> requireNonNull(state.getIndex(shardId.index())).metadata().name().startsWith("jobs-"))
-        .allMatch(shardId -> checker.isChecked(shardId) && !checker.getDamage().getLostShards().contains(shardId));
+        .filter(
+            shardId ->
+                requireNonNull(state.getIndex(shardId.index()))
+                    .metadata()
+                    .name()
+                    .startsWith("jobs-"))
+        .allMatch(
+            shardId ->
+                checker.isChecked(shardId)
+                    && !checker.getDamage().getLostShards().contains(shardId));
   }
 
   /** Returns a job that some node still sees running, or null. */
@@ -163,7 +192,9 @@ public final class JobClient {
     }
   }
 
-  /** Checks every response so far and the outcome of every job, after {@link #writeAllDocuments}. */
+  /**
+   * Checks every response so far and the outcome of every job, after {@link #writeAllDocuments}.
+   */
   public void checkOutcomes() {
     if (!violations.isEmpty()) {
       throw violations.getFirst();
@@ -174,20 +205,28 @@ public final class JobClient {
       JobSummary summary = requireNonNull(new JobService.JobStatus(job, null).findSummary());
       if (summary.started() && !job.cancelled()) {
         boolean updates = job.header().action().contains("update");
-        JobCounts expected = new JobCounts(updates ? 0 : ID_COUNT, updates ? ID_COUNT : 0, 0, 0, 0, 0);
+        JobCounts expected =
+            new JobCounts(updates ? 0 : ID_COUNT, updates ? ID_COUNT : 0, 0, 0, 0, 0);
         boolean succeeded =
             job.header().swap() == null
                 ? summary.slices().equals(List.of(expected))
-                : summary.swapped() && state.getAliasedIndices(ALIAS).equals(List.of(requireNonNull(state.getIndex(NEW_INDEX))));
+                : summary.swapped()
+                    && state
+                        .getAliasedIndices(ALIAS)
+                        .equals(List.of(requireNonNull(state.getIndex(NEW_INDEX))));
         checkCondition(
             succeeded && summary.abortCause() == null && summary.failures().isEmpty(),
             () -> job.header().description() + " ended with " + summary);
         updateCount += updates ? 1 : 0;
-        history.countEvent((job.header().swap() == null ? "jobs" : "live reindexes") + (job.startCount() > 1 ? " resumed" : " completed"));
+        history.countEvent(
+            (job.header().swap() == null ? "jobs" : "live reindexes")
+                + (job.startCount() > 1 ? " resumed" : " completed"));
       }
     }
     for (Map.Entry<String, VersionLedger> entry : ledgers.entrySet()) {
-      entry.getValue().checkWriteCount(entry.getKey().startsWith(FIXED_INDEX) ? 1 + updateCount : 0);
+      entry
+          .getValue()
+          .checkWriteCount(entry.getKey().startsWith(FIXED_INDEX) ? 1 + updateCount : 0);
     }
   }
 
@@ -202,7 +241,9 @@ public final class JobClient {
       return;
     }
     List<DocumentWrite> writes =
-        missingIds.stream().map(id -> createWrite(FIXED_INDEX, id, new WriteItem.Create(createSource()))).toList();
+        missingIds.stream()
+            .map(id -> createWrite(FIXED_INDEX, id, new WriteItem.Create(createSource())))
+            .toList();
     sendWrites(
         process,
         writes,
@@ -214,7 +255,8 @@ public final class JobClient {
   }
 
   private void startRandomJob(NodeProcess process) {
-    if (process.getState().jobs().listJobs().stream().allMatch(job -> job.header().swap() == null)) {
+    if (process.getState().jobs().listJobs().stream()
+        .allMatch(job -> job.header().swap() == null)) {
       startLiveReindex(process);
     } else if (jobCount < MAX_JOB_COUNT && random.nextInt(3) == 0) {
       startReindex(process);
@@ -227,9 +269,24 @@ public final class JobClient {
     jobCount += action instanceof JobAction.Mirror ? 0 : 1;
     JobParameters parameters =
         new JobParameters(
-            action, SearchScope.createScope(List.of(source)), Query.MATCH_ALL, List.of(), random.nextInt(1, 6), Long.MAX_VALUE, 1, false, false, 1, Long.MAX_VALUE, Nanos.ofSeconds(10));
-    // The throttle keeps a job running through several faults. A live reindex must outpace the edits.
-    double rate = random.nextBoolean() ? Double.POSITIVE_INFINITY : action instanceof JobAction.Mirror ? 40 : 3;
+            action,
+            SearchScope.createScope(List.of(source)),
+            Query.MATCH_ALL,
+            List.of(),
+            random.nextInt(1, 6),
+            Long.MAX_VALUE,
+            1,
+            false,
+            false,
+            1,
+            Long.MAX_VALUE,
+            Nanos.ofSeconds(10));
+    // The throttle keeps a job running through several faults. A live reindex must outpace the
+    // edits.
+    double rate =
+        random.nextBoolean()
+            ? Double.POSITIVE_INFINITY
+            : action instanceof JobAction.Mirror ? 40 : 3;
     history.sendRequest(
         process,
         "job start",
@@ -237,11 +294,20 @@ public final class JobClient {
         Callback.<Job>createCallback(_ -> {}, _ -> {}));
   }
 
-  private void writeDocuments(NodeProcess process, String index, List<String> ids, boolean deletes) {
-    List<VersionLedger.Write> started = ids.stream().map(id -> getLedger(index, id).startWrite(deletes)).toList();
+  private void writeDocuments(
+      NodeProcess process, String index, List<String> ids, boolean deletes) {
+    List<VersionLedger.Write> started =
+        ids.stream().map(id -> getLedger(index, id).startWrite(deletes)).toList();
     sendWrites(
         process,
-        ids.stream().map(id -> createWrite(index, id, deletes ? new WriteItem.Delete() : new WriteItem.Index(createSource()))).toList(),
+        ids.stream()
+            .map(
+                id ->
+                    createWrite(
+                        index,
+                        id,
+                        deletes ? new WriteItem.Delete() : new WriteItem.Index(createSource())))
+            .toList(),
         (i, result) ->
             recordViolation(
                 () -> {
@@ -252,14 +318,24 @@ public final class JobClient {
                 }));
   }
 
-  private void sendWrites(NodeProcess process, List<DocumentWrite> writes, BiConsumer<Integer, WriteResult> onResult) {
+  private void sendWrites(
+      NodeProcess process, List<DocumentWrite> writes, BiConsumer<Integer, WriteResult> onResult) {
     history.sendRequest(
         process,
         "write beside a job",
-        callback -> process.services().getDocumentCoordinator().writeDocuments(writes, WriteOptions.DEFAULT, callback),
+        callback ->
+            process
+                .services()
+                .getDocumentCoordinator()
+                .writeDocuments(writes, WriteOptions.DEFAULT, callback),
         Callback.<List<WriteOutcome>>createCallback(
-            outcomes -> IntStream.range(0, writes.size()).forEach(i -> onResult.accept(i, outcomes.get(i).result())),
-            failure -> IntStream.range(0, writes.size()).forEach(i -> onResult.accept(i, new WriteResult.Failed(failure.getFailure())))));
+            outcomes ->
+                IntStream.range(0, writes.size())
+                    .forEach(i -> onResult.accept(i, outcomes.get(i).result())),
+            failure ->
+                IntStream.range(0, writes.size())
+                    .forEach(
+                        i -> onResult.accept(i, new WriteResult.Failed(failure.getFailure())))));
   }
 
   private void readDocument(NodeProcess process, String index, String id) {
@@ -268,11 +344,18 @@ public final class JobClient {
     history.sendRequest(
         process,
         "get beside a job",
-        callback -> process.services().getDocumentCoordinator().readDocuments(List.of(new DocumentRead(index, id, null, true)), callback),
+        callback ->
+            process
+                .services()
+                .getDocumentCoordinator()
+                .readDocuments(List.of(new DocumentRead(index, id, null, true)), callback),
         Callback.<List<ReadOutcome>>createCallback(
             outcomes -> {
               Failure failure = outcomes.getFirst().failure();
-              recordViolation(failure != null ? () -> checkFailure(failure) : () -> ledger.checkRead(minVersion, outcomes.getFirst().document()));
+              recordViolation(
+                  failure != null
+                      ? () -> checkFailure(failure)
+                      : () -> ledger.checkRead(minVersion, outcomes.getFirst().document()));
             },
             failure -> recordViolation(() -> checkFailure(failure.getFailure()))));
   }

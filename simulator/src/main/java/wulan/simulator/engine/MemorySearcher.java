@@ -1,9 +1,8 @@
 package wulan.simulator.engine;
 
-import java.util.Collections;
-
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -89,8 +88,10 @@ public final class MemorySearcher implements NodeSearcher {
       engine.throwInjectedFailure();
       List<Operation> documents = ((Reader) shard.reader()).getDocuments();
       for (int doc = 0; doc < documents.size(); doc++) {
-        List<@Nullable Object> sortValues = Collections.nCopies(job.body().hits().sort().size(), (long) doc);
- hits.add(new Hit(shard.ordinal(), documents.get(doc).seqNo(), doc, 1, sortValues, null, null));
+        List<@Nullable Object> sortValues =
+            Collections.nCopies(job.body().hits().sort().size(), (long) doc);
+        hits.add(
+            new Hit(shard.ordinal(), documents.get(doc).seqNo(), doc, 1, sortValues, null, null));
       }
     }
     Hits sortedHits = job.body().mergeHits(List.of(new Hits(hits.size(), 1, hits), Hits.EMPTY));

@@ -47,7 +47,8 @@ public record IndexSwap(long jobId, Phase phase, long version, long minPrimaryTe
       return null;
     }
     IndexState index =
-        state.getIndex(phase == Phase.FILLING || phase == Phase.OPENING ? swap.destination() : swap.source());
+        state.getIndex(
+            phase == Phase.FILLING || phase == Phase.OPENING ? swap.destination() : swap.source());
     IndexSwap part = index == null ? null : index.metadata().swap();
     return part != null && part.jobId == job.getId() && part.phase == phase ? index : null;
   }
@@ -75,7 +76,9 @@ public record IndexSwap(long jobId, Phase phase, long version, long minPrimaryTe
       return new Failure(
           403,
           "cluster_block_exception",
-          "index [" + index.name() + "] is the destination of a live reindex, and takes writes once it has the alias");
+          "index ["
+              + index.name()
+              + "] is the destination of a live reindex, and takes writes once it has the alias");
     } else if (swap.phase == Phase.REPLACED && jobId == 0 && IndexBlock.WRITE.isSet(index)) {
       return swap.createReplacedFailure(index);
     }

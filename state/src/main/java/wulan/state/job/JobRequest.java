@@ -28,7 +28,10 @@ public sealed interface JobRequest extends MasterRequest {
   @TypeId(7352)
   record Rethrottle(long requestId, long jobId, double rate) implements JobRequest {}
 
-  /** Ends the job and opens or releases the indices of its swap. Only the owner of the assignment {@code startCount} can. */
+  /**
+   * Ends the job and opens or releases the indices of its swap. Only the owner of the assignment
+   * {@code startCount} can.
+   */
   @TypeId(7353)
   record Finish(long jobId, int startCount, EncodedMessage outcome) implements JobRequest {}
 
@@ -36,7 +39,9 @@ public sealed interface JobRequest extends MasterRequest {
   @TypeId(7354)
   record HoldWrites(long jobId) implements JobRequest {}
 
-  /** Moves the alias, if the source has held its writes since the state version {@code heldVersion}. */
+  /**
+   * Moves the alias, if the source has held its writes since the state version {@code heldVersion}.
+   */
   @TypeId(7355)
   record MoveAlias(long jobId, long heldVersion) implements JobRequest {}
 }

@@ -3,12 +3,11 @@ package wulan.state.job;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.IndexUuid;
-
 import org.pcollections.PSortedMap;
 import org.pcollections.PVector;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePVector;
+import wulan.runtime.IndexUuid;
 
 /** The running jobs by ID, and the latest jobs that have ended, oldest first. */
 public record JobTable(PSortedMap<Long, Job> running, PVector<Job> ended) {
@@ -28,7 +27,10 @@ public record JobTable(PSortedMap<Long, Job> running, PVector<Job> ended) {
 
   /** Returns a running job that writes to {@code index}, or null. */
   public @Nullable Job findWriter(IndexUuid index) {
-    return running.values().stream().filter(job -> job.header().writtenIndices().contains(index)).findFirst().orElse(null);
+    return running.values().stream()
+        .filter(job -> job.header().writtenIndices().contains(index))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the jobs in an order in which {@link #putJob} rebuilds this table. */
@@ -42,7 +44,8 @@ public record JobTable(PSortedMap<Long, Job> running, PVector<Job> ended) {
     }
     boolean detached = job.header().detached();
     List<Job> peers = ended.stream().filter(each -> each.header().detached() == detached).toList();
-    boolean full = peers.size() >= (detached ? MAX_DETACHED_OUTCOME_COUNT : MAX_AWAITED_OUTCOME_COUNT);
+    boolean full =
+        peers.size() >= (detached ? MAX_DETACHED_OUTCOME_COUNT : MAX_AWAITED_OUTCOME_COUNT);
     return new JobTable(
         running.minus(job.getId()), (full ? ended.minus(peers.getFirst()) : ended).plus(job));
   }

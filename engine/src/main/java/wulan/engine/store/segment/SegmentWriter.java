@@ -1,7 +1,5 @@
 package wulan.engine.store.segment;
 
-import wulan.replication.job.CursorRecord;
-
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -20,6 +18,7 @@ import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.value.ValueAppender;
 import wulan.replication.Operation;
+import wulan.replication.job.CursorRecord;
 import wulan.runtime.codec.FormatVersions;
 
 /**
@@ -40,13 +39,18 @@ public final class SegmentWriter {
       DictionarySelector dictionaries,
       TombstoneExpiry expiry) {}
 
-  /** A tombstone can be dropped if it is before {@code elapsedMillis} and up to {@code seqNo}, unless it is the record of job cursors. */
+  /**
+   * A tombstone can be dropped if it is before {@code elapsedMillis} and up to {@code seqNo},
+   * unless it is the record of job cursors.
+   */
   public record TombstoneExpiry(long elapsedMillis, long seqNo) {
     public static final TombstoneExpiry NONE = new TombstoneExpiry(Long.MIN_VALUE, -1);
     public static final TombstoneExpiry ALL = new TombstoneExpiry(Long.MAX_VALUE, Long.MAX_VALUE);
 
     boolean coversTombstone(Operation tombstone) {
-      return tombstone.elapsedMillis() < elapsedMillis && tombstone.seqNo() <= seqNo && !tombstone.id().equals(CursorRecord.ID);
+      return tombstone.elapsedMillis() < elapsedMillis
+          && tombstone.seqNo() <= seqNo
+          && !tombstone.id().equals(CursorRecord.ID);
     }
   }
 
