@@ -58,6 +58,7 @@ final class TargetSelector {
               + (distinctPartners && isSourceOrPartner(node, shard) ? 1L << 47 : 0)
               + ((long) node.getGroupSize(shard.id.index()) << 32)
               + (!shard.isNew() && node.busy ? 1L << 31 : 0)
+              + (!shard.isNew() && isSourceOrPartner(node, shard) ? 1L << 30 : 0)
               + Math.round(node.getFill());
       if (recoveryCount < recoveryLimit && cost < bestCost) {
         bestNode = node;
