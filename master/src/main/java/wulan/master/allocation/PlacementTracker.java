@@ -285,8 +285,8 @@ final class PlacementTracker {
         boolean active = copy.isActive(state);
         boolean leaving =
             routing.copies().stream().anyMatch(other -> other.replacedAllocationId() == id);
-        boolean wasRebuilt =
-            shard.findCopy(old -> old.rebuilt() && old.routing().allocationId() == id) != null;
+        TrackedShard.Copy earlier =
+            shard.findCopy(old -> old.leaving() && old.routing().allocationId() == id);
         if (active
             && shard.findCopy(old -> old.node() == node && old.recoverySource() != null) != null) {
           node.disk.recordArrival(shard.sizeBytes, scheduler.getNanos());
@@ -298,7 +298,7 @@ final class PlacementTracker {
                 shard.isNew() ? copies.isEmpty() : id == routing.primaryAllocationId(),
                 active,
                 leaving,
-                leaving && (wasRebuilt || node.hasFailed()),
+                leaving && (earlier == null ? node.hasFailed() : earlier.rebuilt()),
                 !active && !node.hasFailed() ? primaryNode : null));
       }
     }

@@ -14,7 +14,7 @@ final class TrackedShard {
    * A copy with its node.
    *
    * @param leaving whether another copy of the shard replaces this one
-   * @param rebuilt whether it is leaving, and its node has failed since it began to
+   * @param rebuilt whether it is leaving, because its node had failed
    * @param recoverySource the primary's node while this copy recovers from it, or null
    */
   record Copy(

@@ -68,6 +68,19 @@ class MoveControlTest {
   }
 
   @Test
+  void moveContinuesAfterItsSourceWasOffline() {
+    ShardId shardId = startMove();
+    List<ShardCopy> copies = listCopies(shardId);
+    List<NodeInfo> source =
+        List.of(requireNonNull(master.getState().getNode(copies.getFirst().nodeId())));
+
+    master.setOnline(source, false);
+    master.setOnline(source, true);
+
+    assertThat(listCopies(shardId)).isEqualTo(copies);
+  }
+
+  @Test
   void clusterLimitBoundsTheConcurrentMoves() {
     master.putClusterSetting(ClusterSettings.CLUSTER_CONCURRENT_REBALANCE.key(), 1);
     master.addNodes(4, 1);

@@ -1,0 +1,168 @@
+package wulan.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import wulan.faults.load.HttpSession;
+import wulan.server.launcher.NodeProcess;
+
+/** The move of a shard of about 35 MB, which is cancelled once and then outlives three kills. */
+class FileCopyFaultTest extends FaultScenario {
+  /** More than a new copy would replay from the WAL. */
+  private static final int DOCUMENT_COUNT = 11_000;
+
+  private static final int BULK_SIZE = 500;
+  private static final long STEP_BYTES = 3 << 20;
+  private static final Pattern RECEIVED_BYTES =
+      Pattern.compile("(?m)^wulan_recovery_received_bytes_total\\S* (\\S+)$");
+
+  private NodeProcess source;
+  private NodeProcess target;
+  private NodeProcess bystander;
+
+  @Test
+  void resumesAfterTheMasterTheTargetAndTheSourceAreKilled() throws Exception {
+    options.shardCount = 1;
+    startCluster(3);
+    loadArchive();
+    source = load.fetchCopyHolders("archive", 0).getFirst();
+    List<NodeProcess> others =
+        cluster.getDataNodes().stream().filter(node -> !node.equals(source)).toList();
+    target = others.getFirst();
+    bystander = others.getLast();
+    setRateCeiling("1mb");
+
+    startMove();
+    waitUntilCopied(1);
+    sendCommand("cancel", "\"node\": \"%s\"".formatted(target.name()));
+    assertThat(sendRequest("GET", "/_cat/shards/archive?format=json", "").findValuesAsText("state"))
+        .containsExactly("STARTED");
+
+    startMove();
+    waitUntilCopied(STEP_BYTES);
+    cluster.killNodes(List.of(load.fetchElectedMaster()));
+    cluster.endFaults();
+    load.waitUntilMetadataChanges();
+    // The new master learns the size of the shard, and so that its target is worth waiting for.
+    load.runLoad(LONG_FAULT);
+    assertResumesAfterKilling(target);
+    assertResumesAfterKilling(source);
+
+    setRateCeiling("0b");
+    load.waitUntil(
+        () -> load.fetchCopyHolders("archive", 0).equals(List.of(target)),
+        () -> "the end of the move");
+    load.recoverCluster();
+    Random random = new Random(1);
+    for (int id = 0; id < DOCUMENT_COUNT; id++) {
+      String expected = createPayload(random);
+      if (id % 100 == 0) {
+        assertThat(sendRequest("GET", "/archive/_doc/" + id, "").at("/_source/payload").asText())
+            .isEqualTo(expected);
+      }
+    }
+    assertThat(sendRequest("GET", "/archive/_count", "").path("count").asInt())
+        .isEqualTo(DOCUMENT_COUNT);
+  }
+
+  /** Starting again would mean receiving everything that was copied before the kill. */
+  private void assertResumesAfterKilling(NodeProcess node) throws Exception {
+    setRateCeiling("1kb");
+    long copiedBytes = fetchCopiedBytes();
+    assertThat(copiedBytes).isGreaterThanOrEqualTo(STEP_BYTES);
+    long receivedBytes = node.equals(target) ? 0 : fetchReceivedBytes();
+    cluster.killNodes(List.of(node));
+    cluster.endFaults();
+
+    load.waitUntil(() -> fetchCopiedBytes() >= copiedBytes, () -> "the resumption");
+    setRateCeiling("256kb");
+    waitUntilCopied(copiedBytes + (1 << 20));
+
+    assertThat(fetchReceivedBytes() - receivedBytes).isLessThan(copiedBytes);
+  }
+
+  private void loadArchive() {
+    bystander = cluster.getDataNodes().getFirst();
+    sendRequest(
+        "PUT",
+        "/archive",
+        """
+        {"settings": {"number_of_shards": 1, "number_of_replicas": 0}, "mappings": {"dynamic": false}}""");
+    Random random = new Random(1);
+    for (int firstId = 0; firstId < DOCUMENT_COUNT; firstId += BULK_SIZE) {
+      StringBuilder body = new StringBuilder();
+      for (int id = firstId; id < firstId + BULK_SIZE; id++) {
+        body.append(
+            "{\"index\": {\"_id\": \"%d\"}}\n{\"payload\": \"%s\"}\n"
+                .formatted(id, createPayload(random)));
+      }
+      assertThat(sendRequest("POST", "/archive/_bulk", body.toString()).path("errors").asBoolean())
+          .isFalse();
+    }
+  }
+
+  private static String createPayload(Random random) {
+    byte[] bytes = new byte[3000];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  private void startMove() {
+    sendCommand(
+        "move",
+        "\"from_node\": \"%s\", \"to_node\": \"%s\"".formatted(source.name(), target.name()));
+  }
+
+  private void sendCommand(String type, String fields) {
+    sendRequest(
+        "POST",
+        "/_cluster/reroute",
+        "{\"commands\": [{\"%s\": {\"index\": \"archive\", \"shard\": 0, %s}}]}"
+            .formatted(type, fields));
+  }
+
+  private void setRateCeiling(String rate) {
+    sendRequest(
+        "PUT",
+        "/_cluster/settings",
+        """
+        {"persistent": {"indices.recovery.max_bytes_per_sec": "%s", "cluster.routing.rebalance.enable": "none"}}"""
+            .formatted(rate));
+  }
+
+  private void waitUntilCopied(long bytes) throws Exception {
+    load.waitUntil(() -> fetchCopiedBytes() >= bytes, () -> bytes + " copied bytes");
+  }
+
+  /** Includes the bytes that the target has kept from earlier attempts. */
+  private long fetchCopiedBytes() {
+    return load.openSession(bystander)
+        .sendGet("/_cat/recovery/archive?format=json&bytes=b&active_only=true")
+        .json()
+        .at("/0/bytes_recovered")
+        .asLong();
+  }
+
+  private long fetchReceivedBytes() throws IOException {
+    try (var input = URI.create(target.http() + "/_metrics").toURL().openStream()) {
+      Matcher metric = RECEIVED_BYTES.matcher(new String(input.readAllBytes(), UTF_8));
+      assertThat(metric.find()).isTrue();
+      return (long) Double.parseDouble(metric.group(1));
+    }
+  }
+
+  private JsonNode sendRequest(String method, String path, String body) {
+    HttpSession.Response response = load.openSession(bystander).sendRequest(method, path, body);
+    assertThat(response.isOk()).as("%s %s: %s", method, path, response.json()).isTrue();
+    return response.json();
+  }
+}
