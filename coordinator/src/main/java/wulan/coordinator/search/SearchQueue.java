@@ -32,8 +32,11 @@ final class SearchQueue {
   /** A long task leaves the pool's fixed threads, so it counts as no more than this. */
   private static final long MAX_COUNTED_RUN_NANOS = Nanos.ofMillis(20);
 
-  /** While an index's tasks take longer than this, one that finds the pool idle is split. */
-  private static final long MIN_SPLIT_NANOS = Nanos.ofMillis(3);
+  /** While searches of one shape take longer than this, one that finds the pool idle is split. */
+  private static final long MIN_SPLIT_NANOS = Nanos.ofMillis(1);
+
+  /** Shapes with the same slot share a mean, which can only make a decision to split worse. */
+  private static final int SHAPE_SLOT_BITS = 10;
 
   private static final int MAX_SPLIT_COUNT = 8;
 
@@ -64,6 +67,7 @@ final class SearchQueue {
   private final Scheduler scheduler;
   private final PriorityExecutor executor;
   private final Map<IndexUuid, IndexQueue> queuesByIndex = new HashMap<>();
+  private final long[] meanRunNanosByShape = new long[1 << SHAPE_SLOT_BITS];
   private int length;
 
   SearchQueue(Scheduler scheduler, PriorityExecutor executor) {
@@ -106,16 +110,23 @@ final class SearchQueue {
   }
 
   /** Returns the number of tasks among which a search of {@code shardCount} shards is split. */
-  synchronized int chooseTaskCount(IndexUuid index, int shardCount) {
-    return length == 0 && getQueue(index).meanRunNanos > MIN_SPLIT_NANOS
+  synchronized int chooseTaskCount(IndexUuid index, int shapeHash, int shardCount) {
+    return length == 0 && meanRunNanosByShape[findShapeSlot(index, shapeHash)] > MIN_SPLIT_NANOS
         ? Math.min(shardCount, Math.min(MAX_SPLIT_COUNT, executor.getThreadCount()))
         : 1;
   }
 
   /** Records the time that a search of {@code index} has run, summed over its tasks. */
-  synchronized void recordRunTime(IndexUuid index, long runNanos) {
+  synchronized void recordRunTime(IndexUuid index, int shapeHash, long runNanos) {
     IndexQueue queue = getQueue(index);
-    queue.meanRunNanos += (Math.min(runNanos, MAX_COUNTED_RUN_NANOS) - queue.meanRunNanos) / 8;
+    long countedNanos = Math.min(runNanos, MAX_COUNTED_RUN_NANOS);
+    queue.meanRunNanos += (countedNanos - queue.meanRunNanos) / 8;
+    int slot = findShapeSlot(index, shapeHash);
+    meanRunNanosByShape[slot] += (countedNanos - meanRunNanosByShape[slot]) / 8;
+  }
+
+  private static int findShapeSlot(IndexUuid index, int shapeHash) {
+    return (31 * index.hashCode() + shapeHash) * 0x9E3779B1 >>> (Integer.SIZE - SHAPE_SLOT_BITS);
   }
 
   synchronized void removeDeletedIndices(ClusterState state) {

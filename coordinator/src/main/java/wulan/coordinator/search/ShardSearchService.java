@@ -257,8 +257,8 @@ public final class ShardSearchService {
         case RunQuery query ->
             new NodeQuery(searcher, query, shards, work, this::wrapResult)
                 .runQuery(
-                    queue.chooseTaskCount(firstIndex, shards.size()),
-                    Callback.createCallback(this::completeQuery, this::failExecution));
+                    queue.chooseTaskCount(firstIndex, query.job().shapeHash(), shards.size()),
+                    Callback.createCallback(outcome -> completeQuery(query, outcome), this::failExecution));
         case CollectStatistics(SharedJob job) ->
             work.submitTask(
                 () ->
@@ -311,8 +311,8 @@ public final class ShardSearchService {
       sendResult(new ContextOpened());
     }
 
-    private void completeQuery(NodeQuery.Outcome outcome) {
-      queue.recordRunTime(firstIndex, work.getRunNanos());
+    private void completeQuery(RunQuery query, NodeQuery.Outcome outcome) {
+      queue.recordRunTime(firstIndex, query.job().shapeHash(), work.getRunNanos());
       long latencyNanos = scheduler.getNanos() - startNanos;
       long fetchId = 0;
       if (outcome.fullyFetched()) {

@@ -1,19 +1,22 @@
 package wulan.coordinator.search;
 
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.MessageTypes;
 
 /**
  * A job that is sent to many nodes. The coordinator encodes it once, and a data node decodes it in
  * its search pool instead of on its data loop. Thread-safe.
+ *
+ * @param shapeHash see {@link SearchShape}
  */
-public record SharedJob(EncodedMessage encodedJob) {
+public record SharedJob(EncodedMessage encodedJob, @Since(value = 2, droppable = true) int shapeHash) {
   static {
     MessageTypes.registerTypes(SearchJob.class);
   }
 
   static SharedJob wrapJob(SearchJob job) {
-    return new SharedJob(EncodedMessage.encodeMessage(job));
+    return new SharedJob(EncodedMessage.encodeMessage(job), SearchShape.computeHash(job.body()));
   }
 
   /** Returns the job, which a receiving node decodes on each call. */

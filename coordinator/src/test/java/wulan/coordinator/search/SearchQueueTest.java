@@ -65,8 +65,21 @@ class SearchQueueTest {
   }
 
   @Test
+  void splitsOnlySearchesOfAnExpensiveShape() {
+    for (int i = 0; i < 20; i++) {
+      queue.recordRunTime(BUSY_INDEX, 1, Nanos.ofMillis(5));
+      queue.recordRunTime(BUSY_INDEX, 2, Nanos.ofMillis(1) / 5);
+    }
+    assertThat(queue.chooseTaskCount(BUSY_INDEX, 1, 2)).isEqualTo(2);
+    assertThat(queue.chooseTaskCount(BUSY_INDEX, 2, 2)).isOne();
+    assertThat(queue.chooseTaskCount(OTHER_INDEX, 1, 2)).isOne();
+    submitSearch(OTHER_INDEX);
+    assertThat(queue.chooseTaskCount(BUSY_INDEX, 1, 2)).as("with a busy pool").isOne();
+  }
+
+  @Test
   void ranksASearchAheadOfTheBacklogOfAnotherIndex() {
-    queue.recordRunTime(BUSY_INDEX, Nanos.ofMillis(8));
+    queue.recordRunTime(BUSY_INDEX, 0, Nanos.ofMillis(8));
     for (int i = 0; i < 100; i++) {
       submitSearch(BUSY_INDEX);
     }

@@ -1,5 +1,6 @@
 package wulan.engine.aggregation;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -24,6 +25,12 @@ final class KeywordCounter {
   /** Finding a term's postings costs as much as intersecting this many blocks. */
   private static final int BLOCKS_PER_LOOKUP = 150;
 
+  /** The counts of a segment with more terms go to {@link #countsById} instead of the table. */
+  private static final int MAX_TABLE_TERM_COUNT = 2048;
+
+  /** Clearing and reading this many elements of {@link #countsById} costs as much as a bucket. */
+  private static final int MAX_IDS_PER_MATCH = 32;
+
   private final AggregationContext context;
   private final SchemaField field;
   private final TermIds termIds;
@@ -34,6 +41,8 @@ final class KeywordCounter {
 
   private final boolean isDescending;
   private long skippedDocCount;
+  private final boolean allowsCountsById;
+  private int[] countsById = {};
 
   /** By the current segment's ordinal; all zero between calls. */
   private int[] ordinalCounts = {};
@@ -48,6 +57,7 @@ final class KeywordCounter {
     boolean keepsFirstKeys =
         TermsRefinement.isOrderedByKey(type) && type.minDocCount() == 1 && type.filter() == null;
     maxBucketCount = keepsFirstKeys ? type.nodeSize() : Integer.MAX_VALUE;
+    allowsCountsById = !keepsFirstKeys && type.minDocCount() > 0;
     isDescending = keepsFirstKeys && !type.order().getFirst().ascending();
     this.context = context;
     this.field = field;
@@ -58,6 +68,24 @@ final class KeywordCounter {
   /** Returns the sum of the counts that are in no bucket of the table. */
   long getSkippedDocCount() {
     return skippedDocCount;
+  }
+
+  /**
+   * Returns all counts by term ID, those of the table included, or null if the table has them all.
+   * Nothing may be counted afterwards.
+   */
+  int @Nullable [] findCountsById() {
+    if (countsById.length == 0) {
+      return null;
+    }
+    table.visitOrdinals(
+        0,
+        ordinal -> {
+          countsById = context.growArray(countsById, table.getKey(ordinal) + 1);
+          countsById[(int) table.getKey(ordinal)] += (int) table.getCount(ordinal);
+        });
+    table.clearBuckets();
+    return countsById;
   }
 
   /** Counts {@code docs}, or returns false without counting if batches cost less. */
@@ -89,6 +117,34 @@ final class KeywordCounter {
     }
     context.workspace.returnSet(copy);
     termIds.bindTable(terms);
+    if (allowsCountsById
+        && termCount > MAX_TABLE_TERM_COUNT
+        && (countsById.length > 0 || termIds.getIdCount() / MAX_IDS_PER_MATCH < matchCount)) {
+      addCountsById(termCount);
+    } else {
+      addCountsToTable(termCount);
+    }
+    Arrays.fill(ordinalCounts, 0, termCount, 0);
+    return true;
+  }
+
+  private void addCountsById(int termCount) {
+    countsById = context.growArray(countsById, termIds.getIdCount());
+    for (int ordinal = 0; ordinal < termCount; ordinal++) {
+      // Adding 0 to a known ID costs less than a mispredicted branch.
+      int id = termIds.findStoredId(ordinal);
+      if (id < 0 || id >= countsById.length) {
+        if (ordinalCounts[ordinal] == 0) {
+          continue;
+        }
+        id = termIds.convertOrdinal(ordinal);
+        countsById = context.growArray(countsById, id + 1L);
+      }
+      countsById[id] += ordinalCounts[ordinal];
+    }
+  }
+
+  private void addCountsToTable(int termCount) {
     for (int step = 0, bucketCount = 0; step < termCount; step++) {
       int ordinal = isDescending ? termCount - 1 - step : step;
       if (bucketCount == maxBucketCount) {
@@ -98,7 +154,5 @@ final class KeywordCounter {
         bucketCount++;
       }
     }
-    Arrays.fill(ordinalCounts, 0, termCount, 0);
-    return true;
   }
 }

@@ -6,18 +6,14 @@ import wulan.api.aggregation.ValueSource;
 
 /**
  * Computes {@code min}, {@code max}, {@code sum}, {@code avg}, {@code stats}, {@code
- * extended_stats} and {@code value_count}.
+ * extended_stats} and {@code value_count}. A result has 0 for the numbers that its
+ * aggregation does not return.
  */
 final class StatsCollector implements BucketCollector {
-  // The offsets of one bucket's numbers in the state array. A sum is followed by its rounding
-  // error.
+  // The offsets of one bucket's numbers in the state array. A sum is followed by its rounding error.
   private static final int COUNT = 0;
   private static final int SUM = 1;
-
-  private static final int MIN = 3;
-  private static final int MAX = 4;
   private static final int SUM_OF_SQUARES = 5;
-  private static final int STRIDE = 7;
 
   private final AggregationContext context;
   private final ValueReader reader;
@@ -25,14 +21,21 @@ final class StatsCollector implements BucketCollector {
   private final boolean needsExtremes;
   private final boolean needsSum;
   private final boolean needsSquares;
+
+  /** The offset of the minimum, which the maximum follows. */
+  private final int minOffset;
+
+  private final int stride;
   private double[] state = {};
 
   StatsCollector(AggregationContext context, ValueSource source, String typeName) {
     this.context = context;
     onlyCounts = typeName.equals("value_count");
-    needsExtremes = !typeName.equals("sum") && !typeName.equals("avg");
+    needsExtremes = !onlyCounts && !typeName.equals("sum") && !typeName.equals("avg");
     needsSum = !typeName.equals("min") && !typeName.equals("max");
     needsSquares = typeName.equals("extended_stats");
+    minOffset = needsSum ? SUM + 2 : SUM;
+    stride = needsSquares ? SUM_OF_SQUARES + 2 : minOffset + (needsExtremes ? 2 : 0);
     reader =
         new ValueReader(
             context,
@@ -48,29 +51,31 @@ final class StatsCollector implements BucketCollector {
 
   @Override
   public void collectBatch(DocumentBatch batch) throws IOException {
-    state = context.growArray(state, (long) batch.bucketCount * STRIDE);
+    state = context.growArray(state, (long) batch.bucketCount * stride);
     int valueCount = reader.readValues(batch);
     int[] entries = reader.getEntries();
     int commonBucket = batch.findCommonBucket();
     if (onlyCounts && commonBucket >= 0) {
-      state[commonBucket * STRIDE + COUNT] += valueCount;
+      state[commonBucket * stride + COUNT] += valueCount;
       return;
     } else if (onlyCounts) {
       for (int i = 0; i < valueCount; i++) {
-        state[batch.buckets[entries[i]] * STRIDE + COUNT]++;
+        state[batch.buckets[entries[i]] * stride + COUNT]++;
       }
       return;
     }
     double[] values = reader.getDoubles(valueCount);
     if (commonBucket >= 0 && valueCount > 0) {
-      addToBucket(commonBucket * STRIDE, values, valueCount);
+      addToBucket(commonBucket * stride, values, valueCount);
       return;
     }
     for (int i = 0; i < valueCount; i++) {
       double value = values[i];
-      int base = batch.buckets[entries[i]] * STRIDE;
+      int base = batch.buckets[entries[i]] * stride;
       addExtremes(base, 1, value, value);
-      addToSum(base + SUM, value);
+      if (needsSum) {
+        addToSum(base + SUM, value);
+      }
       if (needsSquares) {
         addToSum(base + SUM_OF_SQUARES, value * value);
       }
@@ -109,14 +114,16 @@ final class StatsCollector implements BucketCollector {
   }
 
   private void addExtremes(int base, int count, double min, double max) {
-    boolean isFirst = state[base + COUNT] == 0;
+    if (needsExtremes) {
+      boolean isFirst = state[base + COUNT] == 0;
+      if (isFirst || min < state[base + minOffset]) {
+        state[base + minOffset] = min;
+      }
+      if (isFirst || max > state[base + minOffset + 1]) {
+        state[base + minOffset + 1] = max;
+      }
+    }
     state[base + COUNT] += count;
-    if (isFirst || min < state[base + MIN]) {
-      state[base + MIN] = min;
-    }
-    if (isFirst || max > state[base + MAX]) {
-      state[base + MAX] = max;
-    }
   }
 
   private void addToSum(int index, double value) {
@@ -140,17 +147,17 @@ final class StatsCollector implements BucketCollector {
 
   @Override
   public AggregationResult.Stats buildResult(int parent) {
-    if ((parent + 1L) * STRIDE > state.length || state[parent * STRIDE + COUNT] == 0) {
+    if ((parent + 1L) * stride > state.length || state[parent * stride + COUNT] == 0) {
       return AggregationResult.Stats.createEmpty(reader.format);
     }
-    int base = parent * STRIDE;
+    int base = parent * stride;
 
     return new AggregationResult.Stats(
         reader.format,
         (long) state[base + COUNT],
-        getSum(base + SUM),
-        state[base + MIN],
-        state[base + MAX],
-        getSum(base + SUM_OF_SQUARES));
+        needsSum ? getSum(base + SUM) : 0,
+        needsExtremes ? state[base + minOffset] : 0,
+        needsExtremes ? state[base + minOffset + 1] : 0,
+        needsSquares ? getSum(base + SUM_OF_SQUARES) : 0);
   }
 }

@@ -1,5 +1,6 @@
 package wulan.engine.aggregation;
 
+import org.apache.lucene.util.BitUtil;
 import static java.util.Objects.requireNonNull;
 
 import org.apache.lucene.util.BytesRef;
@@ -42,6 +43,15 @@ final class TermIds implements TermValues {
     return stored != 0 ? stored - 1 : storeId(ordinal);
   }
 
+  /** Returns -1 if no search has converted {@code ordinal}. */
+  int findStoredId(int ordinal) {
+    return ids[ordinal] - 1;
+  }
+
+  int getIdCount() {
+    return vocabulary.getTerms().getTermCount();
+  }
+
   private int storeId(int ordinal) {
     int id = vocabulary.addTerm(context, requireNonNull(table).readTerm(ordinal, buffer));
     ids[ordinal] = id + 1;
@@ -61,6 +71,21 @@ final class TermIds implements TermValues {
   /** Returns the term with {@code id}, which is valid until the next call of this object. */
   BytesRef getTerm(long id) {
     return getTerms(id).getTerm((int) id, leftTerm);
+  }
+
+  /** Returns the first 8 bytes of a term, as a long that never falls as the term rises. */
+  long getSortPrefix(long id) {
+    BytesRef term = getTerm(id);
+    long prefix = 0;
+    if (term.offset + Long.BYTES <= term.bytes.length && term.length > 0) {
+      prefix = (long) BitUtil.VH_BE_LONG.get(term.bytes, term.offset);
+      prefix &= -1L << (Byte.SIZE * Math.max(0, Long.BYTES - term.length));
+    } else {
+      for (int i = 0; i < term.length; i++) {
+        prefix |= (term.bytes[term.offset + i] & 0xFFL) << (Long.SIZE - Byte.SIZE * (i + 1));
+      }
+    }
+    return prefix ^ Long.MIN_VALUE;
   }
 
   int compareTerms(long leftId, long rightId) {

@@ -127,7 +127,7 @@ final class TermsCollector implements BucketCollector {
     List<Candidate> selected = selection.listSelected();
     long countError = selection.getCountError();
     List<Bucket> buckets = new ArrayList<>(selected.size());
-    for (Candidate candidate : sortByKey(selected)) {
+    for (Candidate candidate : selected) {
       buckets.add(
           context.createBucket(
               reader.toKey(candidate.value()),
@@ -139,7 +139,7 @@ final class TermsCollector implements BucketCollector {
       addAbsentKeys(buckets, countError);
     }
     List<Bucket> omittedCounts = new ArrayList<>();
-    for (Candidate candidate : sortByKey(new ArrayList<>(selection.listOmitted()))) {
+    for (Candidate candidate : selection.listOmitted()) {
       omittedCounts.add(
           context.createBucket(reader.toKey(candidate.value()), candidate.count(), 0, List.of()));
     }
@@ -153,18 +153,14 @@ final class TermsCollector implements BucketCollector {
         selection.findOmission());
   }
 
-  private List<Candidate> sortByKey(List<Candidate> candidates) {
-    candidates.sort((left, right) -> reader.compareValues(left.value(), right.value()));
-    return candidates;
-  }
-
   /** A count of 0 tells the coordinator that this node's error does not apply to a required key. */
   private void addAbsentKeys(List<Bucket> buckets, long countError) throws IOException {
     Set<Object> absentKeys = new HashSet<>(type.requiredKeys());
     buckets.forEach(bucket -> absentKeys.remove(bucket.key()));
+    List<AggregationResult> emptyChildren = children.buildResults(EMPTY_BUCKET);
     for (Object key : absentKeys) {
       if (key.getClass() == buckets.getFirst().key().getClass()) {
-        buckets.add(context.createBucket(key, 0, countError, children.buildResults(EMPTY_BUCKET)));
+        buckets.add(context.createBucket(key, 0, countError, emptyChildren));
       }
     }
     buckets.sort((left, right) -> BucketComparators.compareKeys(left.key(), right.key()));
@@ -175,6 +171,15 @@ final class TermsCollector implements BucketCollector {
       isRequired = reader.createKeyPredicate(type.requiredKeys());
     }
     TermsSelection selection = new TermsSelection(type, reader);
+    int[] countsById = counter == null || parent != 0 ? null : counter.findCountsById();
+    if (countsById != null) {
+      for (int id = 0; id < countsById.length; id++) {
+        if (countsById[id] > 0) {
+          offerBucket(selection, id, countsById[id], EMPTY_BUCKET);
+        }
+      }
+      return selection;
+    }
     table.visitOrdinals(
         parent,
         ordinal -> offerBucket(selection, table.getKey(ordinal), table.getCount(ordinal), ordinal));
@@ -196,7 +201,7 @@ final class TermsCollector implements BucketCollector {
     if (filter != null && !filter.test(value)) {
       return;
     } else if (isRequired != null && isRequired.test(value)) {
-      selection.requireCandidate(new Candidate(value, count, ordinal, 0));
+      selection.requireCandidate(value, count, ordinal);
       return;
     }
     selection.offerCandidate(

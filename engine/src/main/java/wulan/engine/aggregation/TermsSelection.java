@@ -17,9 +17,11 @@ import wulan.api.aggregation.TermsRefinement;
  */
 final class TermsSelection {
   /** A bucket. A higher {@code rank} is better, and keys decide between equal ranks. */
-  record Candidate(long value, long count, int ordinal, double rank) {}
+  record Candidate(long value, long sortPrefix, long count, int ordinal, double rank) {}
 
   private final AggregationType.Terms type;
+  private final ValueReader reader;
+  private final int keySign;
   private final Comparator<Candidate> bestFirst;
 
   /** Is cut back to the best {@code nodeSize} whenever it has twice as many. */
@@ -44,24 +46,33 @@ final class TermsSelection {
     this.type = type;
     BucketOrder first = type.order().getFirst();
     BucketOrder keyOrder = first.path().equals(BucketOrder.KEY) ? first : type.order().getLast();
-    int keySign = keyOrder.ascending() ? 1 : -1;
+    this.reader = reader;
+    keySign = keyOrder.ascending() ? 1 : -1;
     bestFirst =
         (left, right) ->
             left.rank() != right.rank()
                 ? Double.compare(right.rank(), left.rank())
-                : keySign * reader.compareValues(left.value(), right.value());
+                : keySign * compareKeys(left, right);
   }
 
-  void requireCandidate(Candidate candidate) {
-    required.add(candidate);
+  void requireCandidate(long value, long count, int ordinal) {
+    required.add(new Candidate(value, reader.getSortPrefix(value), count, ordinal, 0));
   }
 
   void offerCandidate(long value, long count, int ordinal, double rank) {
-    if (threshold != null && rank < threshold.rank() && type.minDocCount() <= 1) {
+    Candidate worst = type.minDocCount() <= 1 ? threshold : null;
+    if (worst != null && rank < worst.rank()) {
       countOmitted(count, rank);
       return;
     }
-    Candidate candidate = new Candidate(value, count, ordinal, rank);
+    long sortPrefix = reader.getSortPrefix(value);
+    if (worst != null
+        && rank == worst.rank()
+        && keySign * Long.compare(sortPrefix, worst.sortPrefix()) > 0) {
+      countOmitted(count, rank);
+      return;
+    }
+    Candidate candidate = new Candidate(value, sortPrefix, count, ordinal, rank);
     if (threshold != null && bestFirst.compare(candidate, threshold) > 0) {
       omitCandidate(candidate);
       return;
@@ -73,18 +84,21 @@ final class TermsSelection {
     }
   }
 
-  /** Returns the selected candidates in any order. No more may be offered afterwards. */
+  /** Returns the selected candidates in key order. No more may be offered afterwards. */
   List<Candidate> listSelected() {
     if (bufferedCount > type.nodeSize()) {
       cutBuffer();
     }
     List<Candidate> selected = new ArrayList<>(Arrays.asList(buffer).subList(0, bufferedCount));
     selected.addAll(required);
+    selected.sort(this::compareKeys);
     return selected;
   }
 
   List<Candidate> listOmitted() {
-    return omittedCount > TermsRefinement.getMaxNodeSize() ? List.of() : omitted;
+    return omittedCount > TermsRefinement.getMaxNodeSize()
+        ? List.of()
+        : omitted.stream().sorted(this::compareKeys).toList();
   }
 
   long getOtherDocCount() {
@@ -103,6 +117,12 @@ final class TermsSelection {
     return getCountError() == 0
         ? null
         : new AggregationResult.Omission(1, omittedCount, bestOmittedRank);
+  }
+
+  private int compareKeys(Candidate left, Candidate right) {
+    return left.sortPrefix() != right.sortPrefix()
+        ? Long.compare(left.sortPrefix(), right.sortPrefix())
+        : reader.compareValues(left.value(), right.value());
   }
 
   private void cutBuffer() {

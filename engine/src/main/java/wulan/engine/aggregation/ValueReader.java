@@ -278,6 +278,11 @@ final class ValueReader {
     return (TermIds) requireNonNull(termValues);
   }
 
+  /** Returns a long that never falls as the key of {@code value} rises. */
+  long getSortPrefix(long value) {
+    return termValues instanceof TermIds ids ? ids.getSortPrefix(value) : value;
+  }
+
   /** Compares two values in the order of their keys. */
   int compareValues(long left, long right) {
     return termValues instanceof TermIds ids

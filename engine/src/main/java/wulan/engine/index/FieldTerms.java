@@ -70,6 +70,17 @@ public abstract class FieldTerms extends Terms {
         : new AutomatonScan(iterator(), compiled, startTerm);
   }
 
+  /** As {@link #intersect}, if every accepted term contains the two or more bytes {@code literal}. */
+  public final TermsEnum intersectContaining(CompiledAutomaton compiled, BytesRef literal)
+      throws IOException {
+    return new AutomatonScan(skipToLiteral(literal), compiled, null);
+  }
+
+  /** Returns an iterator whose {@code next} may skip the terms that lack {@code literal}. */
+  protected TermsEnum skipToLiteral(BytesRef literal) throws IOException {
+    return iterator();
+  }
+
   @Override
   public final long size() {
     return statistics.termCount();

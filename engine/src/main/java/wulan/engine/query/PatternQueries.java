@@ -129,11 +129,12 @@ final class PatternQueries {
     if (wildcard.caseInsensitive()) {
       return createCaseInsensitiveQuery(field, pattern, wildcard.rewrite());
     }
+    Term term = new Term(field.getPath(), pattern);
+    RewriteMethod rewrite = parseRewrite(field, wildcard.rewrite());
     return countBytes(
-        new WildcardQuery(
-            new Term(field.getPath(), pattern),
-            Operations.DEFAULT_DETERMINIZE_WORK_LIMIT,
-            parseRewrite(field, wildcard.rewrite())));
+        pattern.startsWith("*")
+            ? new SubstringQuery(term, rewrite)
+            : new WildcardQuery(term, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT, rewrite));
   }
 
   Query createRegexpQuery(SchemaField field, Regexp regexp) {

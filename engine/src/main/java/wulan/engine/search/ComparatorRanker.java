@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.index.SegmentReader;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -62,6 +63,11 @@ final class ComparatorRanker implements MatchRanker {
 
   @Override
   public void rankMatches(QueryPlan plan, DocSet docs, int count) throws IOException {
+    if (after == null
+        && !needsScores()
+        && ranker.getColumns().getFirst() instanceof KeywordSortColumn keyword) {
+      keyword.retainFirstDocs(SegmentReader.getIndex(requireNonNull(leaf)), docs, count, limit);
+    }
     LeafCollector collector = requireNonNull(shardCollector).getLeafCollector(requireNonNull(leaf));
     collector.setScorer(score);
     DocIdSetIterator competitive = collector.competitiveIterator();

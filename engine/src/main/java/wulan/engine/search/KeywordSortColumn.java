@@ -1,5 +1,12 @@
 package wulan.engine.search;
 
+import wulan.engine.index.Workspace;
+import wulan.engine.index.DocSet;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.index.PostingsEnum;
+import wulan.engine.index.SegmentIndex;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.index.Terms;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -24,6 +31,14 @@ import wulan.state.mapping.FieldType;
  * @param field null if the index does not map the key's field
  */
 record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) implements SortColumn {
+  private static final int MIN_DOCS_PER_HIT = 16;
+
+  /** Reading postings may take this part of what comparing every document would. */
+  private static final int DOCS_PER_POSTING = 2;
+
+  /** Opening a term costs as much as reading this many postings. */
+  private static final int POSTINGS_PER_TERM = 8;
+
   boolean isAddress() {
     return field != null && field.getType() == FieldType.IP;
   }
@@ -82,6 +97,45 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
       return toHitValue(values.lookupOrd(values.ordValue()), 0);
     }
     return hasSubstitute() ? toHitValue(toTerm(key.missing()), 0) : null;
+  }
+
+  /**
+   * Removes from {@code docs} documents that at least {@code limit} of them precede, by reading the
+   * postings of the first terms. It gives up if {@code docs} are too sparse for that to pay.
+   */
+  void retainFirstDocs(SegmentIndex index, DocSet docs, int count, int limit) throws IOException {
+    Terms terms = field == null || !field.isIndexed() ? null : index.findTerms(getPath());
+    if (terms == null
+        || count < (long) MIN_DOCS_PER_HIT * limit
+        || !key.missing().equals(SortKey.MISSING_LAST)
+        || key.descending() != (key.mode() == SortKey.Mode.MAX)) {
+      return;
+    }
+    long budget = count / DOCS_PER_POSTING;
+    if ((double) limit * terms.getDocCount() / count > (double) budget) {
+      return;
+    }
+    DocSet firstDocs = Workspace.getCurrent().acquireEmptySet(docs);
+    TermsEnum cursor = terms.iterator();
+    int foundCount = 0;
+    for (long step = 0; step < terms.size() && foundCount < limit; step++) {
+      cursor.seekExact(key.descending() ? terms.size() - 1 - step : step);
+      budget -= POSTINGS_PER_TERM + cursor.docFreq();
+      if (budget < 0) {
+        break;
+      }
+      PostingsEnum postings = cursor.postings(null, PostingsEnum.NONE);
+      while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+        if (docs.containsDoc(postings.docID()) && !firstDocs.containsDoc(postings.docID())) {
+          firstDocs.addDoc(postings.docID());
+          foundCount++;
+        }
+      }
+    }
+    if (foundCount >= limit) {
+      docs.intersectSet(firstDocs);
+    }
+    Workspace.getCurrent().returnSet(firstDocs);
   }
 
   private boolean hasSubstitute() {

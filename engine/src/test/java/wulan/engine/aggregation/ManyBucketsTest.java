@@ -118,6 +118,38 @@ class ManyBucketsTest {
                 .toList());
   }
 
+  /** One shard's segments have enough sellers to be counted in an array by term ID. */
+  @ParameterizedTest
+  @ValueSource(strings = {"_count", "_key"})
+  void countsOfLargeSegmentsAreExact(String order, @TempDir Path directory) throws IOException {
+    try (LocalIndices single = createIndex(directory, "single", 1)) {
+      for (List<Listing> part :
+          List.of(
+              LISTINGS.subList(0, 20_000),
+              LISTINGS.subList(20_000, 29_900),
+              LISTINGS.subList(29_900, 30_000))) {
+        single.commitStores();
+        single.putDocuments(
+            "single", part.stream().<ObjectNode>map(Json.MAPPER::valueToTree).toList());
+      }
+      JsonNode terms =
+          runAggregation(
+              single,
+              "{\"terms\": {\"field\": \"seller\", \"size\": 900, \"order\": {\"%s\": \"%s\"}}}"
+                  .formatted(order, order.equals("_key") ? "asc" : "desc"));
+      List<List<Listing>> expected =
+          rankSellers(LISTINGS, listings -> order.equals("_key") ? 0 : -listings.size())
+              .limit(900)
+              .toList();
+      assertThat(terms.get("buckets"))
+          .map(bucket -> bucket.get("key").asText() + " " + bucket.get("doc_count"))
+          .isEqualTo(
+              expected.stream().map(each -> each.getFirst().seller + " " + each.size()).toList());
+      assertThat(terms.get("sum_other_doc_count").asInt())
+          .isEqualTo(LISTINGS.size() - expected.stream().mapToInt(List::size).sum());
+    }
+  }
+
   /** Most sellers are first seen after their children have begun to be deferred. */
   @Test
   void deferredChildrenSeeEveryDocumentOfTheirBucket() throws IOException {

@@ -196,7 +196,11 @@ public final class IndexMerger {
   }
 
   private ColumnWriter.Usage selectUsage(FieldInfo info) {
-    if (info.getDocValuesType() != DocValuesType.SORTED_NUMERIC) {
+    if (info.getDocValuesType() == DocValuesType.SORTED_SET
+        && info.getIndexOptions() == IndexOptions.NONE) {
+      // Without postings, as for addresses, every query filters the ordinals by a range.
+      return ColumnWriter.Usage.NUMBERS;
+    } else if (info.getDocValuesType() != DocValuesType.SORTED_NUMERIC) {
       return info.name.equals(MetaFields.SEQ_NO)
           ? ColumnWriter.Usage.ORDERED
           : ColumnWriter.Usage.BOUNDED;

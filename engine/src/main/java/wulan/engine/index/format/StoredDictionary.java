@@ -1,5 +1,6 @@
 package wulan.engine.index.format;
 
+import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
@@ -17,6 +18,12 @@ import wulan.engine.store.file.Section;
 final class StoredDictionary implements TermTable {
   private static final int PREFETCHED_SLOT_COUNT = 3;
   private static final int TYPICAL_ENTRY_BYTES = 32;
+
+  /** A search for a substring reads the entries of this many terms at a time; a power of 2. */
+  private static final int SCANNED_TERM_COUNT = 256;
+
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+  private static final long HIGH_BITS = LOW_BITS << (Byte.SIZE - 1);
 
   private final Section section;
   private final long entriesOffset;
@@ -44,7 +51,60 @@ final class StoredDictionary implements TermTable {
 
   /** Returns a cursor at the start of an entry. */
   SectionCursor openEntry(int ordinal) {
-    return new SectionCursor(section, entriesOffset + entryStarts.readElement(section, ordinal));
+    return new SectionCursor(section, getEntryOffset(ordinal));
+  }
+
+  /**
+   * Returns the first ordinal from {@code start} on whose entry can contain {@code literal}, which
+   * has at least two bytes, or else the number of terms.
+   */
+  int findCandidate(BytesRef literal, int start, Cancellation cancellation) {
+    // The end of the last entry is not stored, so it is always a candidate.
+    int last = getTermCount() - 1;
+    for (int first = start; first < last; first += SCANNED_TERM_COUNT) {
+      cancellation.countSteps(SCANNED_TERM_COUNT);
+      int end = Math.min(last, first + SCANNED_TERM_COUNT);
+      long found = searchBytes(literal, getEntryOffset(first), getEntryOffset(end));
+      if (found >= 0) {
+        int ordinal = first;
+        for (int step = SCANNED_TERM_COUNT / 2; step > 0; step /= 2) {
+          ordinal += ordinal + step < end && getEntryOffset(ordinal + step) <= found ? step : 0;
+        }
+        return ordinal;
+      }
+    }
+    return Math.max(start, last);
+  }
+
+  /**
+   * Returns the first offset in {@code [start, end)} at which the first, middle and last byte of
+   * {@code literal} match, or -1. It compares 8 offsets at once.
+   */
+  private long searchBytes(BytesRef literal, long start, long end) {
+    int middle = literal.length / 2;
+    int last = literal.length - 1;
+    long firstBytes = (literal.bytes[literal.offset] & 0xFF) * LOW_BITS;
+    long middleBytes = (literal.bytes[literal.offset + middle] & 0xFF) * LOW_BITS;
+    long lastBytes = (literal.bytes[literal.offset + last] & 0xFF) * LOW_BITS;
+    // A read can go up to 7 bytes past the end, which the section's trailer keeps within its bounds.
+    MemorySegment memory = section.loadRange(start, end - start);
+    for (long offset = start; offset < end - last; offset += Long.BYTES) {
+      long differences =
+          (memory.get(PackedArray.WORD, offset) ^ firstBytes)
+              | (memory.get(PackedArray.WORD, offset + middle) ^ middleBytes)
+              | (memory.get(PackedArray.WORD, offset + last) ^ lastBytes);
+      // The lowest set bit is in the first byte that is zero.
+      long zeroBytes = (differences - LOW_BITS) & ~differences & HIGH_BITS;
+      if (zeroBytes != 0) {
+        long found = offset + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
+        return found < end - last ? found : -1;
+      }
+    }
+    return -1;
+  }
+
+  private long getEntryOffset(int ordinal) {
+    return entriesOffset + entryStarts.readElement(section, ordinal);
   }
 
   int computeHash(BytesRef term) {

@@ -73,7 +73,12 @@ final class StoredTerms extends FieldTerms {
 
   @Override
   public TermsEnum iterator() {
-    return new TermCursor();
+    return new TermCursor(null);
+  }
+
+  @Override
+  protected TermsEnum skipToLiteral(BytesRef literal) {
+    return new TermCursor(literal);
   }
 
   /** An exact seek is a hash lookup, which does not yield the term's ordinal. */
@@ -89,6 +94,13 @@ final class StoredTerms extends FieldTerms {
     private @Nullable SectionCursor cursor;
 
     private @Nullable TermEntry entry;
+
+    /** If it is not null, {@link #next} skips the terms whose entries lack it. */
+    private final @Nullable BytesRef literal;
+
+    TermCursor(@Nullable BytesRef literal) {
+      this.literal = literal;
+    }
 
     @Override
     public boolean seekExact(BytesRef target) {
@@ -141,6 +153,9 @@ final class StoredTerms extends FieldTerms {
     @Override
     public @Nullable BytesRef next() {
       long nextOrdinal = ord() + 1;
+      if (literal != null) {
+        nextOrdinal = dictionary.findCandidate(literal, (int) nextOrdinal, cancellation);
+      }
       if (nextOrdinal == dictionary.getTermCount()) {
         return null;
       }
