@@ -1,13 +1,15 @@
 package wulan.coordinator.search;
 
-import wulan.api.search.SortKey;
-import wulan.api.search.SearchBody;
-import wulan.api.aggregation.AggregationType;
 import java.util.List;
 import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationType;
 import wulan.api.query.Query;
+import wulan.api.search.SearchBody;
+import wulan.api.search.SortKey;
 
-/** Hashes the structure of a search without its values. Searches of one shape cost about the same. */
+/**
+ * Hashes the structure of a search without its values. Searches of one shape cost about the same.
+ */
 final class SearchShape {
   private SearchShape() {}
 
@@ -33,7 +35,8 @@ final class SearchShape {
               case Query.Named(Query inner, _) -> hashQuery(inner);
               case Query.Wildcard wildcard -> wildcard.field().hashCode();
               case Query.Regexp regexp -> regexp.field().hashCode();
-              case Query.Match match -> match.type().name().hashCode() + (match.options().fuzziness() == null ? 0 : 31);
+              case Query.Match match ->
+                  match.type().name().hashCode() + (match.options().fuzziness() == null ? 0 : 31);
               default -> 0;
             };
   }

@@ -258,7 +258,8 @@ public final class ShardSearchService {
             new NodeQuery(searcher, query, shards, work, this::wrapResult)
                 .runQuery(
                     queue.chooseTaskCount(firstIndex, query.job().shapeHash(), shards.size()),
-                    Callback.createCallback(outcome -> completeQuery(query, outcome), this::failExecution));
+                    Callback.createCallback(
+                        outcome -> completeQuery(query, outcome), this::failExecution));
         case CollectStatistics(SharedJob job) ->
             work.submitTask(
                 () ->

@@ -1,8 +1,8 @@
 package wulan.coordinator.search;
 
-import wulan.runtime.codec.Since;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.Since;
 
 /**
  * A job that is sent to many nodes. The coordinator encodes it once, and a data node decodes it in
@@ -10,7 +10,8 @@ import wulan.runtime.codec.MessageTypes;
  *
  * @param shapeHash see {@link SearchShape}
  */
-public record SharedJob(EncodedMessage encodedJob, @Since(value = 2, droppable = true) int shapeHash) {
+public record SharedJob(
+    EncodedMessage encodedJob, @Since(value = 2, droppable = true) int shapeHash) {
   static {
     MessageTypes.registerTypes(SearchJob.class);
   }

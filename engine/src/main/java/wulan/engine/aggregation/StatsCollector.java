@@ -6,11 +6,12 @@ import wulan.api.aggregation.ValueSource;
 
 /**
  * Computes {@code min}, {@code max}, {@code sum}, {@code avg}, {@code stats}, {@code
- * extended_stats} and {@code value_count}. A result has 0 for the numbers that its
- * aggregation does not return.
+ * extended_stats} and {@code value_count}. A result has 0 for the numbers that its aggregation does
+ * not return.
  */
 final class StatsCollector implements BucketCollector {
-  // The offsets of one bucket's numbers in the state array. A sum is followed by its rounding error.
+  // The offsets of one bucket's numbers in the state array. A sum is followed by its rounding
+  // error.
   private static final int COUNT = 0;
   private static final int SUM = 1;
   private static final int SUM_OF_SQUARES = 5;

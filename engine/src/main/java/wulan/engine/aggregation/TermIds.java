@@ -1,8 +1,8 @@
 package wulan.engine.aggregation;
 
-import org.apache.lucene.util.BitUtil;
 import static java.util.Objects.requireNonNull;
 
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;

@@ -70,7 +70,9 @@ public abstract class FieldTerms extends Terms {
         : new AutomatonScan(iterator(), compiled, startTerm);
   }
 
-  /** As {@link #intersect}, if every accepted term contains the two or more bytes {@code literal}. */
+  /**
+   * As {@link #intersect}, if every accepted term contains the two or more bytes {@code literal}.
+   */
   public final TermsEnum intersectContaining(CompiledAutomaton compiled, BytesRef literal)
       throws IOException {
     return new AutomatonScan(skipToLiteral(literal), compiled, null);

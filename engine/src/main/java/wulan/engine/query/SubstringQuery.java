@@ -1,17 +1,17 @@
 package wulan.engine.query;
 
-import java.util.Comparator;
-import org.apache.lucene.util.BytesRef;
-import wulan.engine.index.FieldTerms;
-import org.apache.lucene.util.automaton.Operations;
-import org.apache.lucene.index.TermsEnum;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.regex.Pattern;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.AttributeSource;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
-import java.util.regex.Pattern;
+import org.apache.lucene.util.automaton.Operations;
+import wulan.engine.index.FieldTerms;
 
 /**
  * A wildcard query that starts with a wildcard. No prefix limits its terms, so it searches the

@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.index.SegmentReader;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -16,6 +15,7 @@ import wulan.api.search.SearchAfter;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.SegmentReader;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
 

@@ -1,19 +1,16 @@
 package wulan.engine.search;
 
-import wulan.engine.index.Workspace;
-import wulan.engine.index.DocSet;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.index.PostingsEnum;
-import wulan.engine.index.SegmentIndex;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.index.Terms;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.HexFormat;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedSetSelector;
 import org.apache.lucene.search.SortedSetSortField;
@@ -21,6 +18,9 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.Workspace;
 import wulan.engine.store.ShardSnapshot;
 import wulan.state.mapping.FieldType;
 

@@ -1,21 +1,21 @@
 package wulan.engine.search;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.util.Comparator;
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the searches that read a sealed keyword dictionary directly with a full scan. */
@@ -51,7 +51,16 @@ class KeywordDictionaryTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "*ab*", "*abcd*", "*éé", "*é*", "*a\\*b*", "*dd?eee*", "*ab*cde", "*abcde ab*", "*ééé", "*x y*"
+        "*ab*",
+        "*abcd*",
+        "*éé",
+        "*é*",
+        "*a\\*b*",
+        "*dd?eee*",
+        "*ab*cde",
+        "*abcde ab*",
+        "*ééé",
+        "*x y*"
       })
   void leadingWildcardFindsEveryTitle(String pattern) throws IOException {
     String regex = pattern.replaceAll("(?<!\\\\)\\*", ".*").replace('?', '.');

@@ -152,19 +152,10 @@ final class StoredColumn extends Column {
 
   @Override
   public void readValues(int[] batch, int count, long[] result) {
-    if (starts != null || count == 0) {
+    if (!direct || count == 0) {
       super.readValues(batch, count, result);
-    } else if (direct) {
-      readElements(batch, count, result);
-    } else {
-      int[] ranks = new int[count];
-      docs.findRanks(docs.loadDocs(section), batch, count, ranks);
-      readElements(ranks, count, result);
+      return;
     }
-  }
-
-  /** Reads the values with the ascending value indexes {@code batch}. */
-  private void readElements(int[] batch, int count, long[] result) {
     MemorySegment memory = values.loadElements(section, batch[0], batch[count - 1] + 1);
     for (int i = 0; i < count; i++) {
       result[i] = minValue + values.getElement(memory, batch[i]);

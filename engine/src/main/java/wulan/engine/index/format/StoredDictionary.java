@@ -1,6 +1,5 @@
 package wulan.engine.index.format;
 
-import wulan.engine.index.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
@@ -9,6 +8,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.TermTable;
 import wulan.engine.index.format.IndexLayout.DictionaryParts;
@@ -86,7 +86,8 @@ final class StoredDictionary implements TermTable {
     long firstBytes = (literal.bytes[literal.offset] & 0xFF) * LOW_BITS;
     long middleBytes = (literal.bytes[literal.offset + middle] & 0xFF) * LOW_BITS;
     long lastBytes = (literal.bytes[literal.offset + last] & 0xFF) * LOW_BITS;
-    // A read can go up to 7 bytes past the end, which the section's trailer keeps within its bounds.
+    // A read can go up to 7 bytes past the end, which the section's trailer keeps within its
+    // bounds.
     MemorySegment memory = section.loadRange(start, end - start);
     for (long offset = start; offset < end - last; offset += Long.BYTES) {
       long differences =
