@@ -126,7 +126,7 @@ final class SearchQueue {
   }
 
   private static int findShapeSlot(IndexUuid index, int shapeHash) {
-    return (31 * index.hashCode() + shapeHash) * 0x9E3779B1 >>> (Integer.SIZE - SHAPE_SLOT_BITS);
+    return ((31 * index.hashCode() + shapeHash) * 0x9E3779B1) >>> (Integer.SIZE - SHAPE_SLOT_BITS);
   }
 
   synchronized void removeDeletedIndices(ClusterState state) {

@@ -27,8 +27,11 @@ public final class FilterFields {
       case TermQuery term -> fields.add(term.getTerm().field());
       case TermInSetQuery termSet -> fields.add(termSet.getField());
       case ColumnQuery column -> {
-        if (!(column.getCondition() instanceof ColumnQuery.Range(long min, long max))
-            || min == max) {
+        boolean isNarrow =
+            column.getCondition() instanceof ColumnQuery.Range(long min, long max)
+                ? min == max
+                : !(column.getCondition() instanceof ColumnQuery.TermRange);
+        if (isNarrow) {
           fields.add(column.getField());
         }
       }
